@@ -1,0 +1,40 @@
+# A check of storage and history
+
+This was an attempt to break [lean checkpoints](lean-checkpoints.md), [retention](retention.md), [past pages](past-pages.md), small disks and catch-up, together.
+It found four bugs. No acknowledged write was lost, and no client was given a hollow value.
+
+One or three real processes were offered 42 to 70 MB of writes a second, mostly as values of 64 or 256 KiB on a few uneven keys. Each value held its key and a checksum.
+Readers checked every replica's past ranges, events and previous values against the acknowledged writes, above all at the oldest revision, and compared `HashKV` between replicas.
+The folders were in memory, and the machine had three times as many threads ready as cores, so the times below are only rough.
+
+| Promise | Check | Result |
+|---|---|---|
+| No hollow value after a crash, a pause or a copy | Kills of one and of all, a clean stop, an emptied folder, compactions just before a kill, other history flags at each start. Over 1,000 lean files. | Held, in about 90,000 values and 5,000 pairs of hashes. |
+| A transaction that reads the past is replayed as it ran | One was sent amid lean files, and a replica killed. | No wrong value or divergence. Its retry was not checked. |
+| A salvage can be restored | From whole folders, and from a damaged log, with `--keep-revisions` | Whole folders held. The damaged one gave [B551](b551-hollow-salvage.md), fixed. |
+| `accept-risk` brings back a member with a lean chain and a damaged log | One member | Held. |
+| A backup outruns the writes, and holds its history | Saved under load, restored and read | Those that ended were right. Others failed: [B553](b553-bursts-outrun-backup.md), **fixed only in part**. |
+| A page's count is exact | Against the whole range amid large deletions; the random comparison with etcd; reading the code | The runs passed. Reading found [B550](b550-count-misses-markers.md), fixed. |
+| A small disk does not fill | Three of 900 MB, with kills, pauses and copies | Held. |
+| A long history is bounded | One compaction and no more, with a budget of 8 GiB | Memory stopped at 3.2 GiB, and the log at 3.1. After a restart the log reached 5.1, within its stated limit. Starts took 22 and 50 s. |
+| A start is bounded | Reading the code | [B552](b552-long-lean-chain.md), fixed. |
+| Memory stays within the budget | That folder, started with 768 MiB | **It took 3 GiB to replay**, and 416 MiB at the next start. A replay may not trim more than the first run did. [The manual](../docs/history.md) now says what to do. |
+| Older folders open whole | `e153f93` and `861b0a1` killed under load | Held, with their histories and hashes. |
+
+**Seen, and left.** Deferred files were twice given up under a load near the threshold, and a gigabyte of history written out. By the code, two seconds at under half the threshold are enough, so a brief outage can do it.
+
+**Not tried:** power cuts, and so torn pages of the log; a throttled disk, and so the pacer's figures; a real memory limit; a list that runs for its full 15 minutes; five replicas; relays.
+
+## Changed checks
+
+| Check | As strict? | Now |
+|---|---|---|
+| `TestAPauseDoesNotLengthenTheWaitForAPiece` | No. It passed with its fix removed, since the pieces queued behind the eighth reset the wait. | It also pauses at the first piece, which fails without the fix. |
+| The seeds' path for more credit | No. Credit is offered to streams that never need it, where `END_WINDOW` showed a fetch of over one window. | A piece must be sent after the first credit is spent. |
+| [B434](b434-folder-with-no-owner.md) | Nearly. Flips were counted for the whole run, so one bit was excused after another had long been mended. | Only flips since the log was last written count. |
+| `TestFiveGiBHoldTwoMillionKeysAtFullSpeed` | Yes. It pins two new fields, and loosens nothing. | Unchanged. |
+
+**Seed 4910030** of `TestSeedsWithChangingMembers`, at `4de96daf`, failed "no divergence". A removed member's disk was older than all 32 marks, and it logged that it could not trace its peer's history.
+That is what [the guarantees](../docs/guarantees.md) state, it is safe, and 14 µs later the member logged its removal. So the check was wrong.
+It now excuses that one conflict, only from a removed member, and only if the simulator's own ledger counts 32 marks after that member's last entry.
+The seed then passes to its end. `sim.TestOnlyARemovedMemberBeyondAllMarksMayBeUntraced` tests the excuse.
