@@ -16,7 +16,7 @@ Whole checkpoints lagged in the same way, and at `861b0a1` and `e153f93` none en
 **Wrong guesses.** The first trials, with one window and with larger chunks, gave up after 20 s, and so showed nothing. On that machine the reader took only 35 MB a second, even with no budget.
 A backup then ends only after the replica has begun to spool it, and its file was up to twenty times the history.
 
-**Left open.** With the fix, a backup from one of three members still failed after 66 s, at 50 MB a second, while the machine had three times as many threads ready as cores.
+**Left open.** With the fix, a backup from one of three members still failed after 66 s, at 50 MB a second, while the machine had three times as many threads ready as cores. Two more, with half the history and in a later run, took 1.1 s each.
 The likely cause, not traced, is that a backup makes one chunk for each round trip to the state loop. A catch-up makes several (`state.ExportRun`), and that is the next thing to try. No test shows this yet.
 
 **Not measured:** what the saved pay does to a donor's p99 on a quiet machine.

@@ -9,7 +9,7 @@ The folders were in memory, and the machine had three times as many threads read
 
 | Promise | Check | Result |
 |---|---|---|
-| No hollow value after a crash, a pause or a copy | Kills of one and of all, a clean stop, an emptied folder, compactions just before a kill, other history flags at each start. Over 1,000 lean files. | Held, in about 90,000 values and 5,000 pairs of hashes. |
+| No hollow value after a crash, a pause or a copy | Kills of one and of all, a clean stop, an emptied folder, compactions just before a kill, other history flags at each start. Over 1,000 lean files. | Held, in about 75,000 past values, 160,000 events and 6,600 pairs of hashes. |
 | A transaction that reads the past is replayed as it ran | One was sent amid lean files, and a replica killed. | No wrong value or divergence. Its retry was not checked. |
 | A salvage can be restored | From whole folders, and from a damaged log, with `--keep-revisions` | Whole folders held. The damaged one gave [B551](b551-hollow-salvage.md), fixed. |
 | `accept-risk` brings back a member with a lean chain and a damaged log | One member | Held. |
