@@ -58,3 +58,18 @@ The careful back-off waits for both copies' answers. Otherwise a frozen leader w
 
 A renewal that was 200 ms late pinged every connection, and any that did not reply could open a [bypass](b49-lease-behind-read.md): two more dials, outside every budget.
 Now only the best connections that owe answers count. `client.TestASlowReplicaCausesNoBypass` fails without the fix.
+
+## On real replicas
+
+Three runs each, in turn, on a 32-core machine that lost up to one core to its host. They had 100,000 keys. `two-slow` had only its third fault, for 7 s, and `writes` lasted 10 s.
+The later version has many other changes, so no gain here belongs to these alone. No answer was wrong.
+
+| | `861b0a1` | With these rules |
+|---|---|---|
+| `two-slow -rtt 2ms -link-mbit 2000`: recovery | 850, 1,750, 2,250 | 750, **1,150**, 700 |
+| Its healthy p99 | 27, 35, 32 | 36, 47, 31 |
+| Its whole p99 | 273, 736, 948 | **1,036**, 280, 304 |
+| `writes -rate 180000 -clients 300`: p99 | 84,635 failed; 241, 40 | 56, 110, 70 |
+| The clients' cores | 9.4, 10.3, 10.5 | 10.2, 10.4, 10.5 |
+
+So the aim of 1,000 ms was missed once, and that of 25 ms always. The 1,036 is unexplained: the fault's first second had a p99 of 375, so there was another stall, in seconds that were not printed.
