@@ -31,6 +31,7 @@ type Link struct {
 	// BulkBytesASecond, if not zero, is its bandwidth for catching up.
 	BulkBytesASecond int
 
+	distance    time.Duration         // a delay that no healing ends
 	conns       [wire.Lanes]*nic.Conn // see UseTCP
 	lastArrival [wire.Lanes]time.Duration
 	packets     replica.Packets
@@ -76,7 +77,7 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 		c.agenda.add(leaves, func() { conn.Send(len(data), deliver) })
 		return
 	}
-	arrival := max(leaves, l.FrozenUntil) + c.around(c.cfg.Latency) + l.Delay
+	arrival := max(leaves, l.FrozenUntil) + c.around(c.cfg.Latency) + l.distance + l.Delay
 	if l.packets.Sent++; c.chance(l.PacketLoss) {
 		arrival += retransmitAfter
 		l.packets.Lost++

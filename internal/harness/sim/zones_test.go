@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"io"
+	"testing"
+)
+
+// seedAcrossZones is like Seed, but some followers share the leader's zone, and the others bypass it. Which ones do changes with the leader.
+func seedAcrossZones(seed uint64, trace io.Writer, verbose bool) Result {
+	cfg := randomConfig(seed)
+	cfg.Replicas = max(cfg.Replicas, 3)
+	cfg.Latency = ms / 10
+	cfg.Limits.DirectFrom = ms
+	cfg.Spares = int(seed%2) * 3
+	cfg.Load.Users = seed%3 == 0
+	return play(cfg, trace, verbose, func(c *Cluster) {
+		zones, distance := pick(c.rand, 2, 3), pick(c.rand, ms, 4*ms)
+		for _, from := range c.Machines {
+			for _, to := range c.Machines {
+				if from.index%zones != to.index%zones {
+					c.Link(from, to).distance = distance/2 + c.upTo(distance)
+				}
+			}
+		}
+		newChaos(c).run()
+		c.Finish()
+	})
+}
+
+func TestSeedsAcrossZones(t *testing.T) {
+	testSeeds(t, seedAcrossZones, seedsToRun(20), []string{"voter polled for a read", "entries released to far followers"})
+}
