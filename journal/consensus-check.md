@@ -1,0 +1,33 @@
+# An attempt to break direct commits, fan-out, messages in parts and forwarding
+
+The tester wrote none of that code. The machine was overloaded, so no latency here means anything.
+
+The recorded runs used real processes, with a proxy that delayed each replica's peer port by its own 0 to 10 ms. Each answer was replayed at the revision that it named, and that revision was held to real time.
+The recorder is not part of the project.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2, 4, 5, 7, with near and far followers | 76,516 recorded requests, with users, TimeToLive and hedges, and one delay that kept changing. 45 empty disks, 38 old ones, partitions, power cuts and a change of members. | Held. |
+| 2: what a far follower commits first is seen at the leader | Three replicas. The leader does not hear one follower, and the other's disk is slow. 61,365 requests. | Held. With the leader's wait for released entries taken out, 366 answers broke real-time order. |
+| 2, while the lead moves | The lab, with 3 ms on every link, 15 changes of leader, and 60,730 records. | Held. |
+| The seeds reach these paths | Of 200 of `TestSeeds`, 101 polled, 102 released entries, and 135 had appends with gaps. | They do, but each seed has one latency for all healthy links. |
+| 1, 2, 4, 5, 7, across zones | So `sim.TestSeedsAcrossZones` is new. 2,000 seeds, half with changes of members and a third with users; 1,947 polled. | Held. |
+| 5, `accept-risk`, TimeToLive and tokens | The simulator's scripted tests, built with `DirectFrom` at zero. | 34 passed before a limit of 100 s ended the run. `TestAnAbandonedRosterIsNotKept` failed only for not reaching its case. |
+| 2, with large batches in parts | The lab, with TLS, values of 60 kB, links of 8 Mbit/s, a kill, a wipe and a rollback. Each command came 3.7 times. | No violation in 1,746 writes; one key of 67 was undecided. 25 calls failed, with up to four of five replicas faulty. |
+| Malformed input | The fuzzers of entries, connections and peers' messages, for 12 to 15 s each. The last barely got past its corpus. | Nothing. |
+| 2, 7, across both switches, and no loop | A build whose replicas all begin or stop forwarding every 370 ms. Three recorded runs under faults: 223,282 requests, 1,584 watches and 1,040 spells of forwarding. | Held. But all three **failed the check of Status**; see below. |
+| 5: an emptied replica answers nothing until it has caught up | Real processes, behind a narrow link. | **Broken**, and fixed: [B590](b590-borrowed-health.md). |
+| Hashes and health speak for one replica | The same. | **Broken**, and fixed: B590. |
+| 7: progress does not go back | Two hubs behind a switch. | **Broken**, and fixed: [B591](b591-progress-goes-back.md). |
+
+**Status.** Its revision was promised to be no older than any answer of that replica's. A forwarded answer is newer than the replica's state, and Status is how an operator sees that lag.
+So the promise in docs/etcd.md was narrowed, and the code was not changed.
+
+**A wrong guess.** Unequal delays alone were expected to expose a leader that ignores what it has released. Two runs with that bug planted were clean. On ordered links the acknowledgements
+reach the leader before the answers to its read's heartbeat, so it takes a cut link and a slow disk together.
+
+**Changed tests.** B435's test has the old load, seed and limit. The tests of tools now drop one warning of etcd's client, so they no longer notice that a call was passed on; exit codes and all other output are still compared.
+The tests of paused watches went with that mechanism.
+
+**Not tried.** `accept-risk` and forks on real processes. A removed or forked replica that is forwarding, beyond reading the code and the removals in the recorded runs. Writes of megabytes.
+The lab puts one fault on a replica at a time, so it skipped six faults while all links were delayed.
