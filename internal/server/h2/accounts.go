@@ -27,6 +27,7 @@ type account struct {
 	holder  share.Holder
 	cost    int          // of the call itself
 	source  *share.Limit // of that, or nil if it is within the connection's free allowance
+	payer   share.Holder // of that: holder, or the user that a stranger has proved to be
 	kept    int          // for the latest request that the handler has read
 	charged int          // to Limits.Bytes
 	stalls  int          // see expireStalled
@@ -55,6 +56,7 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 		c.holder = s.caller
 	}
 	s.holder, s.cost = c.holder, callBytes+2*headerBytes+s.method.HandlerBytes
+	s.payer = s.holder
 	free := freeCallBytes
 	if c.holder.Party == share.Strangers {
 		free = strangersFreeCallBytes
@@ -83,6 +85,27 @@ func (c *conn) mayRelease(m Method) bool {
 	return m.Releases || c.waiters > 0 && !m.Waits && !m.Streaming
 }
 
+// chargeKnownCaller moves the cost of a stranger's call to its caller, if that has become known. A relay learns of a token from
+// elsewhere only by the call's own answer, and such streams would fill the share that logins need. It needs the connection's mutex.
+func (s *Stream) chargeKnownCaller() {
+	if s.source == nil || s.payer.Party != share.Strangers {
+		return
+	}
+	c, source := s.conn, s.source
+	caller := c.server.limits.Identify(s.Values())
+	switch {
+	case caller.Party == share.Strangers:
+		return
+	case c.freeBytesUsed+s.cost <= freeCallBytes:
+		c.freeBytesUsed += s.cost
+		s.source = nil
+	case !source.Take(caller, int64(s.cost)):
+		return
+	}
+	source.Release(s.payer, int64(s.cost))
+	s.payer = caller
+}
+
 // discharge undoes admit. It needs the connection's mutex.
 func (s *Stream) discharge() {
 	if s.method.Waits {
@@ -94,7 +117,7 @@ func (s *Stream) discharge() {
 	if s.source == nil {
 		s.conn.freeBytesUsed -= s.cost
 	} else {
-		s.source.Release(s.holder, int64(s.cost))
+		s.source.Release(s.payer, int64(s.cost))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -356,5 +357,44 @@ func TestASlowReaderLeavesRoomForAnothersCostlyWrite(t *testing.T) {
 	}
 	if held := room.overdraft.Total(); held > limit/overdraftPart+2*cost {
 		t.Errorf("the overdraft holds %d bytes", held)
+	}
+}
+
+// A relay knows a token that was issued elsewhere only once a replica has accepted it, by when its stream has begun.
+func TestAStreamLeavesTheStrangersShareOnceItsCallerIsKnown(t *testing.T) {
+	for name, accepted := range map[string]bool{"accepted": true, "still a stranger": false} {
+		t.Run(name, func(t *testing.T) {
+			const streams = 40 // more than are free for a user
+			var known atomic.Bool
+			limits := testLimits
+			limits.Streams = streams
+			limits.Identify = func(ctx context.Context) share.Holder {
+				if known.Load() {
+					return identify(ctx)
+				}
+				return share.Holder{Party: share.Strangers}
+			}
+			f, s := start(t, limits, true), opening()
+			for i := range uint32(streams) {
+				s = s.openAs("a", 2*i+1, "/t/Hold").send(2*i+1, 0, 0)
+			}
+			roomOfStrangers := func() int64 {
+				stranger := share.Holder{Party: share.Strangers, Client: 1}
+				room := f.limits.Calls.TakeUpTo(stranger, f.limits.Calls.Capacity())
+				f.limits.Calls.Release(stranger, room)
+				return room
+			}
+			before := roomOfStrangers()
+			f.settle(t, s)
+			known.Store(accepted)
+			for range streams {
+				stream := <-f.held
+				defer stream.Finish(nil)
+				must(t, stream.Send(nil))
+			}
+			if after := roomOfStrangers(); (after == before) != accepted {
+				t.Errorf("strangers had room for %d bytes, and now for %d", before, after)
+			}
+		})
 	}
 }

@@ -432,6 +432,7 @@ func (s *Stream) queue(parts [][]byte) {
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
 	s.unsent = append(s.unsent, parts...)
 	s.unsentBytes += messageHeadBytes + length
+	s.chargeKnownCaller()
 	s.settle(0)
 	s.schedule()
 }
