@@ -17,6 +17,8 @@ const (
 	relaySilentAfter = 2 * time.Second
 	// lostRelayKept is how long a relay stays listed if its connection ended in silence, as a frozen one's may.
 	lostRelayKept = 5 * time.Minute
+	// sheddingPause is how long no relay sheds after one has left, which may have been the other endpoint of those it keeps out.
+	sheddingPause = 2 * time.Second
 	// maxRelays are listed. Further ones are served all the same.
 	maxRelays = 1024
 )
@@ -29,6 +31,7 @@ const (
 type relayList struct {
 	mu     sync.Mutex
 	relays map[uint64]listedRelay // by the number of the connection
+	leftAt time.Time              // when one was last heard to be stopping, or hung up
 }
 
 type listedRelay struct {
@@ -57,6 +60,9 @@ func (l *relayList) heard(connection uint64, report *api.RelayReport, now time.T
 	if l.relays == nil {
 		l.relays = map[uint64]listedRelay{}
 	}
+	if report.Stopping {
+		l.leftAt = now
+	}
 	_, known := l.relays[connection]
 	if !known {
 		maps.DeleteFunc(l.relays, func(_ uint64, old listedRelay) bool {
@@ -71,7 +77,12 @@ func (l *relayList) heard(connection uint64, report *api.RelayReport, now time.T
 func (l *relayList) closed(connection uint64, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r, known := l.relays[connection]; known && r.verdict(now) == api.RelaySilent && !r.report.Stopping {
+	r, known := l.relays[connection]
+	if !known {
+		return
+	}
+	l.leftAt = now
+	if r.verdict(now) == api.RelaySilent && !r.report.Stopping {
 		r.lost = true
 		l.relays[connection] = r
 	} else {
@@ -79,7 +90,8 @@ func (l *relayList) closed(connection uint64, now time.Time) {
 	}
 }
 
-// review forgets the relays that were lost long ago. It reports whether there are several, of which half at least are well.
+// review forgets the relays that were lost long ago. It reports whether there are several, of which half at least are well,
+// and none has just left.
 func (l *relayList) review(now time.Time) (toSpare bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,7 +108,7 @@ func (l *relayList) review(now time.Time) (toSpare bool) {
 			all++
 		}
 	}
-	return all > 1 && 2*well >= all
+	return all > 1 && 2*well >= all && now.Sub(l.leftAt) >= sheddingPause
 }
 
 // judged returns the reports by name, with their ages and verdicts.

@@ -9,7 +9,7 @@ import (
 
 func TestRelaysAreJudgedAndForgotten(t *testing.T) {
 	var l relayList
-	var now time.Time
+	now := time.Now()
 	expect := func(want string, wantSpare bool) {
 		t.Helper()
 		got, spare := "", l.review(now)
@@ -46,4 +46,34 @@ func TestANameCannotDrawOnATerminal(t *testing.T) {
 			r.Errorf("listed %v", listed)
 		}
 	})
+}
+
+func TestNoRelayShedsJustAfterAnotherHasLeft(t *testing.T) {
+	for name, leave := range map[string]func(*relayList, time.Time){
+		"killed":   func(l *relayList, now time.Time) { l.closed(3, now) },
+		"stopping": func(l *relayList, now time.Time) { l.heard(3, &api.RelayReport{Name: "c", Stopping: true}, now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var l relayList
+			mayShedAt := func(now time.Time) bool {
+				l.heard(1, &api.RelayReport{Name: "a", Starved: true}, now)
+				l.heard(2, &api.RelayReport{Name: "b"}, now)
+				return l.review(now)
+			}
+			now := time.Now()
+			l.heard(3, &api.RelayReport{Name: "c"}, now)
+			l.closed(4, now)
+			if !mayShedAt(now) {
+				t.Error("an ordinary client's leaving has stopped the shedding")
+			}
+			leave(&l, now)
+			if mayShedAt(now) {
+				t.Error("a still keeps out the clients whose other relay was c")
+			}
+			l.closed(3, now)
+			if !mayShedAt(now.Add(5 * time.Second)) {
+				t.Error("a does not shed again")
+			}
+		})
+	}
 }
