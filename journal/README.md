@@ -390,6 +390,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B591](b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.
 - [B553](b553-bursts-outrun-backup.md): a backup or a whole checkpoint could not outrun writes that came in bursts.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
+- [B620](b620-strangers-share-fills.md): a relay held only 1,642 watch streams with tokens from elsewhere, and then refused logins too.
+- [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.

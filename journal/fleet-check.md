@@ -43,6 +43,22 @@ By the code, and as documented, any user can pose as a relay. That grants no acc
 
 After both fixes, the watches, the flood, the freeze of 10.5 s and the simple tokens were run again, and held.
 
+## Starved relays, and tokens through restarts
+
+This was a second independent test, with a load average of up to 260.
+
+| Promise | Check | Result |
+|---|---|---|
+| 8: a starved relay serves a client that has no other | Both Go clients, connected before it shed | No put failed, in three runs |
+| And a newcomer on the same host | Five of each a second | **Still open,** as [B66](b66-slow-replica-refuses.md): 2 of 228 of etcd's timed out. None of ours did |
+| 6, 8: and one that it has sent away | Its other relay is killed | **[B621](b621-shed-clients-stranded.md)**, fixed |
+| A relay is enough for 5,000 clients | 3,000 watchers with tokens from elsewhere, and a restart | **[B620](b620-strangers-share-fills.md)**, fixed |
+| An unused token expires, and a revoked one dies | Never used, used once, and revoked while in use; at each replica and a relay, before and after restarts | All 48 puts were refused |
+| A token in use outlasts a rolling restart of the replicas | 48 clients with fixed tokens of 5 s: both Go clients, at one replica, three or a relay. Each replica was stopped, and then each killed. Again beside 20,000 watchers' tokens | No lease or watch was lost, and none of 73,867 reads failed |
+| An expired JWT does no worse than on etcd | A renewal and a watch on a new connection | etcd 3.7.4 refuses both too, so B257 and B259 stay closed |
+
+The tests that tokens in use changed are as strict, with JWTs where a token must expire. The exception was `TestStreamsAndWaitersOutliveTheirTokens`, which took any answer to a new call. It now requires success.
+
 ## Tests that had been changed
 
 | Test | Finding |
@@ -56,5 +72,5 @@ After both fixes, the watches, the flood, the freeze of 10.5 s and the simple to
 
 ## Not tried
 
-Users known by a certificate, JSON, and locks through a replica that forwards. A stranger or a removed member on the peer port, of which only the code was read. A starved relay's shedding.
+Users known by a certificate, JSON, and locks through a replica that forwards. A stranger or a removed member on the peer port, of which only the code was read.
 Broadcasts to much over 1,000 connections, where pacing begins. Whether each watch that ended as compacted had to.

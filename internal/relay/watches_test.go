@@ -210,8 +210,12 @@ func checkStreamsAndWaiters(t *testing.T, flag string) {
 	giveUp()
 	next(t, left, 1)
 
-	if _, err := pb.NewKVClient(conn).Range(old, &pb.RangeRequest{Key: []byte("k")}); token.IsJWT() && rpctypes.Error(err) != rpctypes.ErrInvalidAuthToken {
-		t.Errorf("a new call with the expired token: %v", err)
+	var want error // Its streams have kept a simple token alive.
+	if token.IsJWT() {
+		want = rpctypes.ErrInvalidAuthToken
+	}
+	if _, err := pb.NewKVClient(conn).Range(old, &pb.RangeRequest{Key: []byte("k")}); rpctypes.Error(err) != want {
+		t.Errorf("a new call with the old token got %v, and not %v", err, want)
 	}
 	check(cli.UserChangePassword(ctx, "root", "root"))
 	if resp, err := stream.Recv(); err == nil {
