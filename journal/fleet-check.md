@@ -57,7 +57,7 @@ This was a second independent test, with a load average of up to 260.
 | A token in use outlasts a rolling restart of the replicas | 48 clients with fixed tokens of 5 s: both Go clients, at one replica, three or a relay. Each replica was stopped, and then each killed. Again beside 20,000 watchers' tokens | No lease or watch was lost, and none of 73,867 reads failed |
 | An expired JWT does no worse than on etcd | A renewal and a watch on a new connection | etcd 3.7.4 refuses both too, so B257 and B259 stay closed |
 
-The tests that tokens in use changed are as strict, with JWTs where a token must expire. The exception was `TestStreamsAndWaitersOutliveTheirTokens`, which took any answer to a new call. It now requires success.
+The tests that tokens in use changed are as strict, with JWTs where a token must expire. The exception was `TestStreamsAndWaitersOutliveTheirTokens`, which took any answer to a new call. To require success at once failed: its only replica restarts, and refuses new calls until the relay renews its receipt. The test now waits for that, and the manual says so.
 
 ## Tests that had been changed
 

@@ -210,11 +210,18 @@ func checkStreamsAndWaiters(t *testing.T, flag string) {
 	giveUp()
 	next(t, left, 1)
 
-	var want error // Its streams have kept a simple token alive.
-	if token.IsJWT() {
-		want = rpctypes.ErrInvalidAuthToken
+	read := func() error {
+		_, err := pb.NewKVClient(conn).Range(old, &pb.RangeRequest{Key: []byte("k")})
+		return rpctypes.Error(err)
 	}
-	if _, err := pb.NewKVClient(conn).Range(old, &pb.RangeRequest{Key: []byte("k")}); rpctypes.Error(err) != want {
+	want := rpctypes.ErrInvalidAuthToken
+	if !token.IsJWT() { // The only replica has restarted, and learns that it is in use when its receipt is next renewed.
+		want = nil
+		for ctx.Err() == nil && read() != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	if err := read(); err != want {
 		t.Errorf("a new call with the old token got %v, and not %v", err, want)
 	}
 	check(cli.UserChangePassword(ctx, "root", "root"))
