@@ -161,6 +161,8 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		if d.Skipped == "" {
 			ruler.measure(&d, f.Span, injections[i].Onset, f.Kind.Restarts())
 			d.Received, d.LeaderChanges = c.during(&g.Meter, f.Start(), f.End())
+		} else if !c.maySkip(f) {
+			c.result.Unfinished = cmp.Or(c.result.Unfinished, fmt.Sprintf("at %g s, %s was skipped: %s", d.At, d.What, d.Skipped))
 		}
 		for _, took := range injections[i].ServingAgain {
 			d.ServingAgain = append(d.ServingAgain, meter.Millis(took))
@@ -171,6 +173,12 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	c.result.judge(c.Scenario.Expect)
 	c.recordCourse(&g.Meter, changesBefore)
 	return nil
+}
+
+// maySkip reports whether a run can pass without a fault: this machine cannot inject it, or the
+// schedule is random, and so crowds its faults on purpose.
+func (c *conductor) maySkip(f scenario.Fault) bool {
+	return c.cluster.Unavailable[f.Kind] != nil || c.Scenario.Random
 }
 
 // restore times the restoring of each backup. If one fails, the record is still worth checking.

@@ -3,14 +3,15 @@ package lab
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 )
 
-// runLab runs the real program's lab, which must pass.
-func runLab(t *testing.T, args ...string) (r Result, out []byte) {
+// labCommand builds the real program, and returns its `lab run`.
+func labCommand(t *testing.T, args ...string) *exec.Cmd {
 	if testing.Short() {
 		t.Skip("it takes up to a minute")
 	}
@@ -18,7 +19,12 @@ func runLab(t *testing.T, args ...string) (r Result, out []byte) {
 	if out, err := exec.Command("go", "build", "-o", program, "../../../cmd/steadyhand").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "run"}, args...)...)
+	return exec.CommandContext(t.Context(), program, append([]string{"lab", "run"}, args...)...)
+}
+
+// runLab runs the real program's lab, which must pass.
+func runLab(t *testing.T, args ...string) (r Result, out []byte) {
+	cmd := labCommand(t, args...)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
@@ -60,5 +66,19 @@ func TestTheLargeStateScenarioTimesEachStep(t *testing.T) {
 	}
 	if restart, rebuild := r.Faults[1], r.Faults[2]; len(restart.ServingAgain) != 1 || len(rebuild.ServingAgain) != 1 {
 		t.Errorf("it did not time a restart and a rebuild\n%s", out)
+	}
+}
+
+func TestARunFailsIfOneOfItsStepsFindsNoFreeReplica(t *testing.T) {
+	const crowded = `{"seconds": 5, "replicas": 3, "clients": 5, "rate": 50, "keys": 100, "mix": {"put": 1}, "faults": [
+		{"at_s": 1, "for_s": 4, "kind": "kill", "target": "all"},
+		{"at_s": 3, "for_s": 0.1, "kind": "wipe", "target": "follower"}]}`
+	path := filepath.Join(t.TempDir(), "crowded.json")
+	if err := os.WriteFile(path, []byte(crowded), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	out, err := labCommand(t, path, "--logs", t.TempDir()).CombinedOutput()
+	if err == nil || !bytes.Contains(out, []byte("was skipped: too few replicas are free")) {
+		t.Errorf("want a failure that names the skipped step, but got %v\n%s", err, out)
 	}
 }

@@ -43,7 +43,7 @@ type Result struct {
 	WholeAgain    float64       `json:"whole_again"`
 	Crashes       int           `json:"crashes"`
 	Stuck         []string      `json:"stuck,omitempty"`      // replicas that did not come back by themselves
-	Unfinished    string        `json:"unfinished,omitempty"` // why the read-back or the comparison could not be done
+	Unfinished    string        `json:"unfinished,omitempty"` // why a step, the read-back or the comparison could not be done
 
 	Reach *Reach `json:"watch_reach,omitempty"`
 	Creep *Creep `json:"creep,omitempty"`
