@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -28,10 +29,11 @@ type loader struct {
 	failure error // the goroutine's: the first since the last Settle
 }
 
-// A loadStep has one of its fields set.
+// A loadStep is a chunk, an entry, or a request to settle.
 type loadStep struct {
 	chunk   *loadedChunk
 	entry   *raftpb.Entry
+	decoded *wire.Entry // of entry
 	settled chan error
 }
 
@@ -67,7 +69,7 @@ func (l *loader) perform(step loadStep) {
 		l.failure = nil
 	case l.failure != nil:
 	case step.entry != nil:
-		l.machine.ApplyEntry(step.entry)
+		replica.Replay(l.store, step.entry, step.decoded)
 	default:
 		_, _, l.failure = l.store.ImportParsed(&step.chunk.Parsed)
 		select {
@@ -94,7 +96,7 @@ func (l *loader) Import(data []byte) error {
 }
 
 func (l *loader) ApplyEntry(e *raftpb.Entry) {
-	l.steps.Put(loadStep{entry: e}, len(e.GetData())+eventOverhead)
+	l.steps.Put(loadStep{entry: e, decoded: replica.DecodeEntry(e)}, len(e.GetData())+eventOverhead)
 	l.loaded(len(e.GetData()))
 }
 

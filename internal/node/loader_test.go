@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -66,5 +67,28 @@ func TestTheLoaderKeepsTheFilesBeforeOneThatDoesNotFit(t *testing.T) {
 	}
 	if !loaded.Whole() || loaded.Hash() != hashes[1] {
 		t.Error("the store is not as the second file left it")
+	}
+}
+
+// A new leader's entry is empty, and one that cannot be decoded is applied as if it were.
+func TestTheLoaderReplaysEveryKindOfEntry(t *testing.T) {
+	body, err := proto.Marshal(&pb.PutRequest{Key: []byte("key"), Value: []byte("value")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	put, err := proto.Marshal(&wire.Entry{Batches: []*wire.Batch{{Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaded := store.New()
+	defer loaded.Close()
+	before := loaded.Revision()
+	l := newLoader(loaded, func(int) {})
+	for i, data := range [][]byte{nil, put, {0xff}, put, nil} {
+		l.ApplyEntry(&raftpb.Entry{Index: new(uint64(i + 1)), Term: new(uint64(7)), Data: data})
+	}
+	l.close()
+	if index, term := loaded.Applied(); index != 5 || term != 7 || loaded.Revision() != before+2 {
+		t.Errorf("it ends at entry %d of term %d with %d puts, want 5, 7 and 2", index, term, loaded.Revision()-before)
 	}
 }

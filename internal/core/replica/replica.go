@@ -313,8 +313,11 @@ func (m machine) Import(chunk []byte) error {
 	return err
 }
 
-func (m machine) ApplyEntry(e *raftpb.Entry) {
-	m.Apply(e.GetIndex(), e.GetTerm(), decodeEntry(e), nil)
-	for m.Tidy(state.TidyBudget) {
+func (m machine) ApplyEntry(e *raftpb.Entry) { Replay(m.Store, e, decodeEntry(e)) }
+
+// Replay applies an entry of a recovered log, given what DecodeEntry made of it.
+func Replay(st *store.Store, e *raftpb.Entry, decoded *wire.Entry) {
+	st.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
+	for st.Tidy(state.TidyBudget) {
 	}
 }
