@@ -30,3 +30,15 @@ The scenario has reported the workers' own pauses since.
 At 130 s the machine was half idle. By then the replicas had averaged 7 cores, the relays 4 and the workers 6 to 7, and the workers' memory suggests that about two thirds had joined.
 The cause is not known. Next: print the rate of joining, and profile a replica and a relay. Suspects are the 16 logins that a relay may have at each replica, the two receipts that each token renews every 10 s
 with so short a `--token-ttl`, and renewals, which share a set only under one credential.
+
+**An independent test** found [B620](b620-strangers-share-fills.md), which refused watches once about 7,000 workers had joined two relays. That is as many to a relay as 28,000 on eight, so it fits, but the full size has not been run since.
+Nothing in the profiles stood out as growing faster than the workers. With the fix, `--workers 8000 --relays 2 --replicas 3` joined, and then **failed both runs**, with a load average of over 100:
+
+| Run | Joined after | Failed calls | Lost leases | Broken watches | Longest pause of the workers |
+|---|---|---|---|---|---|
+| Beside other tests | 118 s | 4,994 of 72,843 | 2,469 | 0 | 2.4 s |
+| Profiled | 29 s | 249 of 46,629 | 0 | 0 | 1.8 s |
+
+In the second no stream was refused. Around the restarts the two processes of workers used 4.2 cores, a relay 0.6 and each replica 0.5. The first error was a connection closed after its goodbye:
+a stopping relay waits only `closeGrace`, 1 s, for its last clients. A longer wait was not tried, and would keep a client with no other endpoint waiting for any frozen one.
+That the workers' lack of CPU explains the rest is likely, but not proven.
