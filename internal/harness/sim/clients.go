@@ -49,6 +49,8 @@ const (
 	// A native client asks again after silence, and after a refusal.
 	silenceRetry = 500 * time.Millisecond
 	refusalRetry = 20 * time.Millisecond
+	// After randomCopies of one request it asks the machines in turn, since chance may keep missing the only member.
+	randomCopies = 48
 	// stockTimeout is when a stock client gives up.
 	stockTimeout = 2 * time.Second
 	// callOverhead is what the replica's limits count for a call beside its body.
@@ -155,7 +157,7 @@ func (cs *clients) attempt(r *request) {
 	s := r.session
 	if s.shuns(s.home) {
 		cs.c.Reached["client moved by a verdict"]++
-		cs.move(s)
+		cs.move(r)
 	}
 	r.copies++
 	cs.send(r, s.home)
@@ -170,7 +172,7 @@ func (cs *clients) retryAfter(d time.Duration, r *request, from *Machine) {
 			return
 		}
 		if r.session.home == from {
-			cs.move(r.session)
+			cs.move(r)
 		}
 		cs.attempt(r)
 	})
@@ -194,7 +196,8 @@ func (m *Machine) countsAsVoter(other *Machine) bool {
 	return slices.ContainsFunc(m.Status().Members, func(member service.Member) bool { return member.ID == other.id && !member.Learner })
 }
 
-func (cs *clients) move(s *session) {
+func (cs *clients) move(r *request) {
+	s := r.session
 	known := cs.c.Machines
 	if cs.load.FollowsMembers {
 		known = slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool {
@@ -204,6 +207,12 @@ func (cs *clients) move(s *session) {
 	others := slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool { return m == s.home || s.shuns(m) })
 	if len(others) == 0 {
 		others = known
+	}
+	if r.copies >= randomCopies {
+		next := slices.IndexFunc(others, func(m *Machine) bool { return m.index > s.home.index })
+		s.standby = s.home
+		s.home = others[max(next, 0)]
+		return
 	}
 	order := cs.c.rand.Perm(len(others))
 	s.home, s.standby = others[order[0]], others[order[len(order)-1]]
