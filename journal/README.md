@@ -382,6 +382,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B510](b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
 - [B435](b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
+- [B436](b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
+- [B438](b438-client-misses-only-member.md): a simulated client never asked the only member.
 - [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
 - [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.

@@ -175,6 +175,12 @@ type controlAccount struct {
 	charged int
 }
 
+// newControlLimit bounds all unsent acknowledgements and refusals. They are not counted with the messages,
+// since a client is owed refusals just when its share of those is full.
+func newControlLimit(messages *share.Limit) *share.Limit {
+	return share.NewLimit(min(messages.Capacity()/4, 8*maxControlBytes))
+}
+
 // chargeControl reports whether the connection may go on owing its client so many frames. It needs c.mu.
 func (c *conn) chargeControl() bool {
 	account := &c.controlAccount
@@ -185,7 +191,7 @@ func (c *conn) chargeControl() bool {
 	if account.charged == 0 {
 		account.holder = c.holder
 	}
-	if len(c.control) > maxControlBytes || !c.server.limits.Bytes.Take(account.holder, int64(more)) {
+	if len(c.control) > maxControlBytes || !c.server.control.Take(account.holder, int64(more)) {
 		return false
 	}
 	account.charged += more
@@ -195,7 +201,7 @@ func (c *conn) chargeControl() bool {
 // dischargeControl follows the emptying of c.control. It needs c.mu.
 func (c *conn) dischargeControl() {
 	if account := &c.controlAccount; account.charged > 0 {
-		c.server.limits.Bytes.Release(account.holder, int64(account.charged))
+		c.server.control.Release(account.holder, int64(account.charged))
 		account.charged = 0
 	}
 }

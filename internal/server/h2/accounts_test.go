@@ -286,6 +286,30 @@ func TestUnreadAcknowledgementsShareALimit(t *testing.T) {
 	})
 }
 
+func TestAClientWhoseShareIsFullMayStillBeOwedFrames(t *testing.T) {
+	limits := testLimits
+	limits.Bytes = share.NewLimit(1 << 20)
+	bubbled(t, limits, func(t *testing.T, f *fixture) {
+		limits.Bytes.Force(share.Holder{}, limits.Bytes.Capacity())
+		defer limits.Bytes.Release(share.Holder{}, limits.Bytes.Capacity())
+		s := opening()
+		for len(s) < 8*controlStepBytes {
+			s = s.ping("are you?")
+		}
+		c := f.pipe(s)
+		synctest.Wait()
+		must(t, c.SetReadDeadline(time.Now().Add(time.Second)))
+		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+			if frame.Header().Type == http2.FrameGoAway {
+				t.Errorf("the client got %v", frame)
+			}
+		}
+		if f.Conns() != 1 {
+			t.Error("the connection was closed")
+		}
+	})
+}
+
 func TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted(t *testing.T) {
 	const length = 12 << 10
 	limits := testLimits

@@ -100,6 +100,7 @@ func (s Socket) Discard() {
 type Server struct {
 	methods map[string]Method
 	limits  Limits
+	control *share.Limit // see newControlLimit
 
 	stop       context.CancelFunc
 	running    sync.WaitGroup // the goroutines that read and write, but for the shards'
@@ -127,6 +128,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		methods: methods, limits: limits, shards: poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush),
 		conns: map[*conn]struct{}{}, drained: make(chan struct{}), unsettled: unsettled{conns: map[*conn]struct{}{}},
 	}
+	s.control = newControlLimit(limits.Bytes)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
 	s.running.Go(func() { s.expireStalled(ctx) })
