@@ -471,3 +471,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [Forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
 - [B530](b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
 - [Idle and width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
+- [B437](b437-slow-donor.md): a copy never ended if a piece was slow to make.

@@ -139,9 +139,9 @@ func (d *Donor) export(s *outStream) {
 
 func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 	d.exporting = false
+	superseded := s.to.served != s // It is still answered, which tells the receiver that it gave up too soon.
 	switch _, sound := d.source.Applied(); {
-	case s.to.served != s:
-	case run.Err != nil || !sound:
+	case superseded || run.Err != nil || !sound:
 		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
 	default:
 		for _, chunk := range run.Chunks {

@@ -25,6 +25,7 @@ type Fetcher struct {
 	// patience is how long a donor may be silent, if that is longer than its path calls for. It follows the
 	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
 	patience, tiedPatience time.Duration
+	grace                  grace
 }
 
 // An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the
@@ -67,6 +68,7 @@ func (f *Fetcher) stepEntries(v *View) {
 	if v.Leading || (follows && v.Commit >= v.Leader.Report.Applied) {
 		f.copy.installed = false
 		f.patience = 0
+		f.grace = grace{}
 	}
 	switch {
 	case v.Leading || v.Diverged || follows:

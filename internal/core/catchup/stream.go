@@ -10,7 +10,7 @@ import (
 // follows the path, as far as it has room. It gives a stream up when no bytes come, and never because a piece is long.
 
 const (
-	// maxSilence is the longest that a donor is awaited, however often donors have been silent.
+	// maxSilence is the longest that a donor is awaited, however often donors have been silent, unless the grace is longer.
 	maxSilence = 10 * time.Second
 	// fetchBackoff is the pause after a donor had nothing, or nothing more, to give.
 	fetchBackoff = 10 * time.Millisecond
@@ -108,7 +108,7 @@ func (f *Fetcher) reviewDonor(v *View) {
 			f.tiedPatience = f.patience // or the same silence could cut every attempt short
 		}
 		f.abandonStream(v)
-	case !hidden && f.worthLeaving(v):
+	case !hidden && f.worthLeaving(v) && f.host.Due(s.openedAt+f.grace.lasts):
 		f.abandonStream(v)
 	case f.probe.better != nil && s.outstanding() == 0 && f.copy.jobs == 0:
 		f.closeStream(v.Now)
@@ -118,6 +118,9 @@ func (f *Fetcher) reviewDonor(v *View) {
 
 func (f *Fetcher) abandonStream(v *View) {
 	f.copy.course.abandoned++
+	if f.stream.nextPiece == 0 || f.copy.tied() {
+		f.grace.noteWasted(f.stream.number)
+	}
 	f.closeStream(v.Now)
 	f.donor = f.nextDonor(v)
 }
@@ -128,7 +131,7 @@ func (f *Fetcher) deadline() time.Duration {
 	if f.copy.tied() {
 		patience = max(patience, f.tiedPatience)
 	}
-	return f.stream.heardAt + min(patience, maxSilence)
+	return f.stream.heardAt + max(min(patience, maxSilence), f.grace.lasts)
 }
 
 func (f *Fetcher) openStream(v *View) {
@@ -191,6 +194,7 @@ func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s := &f.stream
 	f.Arriving(from, v.Now)
+	f.grace.notePiece(piece.Fetch, s.number, from.Path.Patience())
 	if !s.open || from != f.donor || piece.Fetch != s.number || piece.Number < s.nextPiece {
 		return false
 	}
