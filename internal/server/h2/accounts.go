@@ -169,7 +169,7 @@ func (s *Stream) settleAt(requests, more int) bool {
 	return true
 }
 
-// A controlAccount is what a connection's control frames hold of Limits.Bytes.
+// A controlAccount is what a connection's control frames hold of the server's limit on those.
 type controlAccount struct {
 	holder  share.Holder
 	charged int

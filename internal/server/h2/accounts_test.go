@@ -280,7 +280,7 @@ func TestUnreadAcknowledgementsShareALimit(t *testing.T) {
 			held += len(c.control)
 			c.mu.Unlock()
 		}
-		if held > limit+connections*2*controlStepBytes {
+		if held > limit/4+connections*2*controlStepBytes {
 			t.Errorf("%d bytes are held, with a limit of %d", held, limit)
 		}
 	})
