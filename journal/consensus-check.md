@@ -21,7 +21,8 @@ The recorder is not part of the project.
 | 7: progress does not go back | Two hubs behind a switch. | **Broken**, and fixed: [B591](b591-progress-goes-back.md). |
 
 **Status.** Its revision was promised to be no older than any answer of that replica's. A forwarded answer is newer than the replica's state, and Status is how an operator sees that lag.
-So the promise in docs/etcd.md was narrowed, and the code was not changed.
+At first the promise in docs/etcd.md was narrowed, which was the wrong way round. It is back (B439): Status's revision counts forwarded answers, and its applied index and `steadyhand status` show the lag.
+The test is `forward.TestStatusIsNoOlderThanAForwardedAnswer`.
 
 **A wrong guess.** Unequal delays alone were expected to expose a leader that ignores what it has released. Two runs with that bug planted were clean. On ordered links the acknowledgements
 reach the leader before the answers to its read's heartbeat, so it takes a cut link and a slow disk together.

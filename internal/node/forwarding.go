@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -33,6 +34,10 @@ func asksAboutThisReplica(op api.Op) bool {
 
 func (f forwarding) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	return f.forwarder.OpenWatch(sink, credential, holder)
+}
+
+func (f forwarding) FreshStatus(ctx context.Context) *service.Status {
+	return f.forwarder.FreshStatus(ctx)
 }
 
 func (n *node) newForwarder() *forward.Switch {

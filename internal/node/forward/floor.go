@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // A floor is the highest revision that the Switch's clients have been shown, by any source.
@@ -19,6 +21,14 @@ func (f *floor) raise(to int64) {
 	for was := f.get(); was < to; was = f.get() {
 		f.revision.CompareAndSwap(was, to)
 	}
+}
+
+// FreshStatus is the replica's, with a revision no older than any forwarded answer. Its indexes show the lag.
+func (s *Switch) FreshStatus(ctx context.Context) *service.Status {
+	shown := s.floor.get()
+	status := *s.cfg.Replica.FreshStatus(ctx)
+	status.Revision = max(status.Revision, shown)
+	return &status
 }
 
 // linearizable returns the body of a serializable read as that of a linearizable one. For any other command it returns nil.

@@ -70,6 +70,20 @@ func TestASerializableReadIsNoOlderThanAForwardedEvent(t *testing.T) {
 	}
 }
 
+func TestStatusIsNoOlderThanAForwardedAnswer(t *testing.T) {
+	r := newRig(t)
+	r.replica.status.Revision = 5
+	r.replica.status.Applied = 50
+	r.setBehind(true)
+	r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, 9)
+	if got := r.FreshStatus(t.Context()); got.Revision != 9 || got.Applied != 50 {
+		t.Errorf("revision %d at index %d, want 9 at 50", got.Revision, got.Applied)
+	}
+	if own := r.replica.status.Revision; own != 5 {
+		t.Errorf("the replica's own status was changed to revision %d", own)
+	}
+}
+
 // A retry of a write gets its first result, at that revision.
 func TestAWriteWithAnOldResultIsNotRunAgain(t *testing.T) {
 	r := newRig(t)
