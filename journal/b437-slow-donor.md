@@ -15,6 +15,7 @@ No size limit is involved: a lane that is not full takes a message of any size, 
 Now no stream is abandoned within a grace. That is zero until a fruitless stream is answered after it was given up, then doubles
 each time that happens, and is forgotten once the replica has caught up. A donor answers a superseded export with an empty piece,
 so that the fetcher learns of it. To double at every abandonment would be simpler, but a long partition would then leave a long wait.
+It applies only to copies of the state: for the log it let a pause lengthen the wait, which a test forbids.
 The cost: a donor that dies later in that catch-up is awaited for the grace.
 
 In one run of the first test afterwards, at a load of 60 on 32 cores, the copy took 6 s and abandoned 5 of 8 fetches. The test still failed:

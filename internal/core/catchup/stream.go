@@ -118,7 +118,8 @@ func (f *Fetcher) reviewDonor(v *View) {
 
 func (f *Fetcher) abandonStream(v *View) {
 	f.copy.course.abandoned++
-	if f.stream.nextPiece == 0 || f.copy.tied() {
+	fruitless := f.stream.nextPiece == 0 || f.copy.tied()
+	if fruitless && f.Copying() { // Only chunks of state take long to make.
 		f.grace.noteWasted(f.stream.number)
 	}
 	f.closeStream(v.Now)
