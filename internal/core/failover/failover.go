@@ -20,8 +20,10 @@ const (
 	noiseFactor = 2.5
 	// A leader with a small CPU quota is silent for most of every 100 ms, so leeway adds nothing beyond starvedSilence.
 	starvedSilence = 75 * time.Millisecond
-	// grossSilence ends any leader's term, whatever the noise and the budget.
-	grossSilence = 150 * time.Millisecond
+	// grossSilence ends any leader's term, whatever the noise and the budget. But a large write that stops every replica
+	// for longer would end the next term too, so after one change it may excuse up to longWriteSilence.
+	grossSilence     = 150 * time.Millisecond
+	longWriteSilence = time.Second
 
 	// One long pause draws a verdict, which its backlog then keeps up for a while. So a verdict must
 	// outlast proofFactor normal pauses. On quiet machines that is next to no time.
@@ -76,6 +78,8 @@ type Evidence struct {
 	Silence, Noise time.Duration
 	// RarePause is a silence that these machines have now and then, too seldom for the noise to show it.
 	RarePause time.Duration
+	// LongWritePause is how long its peers have lately paused, if it is sending a large write.
+	LongWritePause time.Duration
 	// Leeway is the further silence that the distance between the replicas allows. It is zero within a rack.
 	Leeway time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
@@ -150,7 +154,11 @@ func (p *Policy) advance(now time.Duration) {
 func (p *Policy) SilenceLimit(e Evidence) time.Duration {
 	normal := time.Duration(noiseFactor * float64(min(e.Noise, grossSilence)))
 	limit := minSilence<<p.spent + normal
-	return min(max(e.RarePause, limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
+	limit = min(max(e.RarePause, limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
+	if p.spent == 0 {
+		return limit
+	}
+	return max(limit, min(time.Duration(noiseFactor*float64(e.LongWritePause)), longWriteSilence))
 }
 
 // Decide returns why the leader should go now, if it should.

@@ -45,6 +45,9 @@ func (r *Replacer) evidence() failover.Evidence {
 		NoLongWrite: r.view.NoLongWrite,
 	}
 	e.SlowFor, _ = h.Spell(leader, now)
+	if !e.NoLongWrite {
+		e.LongWritePause = h.Noise(now)
+	}
 	if h.AtSharedLimit(leader) {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		e.Slow = false
