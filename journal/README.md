@@ -8,6 +8,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
 - [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
+- [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
@@ -384,6 +385,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B435](b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
 - [B436](b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
 - [B438](b438-client-misses-only-member.md): a simulated client never asked the only member.
+- [B630](b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
 - [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
 - [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.

@@ -19,4 +19,4 @@ It applies only to copies of the state: for the log it let a pause lengthen the 
 The cost: a donor that dies later in that catch-up is awaited for the grace.
 
 In one run of the first test afterwards, at a load of 60 on 32 cores, the copy took 6 s and abandoned 5 of 8 fetches. The test still failed:
-a 10 MB put over gRPC got "request timed out" before the copy, as it had in the first log. That is not explained here.
+a 10 MB put over gRPC got "request timed out" before the copy, as it had in the first log. That was [B630](b630-large-write-stops-every-leader.md).
