@@ -32,3 +32,22 @@ The tests of paused watches went with that mechanism.
 
 **Not tried.** `accept-risk` and forks on real processes. A removed or forked replica that is forwarding, beyond reading the code and the removals in the recorded runs. Writes of megabytes.
 The lab puts one fault on a replica at a time, so it skipped six faults while all links were delayed.
+
+## Repeated after the last fixes
+
+Another tester, who wrote none of the fixes, made these runs on a busy machine. Each had three minutes of faults, but the last, which had one.
+The recorder's had five replicas and two relays. It has no TLS, so that run used `lab run random --seed 81403 --secure --rate 2000`.
+
+| Seed | Commit | Set-up | Requests | Result |
+|---|---|---|---|---|
+| 81401 | `a0abad05` | Users turned on and off, compaction, short history, changes of members | 285,348 | Held. |
+| 81402 | `71471a2b` | Large values and deletes, compaction, `--link-mbit 20` | 352,318 | **Broken**: 18 of 10,368 Status calls gave a revision older than an earlier answer (B439). The four that were printed fell in spells of forwarding. All else held. |
+| 81403 | `39faef61` | The lab, with TLS and a user | 614,524 records | No violation; 10 keys of 193 were undecided. 14,359 calls failed, under faults that at times took every replica. |
+| 81404 | `39faef61` | Large values and deletes, users, changes of members, `--link-mbit 20` | 336,765 | Held, but with the check of Status eased to the narrowed promise, so it says nothing of B439. That easing was discarded. |
+| 81402 | `ccb03aaa` | As before, with B439's fix and the original check | 341,125 | Held, with one spell of forwarding. |
+| 81405 | `b882d897` | Large values, compaction, `--link-mbit 20`; only resets and slow syncs | 123,168 | Held, with two spells of forwarding. |
+
+Three spells are thin evidence for B439 beside its own test. Only the last run has B437's final form, and it emptied no disk.
+
+**B438's changed client.** With the old choice, none of seed 470's 97 copies went to the only member, though it led and no verdict hid it. Now it answers the first that it gets, the 50th.
+The limit, the seed and the checks are the same, so the test is as strict.
