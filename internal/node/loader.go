@@ -71,7 +71,7 @@ func (l *loader) perform(step loadStep) {
 	case step.entry != nil:
 		replica.Replay(l.store, step.entry, step.decoded)
 	default:
-		_, _, l.failure = l.store.ImportParsed(&step.chunk.Parsed)
+		_, _, l.failure = l.store.Importer().Add(&step.chunk.Parsed)
 		select {
 		case l.spare <- step.chunk:
 		default:

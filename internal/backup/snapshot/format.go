@@ -178,7 +178,7 @@ func (r *Reader) Load(st *store.Store) (Summary, error) {
 	final := false
 	parse := func(f *frame) error { return f.parsed.Parse(f.data()) }
 	build := func(f *frame) (err error) {
-		_, final, err = st.ImportParsed(&f.parsed)
+		_, final, err = st.Importer().Add(&f.parsed)
 		return err
 	}
 	summary, err := r.each(forChunks(parse), forChunks(build))

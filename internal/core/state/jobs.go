@@ -65,7 +65,7 @@ type Import struct {
 
 func (i *Import) run(l *Loop) {
 	l.assertImporting()
-	i.Next, i.Final, i.Err = l.store.Receive(i.Data)
+	i.Next, i.Final, i.Err = l.store.Importer().Receive(i.Data)
 }
 
 // A Sweep does a slice of the work that follows the final chunk.
@@ -77,7 +77,7 @@ type Sweep struct {
 
 func (s *Sweep) run(l *Loop) {
 	l.assertImporting()
-	s.Done, s.Err = l.store.FinishImport(sweepBudget)
+	s.Done, s.Err = l.store.Importer().Finish(sweepBudget)
 	s.After = l.Summary()
 }
 

@@ -75,7 +75,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis),
 
-		Whole: s.Whole(), Imported: s.Imported(), Swept: s.Swept(),
+		Whole: s.Whole(), Imported: s.Importer().Index(), Swept: s.Importer().Swept(),
 
 		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(),
 	}

@@ -111,7 +111,7 @@ func (s *Store) leaseIsFull(lease int64, old *record) bool {
 
 // ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.
 func (s *Store) ResultOf(c *api.Command) (_ Result, ran bool) {
-	if s.partial || c.Session == 0 {
+	if !s.Whole() || c.Session == 0 {
 		return Result{}, false
 	}
 	kept, owner, ran := s.sessions.ResultOf(c)

@@ -38,7 +38,7 @@ func (c *copier) takeChunk(g generator, donor *Store) (ended bool) {
 		return false
 	}
 	if err == nil {
-		c.at, _, err = c.Receive(chunk.Data)
+		c.at, _, err = c.Importer().Receive(chunk.Data)
 	}
 	c.file = append(c.file, chunk.Data)
 	for err == nil && chunk.Final && !ended {
@@ -46,7 +46,7 @@ func (c *copier) takeChunk(g generator, donor *Store) (ended bool) {
 			c.beginFile(true)
 			return false
 		}
-		ended, err = c.FinishImport(1 + g.pick(5))
+		ended, err = c.Importer().Finish(1 + g.pick(5))
 	}
 	if err != nil {
 		g.t.Fatal(err)
@@ -92,11 +92,11 @@ func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 			case !x.copying && g.oneIn(6), x.copying && g.oneIn(25):
 				x.beginFile(g.oneIn(4))
 			case x.copying && !other.copying && other.index >= x.leftAt:
-				before := x.Swept()
+				before := x.Importer().Swept()
 				if !x.takeChunk(g, other.Store) {
 					break
 				}
-				swept += int(x.Swept() - before)
+				swept += int(x.Importer().Swept() - before)
 				c.checkChain(x.chain, truth, keys)
 				audit(t, x.Store)
 				c.follow(x.Store, int(other.index-x.index))

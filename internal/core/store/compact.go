@@ -165,7 +165,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 	}
 	limit := s.tidyLimit()
 	s.batch = s.batch[:0]
-	if s.tidiedSeq < s.historySeq || s.partial {
+	if s.tidiedSeq < s.historySeq || !s.Whole() {
 		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			r := s.record(at)
 			if r.Rev > limit || r.Rev == limit && r.PrevRev == limit || r.Seq == s.heldSeq {

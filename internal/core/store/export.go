@@ -10,6 +10,17 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
+// An exporter turns a store into chunks, for any number of readers at once.
+//
+// Invariants:
+//   - It keeps nothing for a reader that is amid the records: the cursor says it all.
+//   - For one that has reached the small state it keeps a snapshot, which it may drop at any time.
+//   - It changes nothing that is replicated.
+type exporter struct {
+	from       *Store
+	unfinished []*smallExport // the least recently used first
+}
+
 // Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
 // that is 0), or more if one record or result needs it.
 //
@@ -18,9 +29,12 @@ import (
 // The call that reaches the newest record begins the rest of the state, and the importer ends with
 // exactly this store's state at that moment. Any other store, given a cursor from within that rest,
 // goes on with its own newer records instead. No cursor is too old: see sweep.go.
-func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) { return s.export(from, buf, false) }
+func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
+	return s.exporter.next(from, buf, false)
+}
 
-func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
+func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
+	s := x.from
 	at, detail := cursor{Seq: 1, Horizon: s.compacted}, cursorDetail{}
 	if len(from) != 0 {
 		var ok bool
@@ -30,10 +44,10 @@ func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	}
 	room := cmp.Or(cap(buf), defaultChunkBytes) - crc32.Size
 	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
-	if small := s.takeSmallExport(at, detail.small, lean); small != nil {
-		return s.exportTowards(small, b, room), nil
+	if small := x.takeSmall(at, detail.small, lean); small != nil {
+		return x.towards(small, b, room), nil
 	}
-	if s.partial || at.Index > s.index || at.Seq > s.nextSeq {
+	if !s.Whole() || at.Index > s.index || at.Seq > s.nextSeq {
 		return Chunk{}, ErrCursorAhead
 	}
 	if s.Deleting() {
@@ -50,10 +64,10 @@ func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
 		HistoryLimit: s.historyLimit,
 	}
-	if lean && s.mayEndEarly(at) {
-		small := s.beginSmallExport(h)
+	if lean && x.mayEndEarly(at) {
+		small := x.beginSmall(h)
 		small.next = at.Seq
-		c := s.exportTowards(small, b, room)
+		c := x.towards(small, b, room)
 		c.Current = true
 		return c, nil
 	}
@@ -70,12 +84,12 @@ func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	var c Chunk
 	switch {
 	case w.next == s.nextSeq && !s.Deleting():
-		c = s.endWithSmallState(b, h, s.beginSmallExport(h), room)
+		c = x.endWithSmallState(b, h, x.beginSmall(h), room)
 		c.Current = true
 	case at.Horizon == overtaken:
 		// The lists go round several times as fast as records are sent, by count and by size, so that
 		// the dead keys that the importer holds stay a fraction of its state.
-		list, listed := s.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*w.count+len(b)/256)
+		list, listed := x.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*w.count+len(b)/256)
 		b = codec.AppendBlob(codec.AppendNumbers(b, int64(listed)), list)
 		c = sealChunk(b, h, cursorDetail{listed: listed})
 	default:
@@ -85,27 +99,27 @@ func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	return c, nil
 }
 
-// exportTowards goes on with an export whose end is settled: any records that remain, and then the small state.
-func (s *Store) exportTowards(small *smallExport, b []byte, room int) (c Chunk) {
+// towards goes on with an export whose end is settled: any records that remain, and then the small state.
+func (x *exporter) towards(small *smallExport, b []byte, room int) (c Chunk) {
 	h := small.header
 	h.From = small.next
 	w := recordWriter{next: small.next, end: h.Next.Seq, omitUntil: small.revision}
-	b = w.appendRecords(s, b, room-chunkHeaderBytes)
+	b = w.appendRecords(x.from, b, room-chunkHeaderBytes)
 	h.RecordBytes = uint64(len(b) - chunkHeaderBytes)
 	h.Next.Seq = w.next
 	small.next = w.next
 	if small.hasRecordsLeft() {
-		s.keepSmallExport(small)
+		x.keepSmall(small)
 		c = sealChunk(b, h, cursorDetail{})
 	} else {
-		c = s.endWithSmallState(b, h, small, room)
+		c = x.endWithSmallState(b, h, small, room)
 	}
 	c.OmittedUntil = w.omittedUntil
 	return c
 }
 
 // endWithSmallState adds the next part of small to a chunk.
-func (s *Store) endWithSmallState(b []byte, h chunkHeader, small *smallExport, room int) Chunk {
+func (x *exporter) endWithSmallState(b []byte, h chunkHeader, small *smallExport, room int) Chunk {
 	if h.Next.Horizon == overtaken {
 		b = codec.AppendBlob(codec.AppendNumbers(b, 0), nil)
 	}
@@ -114,9 +128,9 @@ func (s *Store) endWithSmallState(b []byte, h chunkHeader, small *smallExport, r
 	b, h.Final = small.appendPart(b, room-room/16)
 	var detail cursorDetail
 	if h.Final {
-		s.sessions.EndExport(small.sessions)
+		x.from.sessions.EndExport(small.sessions)
 	} else {
-		s.keepSmallExport(small)
+		x.keepSmall(small)
 		detail.small = small.sent
 	}
 	return sealChunk(b, h, detail)

@@ -11,7 +11,9 @@ package store
 
 // ExportLean is Export with hollow records. It also need not outrun the writes: once its cursor is well
 // within the history, it settles on the present state as its end.
-func (s *Store) ExportLean(from Cursor, buf []byte) (Chunk, error) { return s.export(from, buf, true) }
+func (s *Store) ExportLean(from Cursor, buf []byte) (Chunk, error) {
+	return s.exporter.next(from, buf, true)
+}
 
 // LacksHistory reports whether a read or a watch could meet a hollow record.
 func (s *Store) LacksHistory() bool { return s.hollowUntil != 0 && s.hollowUntil >= s.compacted }
@@ -30,7 +32,8 @@ func (s *Store) DropHollowHistory() {
 func (s *Store) PastReads() uint64 { return s.pastReads }
 
 // mayEndEarly reports whether an export is likely to get from a cursor to the present before compaction does.
-func (s *Store) mayEndEarly(at cursor) bool {
+func (x *exporter) mayEndEarly(at cursor) bool {
+	s := x.from
 	inNewerHalf := at.Seq >= s.historySeq+(s.nextSeq-s.historySeq)/2
 	return inNewerHalf && at.Horizon != overtaken && !s.Deleting()
 }

@@ -44,7 +44,7 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 			case n == 6:
 				s.Tidy(1 + g.pick(30))
 			case !final:
-				chunk, err := s.export(at, make([]byte, 0, 100+g.pick(600)), !g.oneIn(10))
+				chunk, err := s.exporter.next(at, make([]byte, 0, 100+g.pick(600)), !g.oneIn(10))
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -167,7 +167,7 @@ func (s *Store) prefetchRenewals(user *auth.User, ids []int64) {
 // ResultOfRenewal is ResultOf for a renewal, which has run if the stamps of all its leases cover it.
 func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
 	user, refusal := s.auth.Identify(c.Credential)
-	if refusal != nil || c.Session == 0 || s.partial {
+	if refusal != nil || c.Session == 0 || !s.Whole() {
 		return Result{}, false
 	}
 	ids := service.AppendRenewed(nil, c.Body)

@@ -236,7 +236,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				}
 				if at = next; final {
 					finals++
-					if importer.imported.Horizon == overtaken {
+					if importer.importer.held.Horizon == overtaken {
 						sweeps++
 						missed += int(boolInt(!rewound))
 					}

@@ -80,7 +80,7 @@ func (r *Reading) Excess() int64 { return r.meter.excess() }
 // held for it pass their limit (see Tidy) it begins again, or fails with etcd's ErrCompacted if it
 // named a revision.
 func (r *Reading) Step(budget int) (res Result, done bool) {
-	if !r.done && (r.epoch != r.s.epoch || r.s.partial) {
+	if !r.done && (r.epoch != r.s.epoch || !r.s.Whole()) {
 		r.finish(Result{Err: api.ErrNotServing})
 	}
 	if !r.done && !r.started {

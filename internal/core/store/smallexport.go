@@ -44,11 +44,13 @@ func (p progress) after(part []byte) progress {
 	return progress{p.Bytes + uint64(len(part)), crc32.Update(p.Sum, castagnoli, part)}
 }
 
-func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
+func (x *exporter) beginSmall(h chunkHeader) *smallExport {
+	s := x.from
 	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport()}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leaseRecords()))
-	rest := s.alarms.export(s.exportRoster(s.exportDeletions(s.exportFloorsAndSkips(s.exportLineage(nil)))))
+	rest := x.appendFloorsAndSkips(s.exportLineage(nil))
+	rest = s.alarms.export(s.exportRoster(s.exportDeletions(rest)))
 	if s.auth != nil {
 		rest = codec.AppendNumbers(codec.AppendBlob(rest, s.auth.Encode()), int64(s.auth.History()), 0)
 	}
@@ -61,11 +63,11 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 	return e
 }
 
-// takeSmallExport returns the export that a cursor is in the middle of, or nil.
-func (s *Store) takeSmallExport(at cursor, held progress, lean bool) *smallExport {
+// takeSmall returns the export that a cursor is in the middle of, or nil.
+func (x *exporter) takeSmall(at cursor, held progress, lean bool) *smallExport {
 	// The history that an export ends with may have no gaps.
-	s.endSmallExports(func(e *smallExport) bool { return e.hasRecordsLeft() && e.next < s.historySeq })
-	i := slices.IndexFunc(s.smallExports, func(e *smallExport) bool {
+	x.endSmall(func(e *smallExport) bool { return e.hasRecordsLeft() && e.next < x.from.historySeq })
+	i := slices.IndexFunc(x.unfinished, func(e *smallExport) bool {
 		reached := e.header.Next
 		reached.Seq = e.next
 		return reached == at && e.sent == held && (lean || !e.hasRecordsLeft())
@@ -73,34 +75,41 @@ func (s *Store) takeSmallExport(at cursor, held progress, lean bool) *smallExpor
 	if i < 0 {
 		return nil
 	}
-	e := s.smallExports[i]
-	s.smallExports = slices.Delete(s.smallExports, i, i+1)
+	e := x.unfinished[i]
+	x.unfinished = slices.Delete(x.unfinished, i, i+1)
 	return e
 }
 
 func (e *smallExport) hasRecordsLeft() bool { return e.next < e.header.Next.Seq }
 
-// keepSmallExport holds an unfinished export until its next part is asked for.
-func (s *Store) keepSmallExport(e *smallExport) {
-	e.usedAt = s.clock
-	s.smallExports = append(s.smallExports, e)
-	if len(s.smallExports) > maxSmallExports {
-		oldest := s.smallExports[0]
-		s.endSmallExports(func(e *smallExport) bool { return e == oldest })
+// keepSmall holds an unfinished export until its next part is asked for.
+func (x *exporter) keepSmall(e *smallExport) {
+	e.usedAt = x.from.clock
+	x.unfinished = append(x.unfinished, e)
+	if len(x.unfinished) > maxSmallExports {
+		oldest := x.unfinished[0]
+		x.endSmall(func(e *smallExport) bool { return e == oldest })
 	}
 }
 
-func (s *Store) expireSmallExports(clock int64) {
-	s.endSmallExports(func(e *smallExport) bool { return clock-e.usedAt > smallExportIdleMillis })
+func (x *exporter) expire(clock int64) {
+	x.endSmall(func(e *smallExport) bool { return clock-e.usedAt > smallExportIdleMillis })
 }
 
-func (s *Store) endSmallExports(ends func(*smallExport) bool) {
-	for _, e := range s.smallExports {
+func (x *exporter) endSmall(ends func(*smallExport) bool) {
+	for _, e := range x.unfinished {
 		if ends(e) {
-			s.sessions.EndExport(e.sessions)
+			x.from.sessions.EndExport(e.sessions)
 		}
 	}
-	s.smallExports = slices.DeleteFunc(s.smallExports, ends)
+	x.unfinished = slices.DeleteFunc(x.unfinished, ends)
+}
+
+// willFree must be called before a record is freed.
+func (x *exporter) willFree(at ref) {
+	for _, e := range x.unfinished {
+		e.list.willFree(x.from.record(at))
+	}
 }
 
 // appendPart appends at least one byte, unless none is left.

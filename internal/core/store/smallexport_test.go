@@ -85,7 +85,7 @@ func TestTheSmallStateIsSentAsItWasWhileItChanges(t *testing.T) {
 			}
 			copies = slices.Delete(copies, i, i+1)
 		}
-		if n := len(from.smallExports) + from.sessions.Exports(); n != 0 {
+		if n := len(from.exporter.unfinished) + from.sessions.Exports(); n != 0 {
 			t.Fatalf("seed %d: %d finished exports are still kept", seed, n)
 		}
 	}
@@ -103,7 +103,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 		"another donor": func(*Store, Cursor) *Store { return fleetStore(t, 100, 50) },
 		"a lost part":   func(from *Store, at Cursor) *Store { part(from, at); return from },
 		"idleness": func(from *Store, _ Cursor) *Store {
-			from.expireSmallExports(from.clock + smallExportIdleMillis + 1)
+			from.exporter.expire(from.clock + smallExportIdleMillis + 1)
 			return from
 		},
 		"newer exports": func(from *Store, _ Cursor) *Store {
@@ -127,7 +127,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 		if transfer(t, from, to, again.Next, 400); to.Hash() != from.Hash() {
 			t.Errorf("%s: the states differ", name)
 		}
-		if from.sessions.Exports() != len(from.smallExports) {
+		if from.sessions.Exports() != len(from.exporter.unfinished) {
 			t.Errorf("%s: the sessions still follow an export that was dropped", name)
 		}
 	}
@@ -138,7 +138,7 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	chunk, _ := from.Export(nil, nil)
 	noneWithdrawable, _ := from.withdrawable.stage()(nil, 1)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes+len(noneWithdrawable))
-	newer := from.exportDeletions(from.exportFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
+	newer := from.exportDeletions(from.exporter.appendFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)
 	old = slices.Delete(old, at, at+len(newer))
 	var unstamped []byte
@@ -164,21 +164,21 @@ func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
 	var at Cursor
 	for part, final := 0, false; !final; part++ {
 		if part == 1 {
-			small := from.smallExports[0]
+			small := from.exporter.unfinished[0]
 			small.sent.Bytes += passed
-			at, to.arrived = small.header.cursorAfter(cursorDetail{small: small.sent}), small.sent
-			to.arriving = append(make([]byte, passed, passed+1<<20), to.arriving...)
+			at, to.importer.arrived = small.header.cursorAfter(cursorDetail{small: small.sent}), small.sent
+			to.importer.arriving = append(make([]byte, passed, passed+1<<20), to.importer.arriving...)
 		}
 		chunk, err := from.Export(at, make([]byte, 0, 4<<10))
 		if err == nil {
-			at, final, err = to.Receive(chunk.Data)
+			at, final, err = to.Importer().Receive(chunk.Data)
 		}
 		if err != nil {
 			t.Fatalf("part %d: %v", part, err)
 		}
 	}
-	to.ending.smallState = to.ending.smallState[passed:]
-	if done, err := to.FinishImport(1); !done || to.Hash() != from.Hash() {
+	to.importer.ending.smallState = to.importer.ending.smallState[passed:]
+	if done, err := to.Importer().Finish(1); !done || to.Hash() != from.Hash() {
 		t.Errorf("the import ended with another state: %v", err)
 	}
 }

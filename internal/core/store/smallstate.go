@@ -12,11 +12,12 @@ import (
 // sharesFormat is the first format of the state that has users' floors and skipped commands.
 const sharesFormat = 6
 
-func (s *Store) exportFloorsAndSkips(b []byte) []byte {
-	return s.skipped.export(s.sessions.AppendFloors(b))
+func (x *exporter) appendFloorsAndSkips(b []byte) []byte {
+	return x.from.skipped.export(x.from.sessions.AppendFloors(b))
 }
 
-func (s *Store) importFloorsAndSkips(d *codec.Decoder, format uint8) (ok bool) {
+func (m *Importer) restoreFloorsAndSkips(d *codec.Decoder, format uint8) (ok bool) {
+	s := m.into
 	s.skipped = nil
 	if format >= sharesFormat {
 		s.sessions.RestoreFloors(d)
@@ -25,7 +26,8 @@ func (s *Store) importFloorsAndSkips(d *codec.Decoder, format uint8) (ok bool) {
 	return !d.Short()
 }
 
-func (s *Store) importSmallState(data []byte, format uint8) error {
+func (m *Importer) restoreSmallState(data []byte, format uint8) error {
+	s := m.into
 	d := new(codec.NewDecoder(data))
 	s.withdrawable = restoreWithdrawableSet(d, format)
 	hash, index, term, rev := d.Uint(), d.Uint(), d.Uint(), d.Int()
@@ -33,7 +35,7 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.Int(), d.Int(), d.Uint()
 	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.Int(), d.Int(), d.Int(), d.Uint()
 
-	ok := s.importLeases(d, format) && s.sessions.Restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
+	ok := s.importLeases(d, format) && s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d, format) || d.Short() || len(d.Rest()) != 0 || rev < newest {

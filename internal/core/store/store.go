@@ -69,18 +69,12 @@ type Store struct {
 	markerBytes int64
 	written     int64      // about the size of an export of every record that this store has made
 	added       int64      // about the memory that commands have taken for records, ever
-	swept       int64      // keys removed by sweeps
 	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground
-	partial     bool
-	imported    cursor // what the store holds while it is partial
-	arriving    []byte // the parts of the small state, likewise
-	arrived     progress
-	sweeping    *sweep  // of a short list
-	ending      *ending // of an import whose final chunk has come
 
-	smallExports []*smallExport // unfinished, the least recently used first
+	exporter exporter
+	importer Importer
 
 	retention mvcc.Retention
 	responses responses
@@ -115,7 +109,6 @@ type Store struct {
 	decided   *wire.Change // of the entry being applied
 	response  []byte
 	batch     []ref
-	parsed    Parsed
 }
 
 // counters is the replicated state that is neither key, lease nor session.
@@ -170,6 +163,8 @@ func (s *Store) Reset() {
 		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions, retention: s.retention,
 	}
 	s.retention.Forget()
+	s.exporter = exporter{from: s}
+	s.importer = Importer{into: s}
 	s.resetTable()
 	s.leases = lease.NewTable(0)
 	s.sessions.Reset()
@@ -185,7 +180,7 @@ func (s *Store) Close() {
 // Apply runs a log entry, which may be nil, and reports each command's result to done, which
 // may be nil too. It keeps none of the entry's bytes. The store must be Whole.
 func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch, i int, r Result)) {
-	if s.partial {
+	if !s.Whole() {
 		panic("store: Apply during an import")
 	}
 	mark, e := splitMark(e)
@@ -287,7 +282,7 @@ func (s *Store) tick(t *wire.Tick) {
 	s.expireLeases(t)
 	s.noteRoom()
 	s.sessions.Expire(s.clock)
-	s.expireSmallExports(s.clock)
+	s.exporter.expire(s.clock)
 	s.trimTo(t.TrimTo)
 	s.retention.Tick(s.moment())
 }

@@ -111,12 +111,12 @@ func (w *listWriter) stage(t *table) func([]byte, int) ([]byte, bool) {
 }
 
 // shortList lists some of the records between two numbers, and returns where the next list starts.
-func (s *Store) shortList(after, end uint64, limit, most int) (list []byte, next uint64) {
+func (x *exporter) shortList(after, end uint64, limit, most int) (list []byte, next uint64) {
 	if after+1 >= end {
 		after = 0
 	}
-	w := listWriter{last: after, end: end, compacted: s.compacted}
-	list, done := w.appendItems(&s.table, binary.AppendUvarint(nil, after), limit, min(most, maxListedAtOnce))
+	w := listWriter{last: after, end: end, compacted: x.from.compacted}
+	list, done := w.appendItems(&x.from.table, binary.AppendUvarint(nil, after), limit, min(most, maxListedAtOnce))
 	if done {
 		return append(list, 0), 0
 	}
@@ -125,14 +125,9 @@ func (s *Store) shortList(after, end uint64, limit, most int) (list []byte, next
 
 // freeRecord removes a record, having told the exports that have yet to list it.
 func (s *Store) freeRecord(at ref) {
-	for _, e := range s.smallExports {
-		e.list.willFree(s.record(at))
-	}
+	s.exporter.willFree(at)
 	s.removeRecord(at)
 }
-
-// Swept counts the keys that imports have removed without a marker, since the last Reset.
-func (s *Store) Swept() int64 { return s.swept }
 
 // A sweep acts on a list, a slice at a time.
 type sweep struct {
@@ -157,9 +152,9 @@ func (w *sweep) readItem() {
 	w.item, w.needed = w.item+n/2, n%2 == 1
 }
 
-// sweepSome looks at about budget records and items, and reports whether the list is done. It
+// step looks at about budget records and items, and reports whether the list is done. It
 // leaves alone a key that Tidy has not finished with.
-func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
+func (w *sweep) step(s *Store, budget int) (done bool) {
 	if w.done {
 		return true
 	}
@@ -176,7 +171,7 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 		}
 		switch {
 		case seq >= s.tidiedSeq:
-			if s.missedDeletionBefore(s.record(at)) {
+			if missedDeletionBefore(s, s.record(at)) {
 				recreated = append(recreated, at)
 			}
 		case (seq < w.item || !w.needed) && s.record(at).Until == 0:
@@ -189,7 +184,7 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 		w.readItem() // to find where the list ends
 	}
 	for _, at := range s.batch {
-		s.removeKey(at)
+		s.importer.removeKey(at)
 	}
 	for _, at := range recreated {
 		s.removeRecord(s.record(at).Prev)
@@ -200,7 +195,7 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 
 // missedDeletionBefore reports whether r creates a key that seemed to exist still. The earlier
 // value must then go, or a read of the past would show it after its deletion.
-func (s *Store) missedDeletionBefore(r *record) bool {
+func missedDeletionBefore(s *Store, r *record) bool {
 	if r.Version != 1 || r.Prev == 0 {
 		return false
 	}
@@ -209,12 +204,13 @@ func (s *Store) missedDeletionBefore(r *record) bool {
 }
 
 // removeKey removes a key's only record, and so the key, without leaving a marker.
-func (s *Store) removeKey(at ref) {
+func (m *Importer) removeKey(at ref) {
+	s := m.into
 	r := s.record(at)
 	if r.Deleted() {
 		s.unlistMarker(r)
 	} else {
-		s.swept++
+		m.swept++
 		s.liveKeys--
 		s.liveBytes -= s.entry(r.Entry).Size() + r.Size()
 		s.liveHash -= r.Hash

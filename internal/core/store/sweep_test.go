@@ -147,12 +147,12 @@ func TestTheEndOfAnImportIsSliced(t *testing.T) {
 	}
 	tidy(from)
 	chunk, _ := from.Export(at, nil)
-	if _, final, err := to.Receive(chunk.Data); err != nil || !final {
+	if _, final, err := to.Importer().Receive(chunk.Data); err != nil || !final {
 		t.Fatalf("final %v, %v", final, err)
 	}
 	for !to.Whole() {
 		before := to.liveKeys
-		if _, err := to.FinishImport(budget); err != nil || before-to.liveKeys > budget+1 {
+		if _, err := to.Importer().Finish(budget); err != nil || before-to.liveKeys > budget+1 {
 			t.Fatalf("a slice removed %d keys: %v", before-to.liveKeys, err)
 		}
 	}
@@ -207,7 +207,7 @@ func BenchmarkSweep(b *testing.B) {
 		chunk, err := from.Export(at, make([]byte, 0, 256<<10))
 		listing, bytes = append(listing, time.Since(began)), bytes+len(chunk.Data)
 		if err == nil {
-			at, final, err = to.Receive(chunk.Data)
+			at, final, err = to.Importer().Receive(chunk.Data)
 		}
 		if err != nil {
 			b.Fatal(err)
@@ -215,7 +215,7 @@ func BenchmarkSweep(b *testing.B) {
 	}
 	for !to.Whole() {
 		began := time.Now()
-		if _, err := to.FinishImport(4096); err != nil {
+		if _, err := to.Importer().Finish(4096); err != nil {
 			b.Fatal(err)
 		}
 		sweeping = append(sweeping, time.Since(began))

@@ -137,12 +137,12 @@ func (s *Store) Written() int64 { return s.written }
 
 // Whole is false from an Import that is not final until one that is. Meanwhile the store can
 // only be imported into, tidied or reset.
-func (s *Store) Whole() bool { return !s.partial }
+func (s *Store) Whole() bool { return !s.importer.partial }
 
 // Cursor returns the cursor from which another store's export brings this one up to date.
 // It is empty if the store is not Whole.
 func (s *Store) Cursor() Cursor {
-	if s.partial {
+	if !s.Whole() {
 		return nil
 	}
 	return cursor{Seq: s.nextSeq, Index: s.index}.encode(cursorDetail{})
@@ -151,8 +151,8 @@ func (s *Store) Cursor() Cursor {
 // Rewind returns the cursor from which another store's export holds the whole state, as a base
 // checkpoint must, and also brings this store up to date in place, whether it is Whole or not.
 func (s *Store) Rewind() Cursor {
-	if s.nextSeq == 1 && !s.partial {
+	if s.nextSeq == 1 && s.Whole() {
 		return nil
 	}
-	return cursor{Seq: 1, Horizon: overtaken, Index: max(s.index, s.imported.Index)}.encode(cursorDetail{})
+	return cursor{Seq: 1, Horizon: overtaken, Index: max(s.index, s.importer.held.Index)}.encode(cursorDetail{})
 }
