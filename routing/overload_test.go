@@ -43,3 +43,29 @@ func TestClientsThatShareAProcessorRecoverFromTwoSlow(t *testing.T) {
 		t.Error("the clients kept themselves late")
 	}
 }
+
+// No verdict helps with a frozen relay, or with a path that only this client has lost.
+func TestAnOverloadedClientWithNoHedgesLeftLeavesOnlyAFrozenReplica(t *testing.T) {
+	const usual = 40 * ms
+	for _, frozen := range []bool{true, false} {
+		r := newRig()
+		r.tokens = 0
+		r.latency[Write] = median{value: usual, calm: 3 * ms, sampledAt: r.now}
+		began := r.now
+		var stuck Call[int]
+		r.Begin(&stuck, 1, Write, 0)
+		first, lookAt := r.Route(&stuck, began, nil)
+		for stuck.Copies() == 1 && lookAt < began+500*ms {
+			r.now = lookAt
+			_, lookAt = r.Route(&stuck, r.now, nil)
+			for _, e := range r.Plan(r.now).Ping {
+				if e != first || !frozen {
+					r.Heard(e, r.now+ms)
+				}
+			}
+		}
+		if hedged := stuck.Copies() > 1; hedged != frozen {
+			t.Errorf("frozen: %v; hedged within half a second: %v", frozen, hedged)
+		}
+	}
+}
