@@ -30,8 +30,7 @@ func newEagerWriter(conn net.Conn) *eagerWriter {
 	}
 	w := &eagerWriter{raw: raw}
 	w.attempt = func(fd uintptr) bool {
-		n, _ := syscall.Write(int(fd), w.bytes)
-		w.written = max(n, 0)
+		w.written = dial.Send(fd, w.bytes)
 		return true
 	}
 	return w

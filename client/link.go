@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 )
 
@@ -28,8 +30,8 @@ type link struct {
 	written  atomic.Int64       // of the batch that is being written
 
 	// Set before the link is ready. Only whoever set flushing may write.
-	conn   net.Conn // for reading
-	socket net.Conn // for writing; the same, or else beneath secure
+	input  io.Reader
+	socket net.Conn // for writing; beneath secure, if there is that
 	secure *tlsconn.Conn
 	eager  *eagerWriter
 
@@ -70,7 +72,7 @@ func (l *link) unreadFor(now time.Duration) (time.Duration, bool) {
 func (l *link) run(ctx context.Context) {
 	conn, err := l.endpoint.address.connect(ctx, l.router.dial)
 	if err == nil {
-		l.conn, l.socket = conn, conn
+		l.input, l.socket = dial.QuietReader(conn), conn
 		if l.secure, _ = conn.(*tlsconn.Conn); l.secure != nil {
 			l.socket = l.secure.Socket()
 		}
@@ -82,7 +84,7 @@ func (l *link) run(ctx context.Context) {
 
 // Read notes signs of life by bytes, so that one long frame does not pass for silence.
 func (l *link) Read(p []byte) (int, error) {
-	n, err := l.conn.Read(p)
+	n, err := l.input.Read(p)
 	l.received.Add(int64(n))
 	l.heard.Store(int64(time.Since(l.router.epoch)))
 	return n, err

@@ -51,7 +51,7 @@ func TestAClientThatIsBehindWithItsReadingDoesNotHedge(t *testing.T) {
 	}
 	awaitBothLinks((*link).ready)
 	gate.Lock()
-	awaitBothLinks(func(l *link) bool { return l.conn.(neglectedConn).atGate.Load() && l.eager.hasInput() })
+	awaitBothLinks(func(l *link) bool { return l.socket.(neglectedConn).atGate.Load() && l.eager.hasInput() })
 
 	wait := offer(cli, 1, 100*time.Millisecond, time.Minute)
 	copies := len(c.calls())
