@@ -202,9 +202,7 @@ func (r *router) noteResult(c *call) {
 
 // await sends c, and sleeps until it is done or stopped, with r.mu released.
 func (r *router) await(c *call) {
-	r.look(c, c.began)
-	r.scheduler.keepAgenda(c.began, time.Now())
-	r.schedulePlan(c.began)
+	r.start(c, c.began)
 	for cancelled := c.ctx.Done(); !c.done && c.stopped == nil; {
 		r.unlock()
 		select {

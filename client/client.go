@@ -48,13 +48,14 @@ const (
 // use. So do clientv3.NewKV, NewLease and NewWatcher, which therefore gain nothing from this package.
 // The configuration's DialOptions, keep-alive and retry settings apply to those connections alone.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
-	return newClient(cfg, options{dial: dialSocket})
+	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime})
 }
 
 // options are for tests and experiments.
 type options struct {
 	dial      dialFunc
 	noHedging bool
+	cpuTime   func() time.Duration // see pacer
 }
 
 func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {

@@ -52,6 +52,7 @@ type router struct {
 	callBytes      int     // of the calls' bodies
 	begunSinceSend uint32  // calls, renewals aside; see api.Request.HeldBack
 	scheduler      scheduler
+	pacer          pacer
 	bypass         *bypass
 	watches        map[uint64]*watch
 
@@ -91,6 +92,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	r.scheduler.due.run, r.rerouteDue.run = r.mind, r.rerouteOnTime
+	r.pacer.cpuTime = opts.cpuTime
 	r.reroute(r.epoch)
 	return r
 }

@@ -20,7 +20,9 @@ const (
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type scheduler struct {
 	due       deadline
-	restUntil time.Time // no appointment is kept before this
+	paced     *time.Timer // for the calls that the pacer holds; nil until it has held one
+	pacedAt   time.Time   // when that fires, or zero
+	restUntil time.Time   // no appointment is kept before this
 	agenda    agenda
 	nudged    []*call // to be looked at now; some may have ended
 	spare     []*call // the other list, for reuse
@@ -111,6 +113,75 @@ func (r *router) restIfBehind(now time.Time) {
 			r.scheduler.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
 			return
 		}
+	}
+}
+
+// start sends c's first copy, now or with the pacer's next packet. A lone call has nothing to wait for.
+func (r *router) start(c *call, now time.Time) {
+	until := r.pacer.add(c.id, r.floors[min(c.class, write)].value, now)
+	if now.Before(until) && len(r.calls) > 1 && !r.closed {
+		r.sendPacedAt(until, now)
+		return
+	}
+	r.sendPaced(now)
+	r.scheduler.keepAgenda(now, now)
+	r.schedulePlan(now)
+}
+
+// sendPacedAt keeps a goroutine for its timer, since a new one would grow its stack for every packet.
+func (r *router) sendPacedAt(at, now time.Time) {
+	m := &r.scheduler
+	switch {
+	case m.paced == nil:
+		m.paced = time.NewTimer(at.Sub(now))
+		r.readers.Go(r.sendPacedOnTime)
+	case m.pacedAt.IsZero() || at.Before(m.pacedAt):
+		m.paced.Reset(at.Sub(now))
+	default:
+		return
+	}
+	m.pacedAt = at
+}
+
+func (r *router) sendPacedOnTime() {
+	m := &r.scheduler
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-m.paced.C:
+		}
+		r.mu.Lock()
+		now := time.Now()
+		if !m.pacedAt.IsZero() {
+			r.sendPaced(now)
+		}
+		if len(m.nudged) == 0 && len(m.agenda) > 0 && m.agenda[0].at.After(m.due.at) {
+			m.due.cancel() // Its call has ended, and a new timer costs less than waking for nothing.
+		}
+		m.keepAgenda(now, now)
+		r.schedulePlan(now)
+		r.unlock()
+	}
+}
+
+// sendPaced looks at the calls that the pacer has held.
+func (r *router) sendPaced(now time.Time) {
+	if m := &r.scheduler; !m.pacedAt.IsZero() {
+		m.paced.Stop()
+		m.pacedAt = time.Time{}
+	}
+	sent := false
+	for _, id := range r.pacer.release(now) {
+		c := r.calls[id]
+		if c == nil {
+			continue
+		}
+		if sent {
+			c.route.Follow()
+		}
+		r.look(c, now)
+		sent = sent || c.route.Copies() > 0
 	}
 }
 

@@ -50,6 +50,7 @@ type Call[T any] struct {
 	kind        Kind
 	delay       time.Duration
 	bulky       bool
+	follows     bool          // see Follow
 	undelivered bool          // see NoteUpload
 	copies      []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
 	refusedBy   *Endpoint[T]
@@ -67,6 +68,9 @@ type sentCopy[T any] struct {
 
 // Copies returns how many copies of c are unanswered.
 func (c *Call[T]) Copies() int { return len(c.copies) }
+
+// Follow has c's next copy go where the last of any call went, if that is as good, so that they can share a packet.
+func (c *Call[T]) Follow() { c.follows = true }
 
 // A Guess describes a hedge whose only ground is that its call is late. The replica that receives it may know
 // better, and decline it.
@@ -303,6 +307,8 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 		return true
 	case a.suspect != b.suspect:
 		return b.suspect
+	case c.follows && (a == r.lastUsed || b == r.lastUsed):
+		return a == r.lastUsed
 	case r.load(a) != r.load(b):
 		return r.load(a) < r.load(b)
 	}
@@ -328,7 +334,7 @@ func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.to.outstanding++
 	r.lastUsed, s.to.usedAt = s.to, s.at
 	c.copies = append(c.copies, s)
-	c.undelivered = false
+	c.undelivered, c.follows = false, false
 	switch {
 	case c.kind == Costly:
 		return Never
