@@ -12,6 +12,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/harness/lab/cluster"
@@ -131,8 +132,9 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 			}
 		})
 	}
-	collectionsBefore := collections()
+	collectionsBefore, cpuBefore := collections(), ownCPU()
 	c.run(ctx, g, start, c.sample)
+	c.result.GeneratorCores = math.Round(100*(ownCPU()-cpuBefore).Seconds()/time.Since(start).Seconds()) / 100
 	c.result.Collections = collections() - collectionsBefore
 	c.sample()
 	c.summarizeUsage(time.Since(start))
@@ -192,6 +194,12 @@ func (c *conductor) restore(ctx context.Context) {
 		}
 		c.result.Backups = append(c.result.Backups, Backup{Bytes: b.Bytes, Save: meter.Millis(b.Took), Restore: meter.Millis(took)})
 	}
+}
+
+func ownCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for wrong arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // collections counts this process's garbage collections so far.

@@ -59,6 +59,13 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+func TestTheAnswersOfBareClientsAreChecked(t *testing.T) {
+	r, out := runLab(t, "peak-mixed", "--duration=4s", "--rate=1000", "--clients=3", "--keys=1000", "--replicas=3")
+	if r.Ops < 4000 || r.FencedWrites == 0 { // Only the load's own commands are fenced.
+		t.Errorf("too little was recorded\n%s", out)
+	}
+}
+
 func TestTheLargeStateScenarioTimesEachStep(t *testing.T) {
 	r, out := runLab(t, "large-state", "--duration=13s", "--rate=300", "--clients=20", "--keys=2000")
 	if len(r.Backups) != 1 || r.Backups[0].Bytes < r.Size.StateBytes || r.Backups[0].Restore == 0 || r.Size.StoredMiB == 0 {

@@ -121,7 +121,7 @@ func generatorHeapBytes(s *scenario.Scenario) int {
 		peak, commands = max(peak, s.RateAt(at)), commands+s.RateAt(at)
 	}
 	size, spare := min(peak*perCommandASecond, most), float64(memory.TotalMemory()/shareOfMachine)
-	if wholeRun := commands * perCommand; peak >= fullLoad && wholeRun <= spare {
+	if wholeRun := commands * perCommand; peak >= fullLoad && wholeRun <= spare && !s.Bare { // Bare clients have few stacks to scan.
 		size = max(size, wholeRun*float64(1+min(s.Retries, 1)))
 	}
 	if _, creeps := s.Creep(); creeps && size > most {

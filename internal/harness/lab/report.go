@@ -52,6 +52,8 @@ type Result struct {
 	Backups []Backup `json:"backups,omitempty"`
 
 	Expected []Expectation `json:"expected,omitempty"`
+	// GeneratorCores is what the clients used during the load.
+	GeneratorCores float64 `json:"generator_cores,omitempty"`
 	// Collections counts the generator's own during the load. Under overload, each can stop it for seconds.
 	Collections uint64 `json:"generator_collections,omitempty"`
 

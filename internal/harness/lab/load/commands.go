@@ -20,7 +20,7 @@ type caller struct {
 	*Generator
 	Client  *clientv3.Client
 	ctx     context.Context
-	timeout time.Duration // of one attempt
+	timeout time.Duration // of one attempt; 0 if the client has its own
 	resends int           // further attempts at a write, under the identity of the first
 	haste   time.Duration // if not 0, the first attempt is given up this soon
 }
@@ -88,9 +88,7 @@ func (c caller) attempt(o *checker.Op, request func(context.Context) error) (err
 		} else if n > 0 {
 			c.retries.Add(1)
 		}
-		once, cancel := context.WithTimeout(ctx, timeout)
-		err = request(once)
-		cancel()
+		err = within(ctx, timeout, request)
 		if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 			ctx, identified = client.WithIdentity(c.ctx, unknown.Identity), true
 		} else if !errors.Is(err, context.DeadlineExceeded) {
@@ -106,6 +104,15 @@ func (c caller) attempt(o *checker.Op, request func(context.Context) error) (err
 		o.Outcome = checker.Unknown
 	}
 	return err
+}
+
+func within(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {
+	if timeout == 0 {
+		return request(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return request(ctx)
 }
 
 // remember keeps a key's latest mod revision, for the next comparison to expect.

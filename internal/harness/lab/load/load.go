@@ -74,6 +74,9 @@ type Stats struct {
 // New creates the clients. They share no connection: each stands for a machine.
 func New(c Config) (*Generator, error) {
 	s := c.Scenario
+	if s.Bare && (c.Stock || c.Login.TLS != nil || c.Login.Username != "") {
+		return nil, errors.New("bare clients speak only the native protocol, without TLS or a login")
+	}
 	g := &Generator{Config: c, noise: newNoise(), epoch: time.Now(), known: make([]atomic.Int64, s.Keys),
 		failures: map[string]int{}, endWatches: func() {}}
 	var sum float64
@@ -158,6 +161,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 		commands, renewals := newLane(send), newLane(send)
 		lanes[i] = [2]*lane{commands, renewals}
 		clients.Go(func() {
+			if g.Scenario.Bare {
+				g.driveBare(ctx, i, start)
+				return
+			}
 			g.drive(ctx, i, start, commands, renewals)
 			commands.running.Wait()
 			renewals.running.Wait()
@@ -197,35 +204,59 @@ type job struct {
 
 var errBacklog = errors.New("not sent: the client was too far behind")
 
-// drive sends one client's commands on a Poisson schedule that never waits for an answer.
-func (g *Generator) drive(ctx context.Context, n int, start time.Time, commands, renewals *lane) {
-	s := g.Scenario
-	rng := rand.New(rand.NewPCG(s.Seed, uint64(g.Part)<<32|uint64(n)))
-	drawKey := func() uint64 { return rng.Uint64N(uint64(s.Keys)) }
-	if s.Zipf > 1 {
-		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
-		drawKey = func() uint64 { return zipf.Uint64() * 2654435761 % uint64(s.Keys) } // scatters the hot keys
+// A schedule draws one client's commands, at Poisson times that never depend on an answer.
+type schedule struct {
+	g    *Generator
+	rng  *rand.Rand
+	zipf *rand.Zipf // nil for even keys
+	due  time.Duration
+}
+
+func (g *Generator) scheduleOf(n int) *schedule {
+	s := &schedule{g: g, rng: rand.New(rand.NewPCG(g.Scenario.Seed, uint64(g.Part)<<32|uint64(n)))}
+	if g.Scenario.Zipf > 1 {
+		s.zipf = rand.NewZipf(s.rng, g.Scenario.Zipf, 1, uint64(g.Scenario.Keys-1))
 	}
-	for due := time.Duration(0); ; {
-		due += scenario.Seconds(rng.ExpFloat64() * float64(s.Clients) / s.RateAt(due)).Duration()
-		if due >= s.Seconds.Duration() || !sleep(ctx, due-time.Since(start)) {
-			return
-		}
-		next, lane := job{due, g.drawCommand(rng), checker.Key(drawKey()), rng.Uint32()}, commands
+	return s
+}
+
+// next reports false once the run is over.
+func (s *schedule) next() (job, bool) {
+	plan := s.g.Scenario
+	s.due += scenario.Seconds(s.rng.ExpFloat64() * float64(plan.Clients) / plan.RateAt(s.due)).Duration()
+	return job{s.due, s.g.drawCommand(s.rng), s.drawKey(), s.rng.Uint32()}, s.due < plan.Seconds.Duration()
+}
+
+func (s *schedule) drawKey() checker.Key {
+	keys := uint64(s.g.Scenario.Keys)
+	if s.zipf == nil {
+		return checker.Key(s.rng.Uint64N(keys))
+	}
+	return checker.Key(s.zipf.Uint64() * 2654435761 % keys) // scatters the hot keys
+}
+
+// drive sends one client's commands.
+func (g *Generator) drive(ctx context.Context, n int, start time.Time, commands, renewals *lane) {
+	jobs := g.scheduleOf(n)
+	for next, more := jobs.next(); more && sleep(ctx, next.due-time.Since(start)); next, more = jobs.next() {
+		lane := commands
 		if next.command == "renew" {
 			lane = renewals
 		}
 		// A generator that is itself seconds behind must not stretch the run by sending it all.
-		if time.Since(start)-due > tooLate || !lane.offer(next) {
-			g.Meter.Add(due, meter.Never)
-			g.noteFailure(errBacklog)
+		if time.Since(start)-next.due > tooLate || !lane.offer(next) {
+			g.ended(next, start, errBacklog)
 		}
 	}
 }
 
 // send runs a job on client n, and times it.
 func (g *Generator) send(n int, j job, start time.Time) {
-	if err := g.perform(g.clients[n], j); err != nil {
+	g.ended(j, start, g.perform(g.clients[n], j))
+}
+
+func (g *Generator) ended(j job, start time.Time, err error) {
+	if err != nil {
 		g.Meter.Add(j.due, meter.Never)
 		g.noteFailure(err)
 	} else {

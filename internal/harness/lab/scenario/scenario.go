@@ -42,6 +42,7 @@ type Scenario struct {
 	ServeFlags []string `json:"serve_flags"`
 
 	Clients    int                `json:"clients"`
+	Bare       bool               `json:"bare"` // each client is one connection, without the client library
 	Rate       float64            `json:"rate"`
 	Keys       int                `json:"keys"`
 	Jobs       int                `json:"jobs"` // how many of the keys that "job" creates exist at once
