@@ -41,8 +41,9 @@ const (
 	// sent away. Cutting one off leaves its caller with an unknown outcome, so the grace is
 	// generous; nothing else waits for it.
 	shedGrace = 5 * time.Second
-	// closeGrace is the same when the replica is stopping.
-	closeGrace = time.Second
+	// A server that is stopping gives streams closeGrace to end, and writes in flight answerGrace more.
+	closeGrace  = time.Second
+	answerGrace = 10 * time.Second
 
 	// With so many connections, a server tries its clients while it is well. Each then logs one warning.
 	crowd = 200
@@ -181,17 +182,22 @@ func (g *generation) sendAway() {
 	close(g.retired)
 	g.transport.Recall(errTryElsewhere, true)
 	g.transport.WakeAll()
-	for deadline, stopping := time.After(shedGrace), g.ctx.Done(); ; {
-		select {
-		case <-stopping:
-			g.transport.WakeAll()
-			deadline, stopping = time.After(closeGrace), nil
-		case <-g.transport.Drained():
-			return
-		case <-deadline:
-			g.log.Debug("closing the connections of etcd clients that have not left")
-			return
-		}
+	select {
+	case <-g.transport.Drained():
+	case <-time.After(shedGrace):
+		g.transport.Conclude(errTryElsewhere, 0)
+	case <-g.ctx.Done():
+		g.seeOff()
+	}
+}
+
+// seeOff is the end of sendAway for a server that is stopping. It waits for no client that is merely slow to hang up.
+func (g *generation) seeOff() {
+	g.transport.WakeAll()
+	select {
+	case <-g.transport.Drained():
+	case <-time.After(closeGrace):
+		g.transport.Conclude(errTryElsewhere, answerGrace)
 	}
 }
 
