@@ -32,6 +32,8 @@ type relayList struct {
 	mu     sync.Mutex
 	relays map[uint64]listedRelay // by the number of the connection
 	leftAt time.Time              // when one was last heard to be stopping, or hung up
+
+	warning sync.Once // of a relay that is left out
 }
 
 type listedRelay struct {
@@ -126,10 +128,18 @@ func (l *relayList) judged(now time.Time) (reports []*api.RelayReport) {
 // Relays describes the relays that report to this server.
 func (s *Server) Relays() []*api.RelayReport { return s.listed.judged(time.Now()) }
 
-// noteRelay runs on the reader. A stranger's report is ignored.
+// noteRelay runs on the reader. A report can spoil the cluster's health and decide who sheds, so with
+// authentication on it counts only if the operator has named its sender as a relay.
 func (c *conn) noteRelay(report *api.RelayReport) {
-	isKnown := c.relay || c.owner != share.Strangers
-	if report == nil || !isKnown || api.CheckRelayName(report.Name) != nil {
+	if report == nil || api.CheckRelayName(report.Name) != nil {
+		return
+	}
+	needsCredential := c.server.backend.Party(nil, c.address) == share.Strangers
+	if needsCredential && !c.relay {
+		c.server.listed.closed(c.number, time.Now()) // It may have reported before authentication was on.
+		c.server.listed.warning.Do(func() {
+			c.server.log.Warn("a relay is served, but neither listed nor judged, unless --relay-cert-cn or --relay-networks names it", "relay", report.Name)
+		})
 		return
 	}
 	report.Name, report.Verdict = strings.Clone(report.Name), "" // Nothing may keep the frame.
