@@ -18,6 +18,7 @@ const (
 	fleetPrefix   = "/fleet/"
 	settingKey    = fleetPrefix + "setting"
 	workersPrefix = fleetPrefix + "workers/"
+	errorKinds    = 8
 )
 
 // Config describes a run.
@@ -58,7 +59,8 @@ type Tally struct {
 	LongestGap    time.Duration `json:"longest_gap_between_renewals_ns"`
 	// LongestPause is how late a timer was in the workers' own processes. If it is seconds, they lacked the CPU for a fair run.
 	LongestPause time.Duration `json:"longest_pause_of_workers_ns"`
-	FirstError   string        `json:"first_error,omitempty"`
+	// Errors counts the first errorKinds different ones.
+	Errors map[string]int `json:"errors,omitempty"`
 }
 
 func (t *Tally) add(other Tally) {
@@ -71,8 +73,13 @@ func (t *Tally) add(other Tally) {
 	t.LongestCall = max(t.LongestCall, other.LongestCall)
 	t.LongestGap = max(t.LongestGap, other.LongestGap)
 	t.LongestPause = max(t.LongestPause, other.LongestPause)
-	if t.FirstError == "" {
-		t.FirstError = other.FirstError
+	for text, n := range other.Errors {
+		if t.Errors == nil {
+			t.Errors = map[string]int{}
+		}
+		if t.Errors[text] > 0 || len(t.Errors) < errorKinds {
+			t.Errors[text] += n
+		}
 	}
 }
 

@@ -150,11 +150,11 @@ func (c *crew) follow(changes clientv3.WatchChan, version *atomic.Int64) {
 	defer version.Store(-1)
 	for response := range changes {
 		if err := response.Err(); err != nil {
-			c.note(Tally{FirstError: "a watch: " + err.Error()})
+			c.note(Tally{Errors: map[string]int{"a watch: " + err.Error(): 1}})
 		}
 		for _, event := range response.Events {
 			if event.Kv.Version != version.Add(1) {
-				c.note(Tally{FirstError: "a watch skipped or repeated a change"})
+				c.note(Tally{Errors: map[string]int{"a watch skipped or repeated a change": 1}})
 				return
 			}
 			c.note(Tally{Events: 1})
@@ -179,7 +179,7 @@ func (c *crew) keepCalling(ctx context.Context, cli *clientv3.Client, op clientv
 		cancel()
 		c.note(Tally{Calls: 1, LongestCall: time.Since(began)})
 		if err != nil {
-			c.note(Tally{FailedCalls: 1, FirstError: "a call: " + err.Error()})
+			c.note(Tally{FailedCalls: 1, Errors: map[string]int{"a call: " + err.Error(): 1}})
 		}
 	}
 }
