@@ -903,6 +903,8 @@ type Tick struct {
 	RenewalWaitMs int64 `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
 	// The sessions of relays that have fallen silent. This tick reprieves the leases that they renewed last.
 	SilentRelays []uint64 `protobuf:"fixed64,310,rep,packed,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`
+	// Leases whose keys clients are asking about. Those that have run out end ahead of any backlog.
+	WantedLeases []int64 `protobuf:"fixed64,475,rep,packed,name=wanted_leases,json=wantedLeases,proto3" json:"wanted_leases,omitempty"`
 	// The same for renewals that saturated replicas may not have read yet, with a higher limit. The longer of the two counts.
 	UnreadMs int64 `protobuf:"varint,245,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
 	// How long this leader's last tick, or else its first entry, took to commit. It changes nothing in the
@@ -988,6 +990,13 @@ func (x *Tick) GetRenewalWaitMs() int64 {
 func (x *Tick) GetSilentRelays() []uint64 {
 	if x != nil {
 		return x.SilentRelays
+	}
+	return nil
+}
+
+func (x *Tick) GetWantedLeases() []int64 {
+	if x != nil {
+		return x.WantedLeases
 	}
 	return nil
 }
@@ -1364,7 +1373,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06leases\x18\x02 \x03(\x10R\x06leases\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xca\x02\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xf0\x02\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -1374,7 +1383,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"quotaBytes\x12\x18\n" +
 	"\atrim_to\x18\xf2\x02 \x01(\x03R\x06trimTo\x12&\n" +
 	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12$\n" +
-	"\rsilent_relays\x18\xb6\x02 \x03(\x06R\fsilentRelays\x12\x1c\n" +
+	"\rsilent_relays\x18\xb6\x02 \x03(\x06R\fsilentRelays\x12$\n" +
+	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12\x1c\n" +
 	"\tunread_ms\x18\xf5\x01 \x01(\x03R\bunreadMs\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x12!\n" +
 	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"0\n" +

@@ -904,6 +904,17 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WantedLeases) > 0 {
+		for iNdEx := len(m.WantedLeases) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WantedLeases[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WantedLeases)*8))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.TrimTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimTo))
 		i--
@@ -1576,6 +1587,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.TrimTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimTo))
+	}
+	if len(m.WantedLeases) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WantedLeases)*8)) + len(m.WantedLeases)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4110,6 +4124,58 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 475:
+			if wireType == 1 {
+				var v int64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WantedLeases = append(m.WantedLeases, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WantedLeases) == 0 {
+					m.WantedLeases = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WantedLeases = append(m.WantedLeases, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedLeases", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1261,9 +1261,10 @@ type Report struct {
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
 	Tick          *Mark   `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
 	TickAge       int64   `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
-	HistoryBytes  int64   `protobuf:"varint,371,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"` // the size of its history
-	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`       // the oldest revision that its clients' lists are using; zero if there is none
-	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`          // its copy of state needs the entries after this one; zero if there is none
+	WantedLeases  []int64 `protobuf:"fixed64,475,rep,packed,name=wanted_leases,json=wantedLeases,proto3" json:"wanted_leases,omitempty"` // as in Tick
+	HistoryBytes  int64   `protobuf:"varint,371,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`         // the size of its history
+	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
+	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -1687,6 +1688,13 @@ func (x *Report) GetTickAge() int64 {
 		return x.TickAge
 	}
 	return 0
+}
+
+func (x *Report) GetWantedLeases() []int64 {
+	if x != nil {
+		return x.WantedLeases
+	}
+	return nil
 }
 
 func (x *Report) GetHistoryBytes() int64 {
@@ -2384,7 +2392,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xd7\x10\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xfd\x10\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2455,6 +2463,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"relay_wait\x18\xf7\x01 \x01(\x03R\trelayWait\x12*\n" +
 	"\x04tick\x18\xac\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x04tick\x12\x1a\n" +
 	"\btick_age\x18\xad\x02 \x01(\x03R\atickAge\x12$\n" +
+	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12$\n" +
 	"\rhistory_bytes\x18\xf3\x02 \x01(\x03R\fhistoryBytes\x12 \n" +
 	"\voldest_read\x18\xf2\x02 \x01(\x03R\n" +
 	"oldestRead\x12\x1e\n" +

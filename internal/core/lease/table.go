@@ -38,6 +38,8 @@ type Table struct {
 	next  int64             // the first bucket that has not been sifted
 	queue queue
 
+	wanted wanted
+
 	keyed, owned    int
 	hash, grantHash uint64
 }

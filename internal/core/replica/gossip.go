@@ -133,6 +133,7 @@ func (r *Replica) report() *wire.Report {
 	}
 	report.StateDelay = int64(r.handoff.delay(r.now))
 	r.reportTickAge(report)
+	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	r.replacement.Describe(report, r.now)

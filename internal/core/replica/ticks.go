@@ -54,13 +54,24 @@ func (r *Replica) nextTick() *wire.Tick {
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
-		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now),
+		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now), WantedLeases: r.wantedLeases(),
 		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {
 		tick.HistoryName = r.boot
 	}
 	return tick
+}
+
+func (r *Replica) wantedLeases() []int64 {
+	if r.summary.Expiries.Due == 0 {
+		return nil
+	}
+	lists := [][]int64{r.summary.Expiries.Wanted}
+	for _, p := range r.peers {
+		lists = append(lists, p.report.GetWantedLeases())
+	}
+	return lease.MergeWanted(lists)
 }
 
 // awaitsStateLoop reports whether clients' batches must wait, since this leader's state loop is late and no tick can be made.

@@ -35,6 +35,8 @@ const (
 	// The same for records that are scanned for lagging watchers, and for leases that are filed again.
 	watchBudget = 1024
 	siftBudget  = 1024
+	// During a backlog of expiries, so many watched keys are looked up after each tick.
+	watchedKeysBudget = 512
 	// One step applies no further entry, and starts no further read, once the excess cost of either
 	// has reached costAStep. A read's includes its response.
 	costAStep = 2 << 20
@@ -65,6 +67,7 @@ type Config struct {
 type Loop struct {
 	store   *store.Store
 	watches *watch.Hub
+	watched watch.KeySweep
 
 	conditions Conditions
 	applier    applier
@@ -148,9 +151,13 @@ func (l *Loop) Step(now time.Duration, deliver func(Results)) (next time.Duratio
 // serve does the part of a step that needs a whole store.
 func (l *Loop) serve(now time.Duration, deliver func(Results)) (next time.Duration) {
 	added := l.store.Added()
+	leases := l.store.Leases()
 	commands := l.applier.step(now)
 	l.flush(deliver)
 
+	if l.store.ExpiryBacklogged() && l.store.Leases() < leases {
+		l.watched.Next(l.watches, watchedKeysBudget, l.store.WantKey)
+	}
 	unsifted := l.store.SiftLeases(siftBudget + commands)
 	// Watchers see each change before its record can be freed.
 	watchesLag := l.watches.Pump(now, watchBudget)

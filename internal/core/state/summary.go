@@ -53,8 +53,9 @@ type Sizes struct {
 
 // Expiries describe the work that waits for a tick.
 type Expiries struct {
-	Behind bool // as in store.Behind
-	Due    int  // leases that had run out by the last tick's measure, and are still there
+	Behind bool    // as in store.Behind
+	Due    int     // leases that had run out by the last tick's measure, and are still there
+	Wanted []int64 // as in store.WantedLeases
 
 	idleFrom int64 // the fewest milliseconds that a tick must spare to have no work
 }
@@ -93,5 +94,5 @@ func expiriesOf(s *store.Store, sparedMillis int64) Expiries {
 		return Expiries{}
 	}
 	idleFrom := sort.Search(lease.LongestUnreadMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
-	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), idleFrom: int64(idleFrom)}
+	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), Wanted: s.WantedLeases(), idleFrom: int64(idleFrom)}
 }

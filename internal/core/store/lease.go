@@ -1,6 +1,8 @@
 package store
 
 import (
+	"iter"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -62,6 +64,19 @@ func (s *Store) OverdueAfter(spared int64) bool {
 
 // Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
 func (s *Store) Behind() bool { return s.leases.AnyDue(s.clock - lease.SlackMillis) }
+
+// ExpiryBacklogged reports whether the last tick left leases that it could have ended.
+func (s *Store) ExpiryBacklogged() bool { return s.leases.Backlogged() }
+
+// WantedLeases returns those of that backlog that this replica's clients have asked about, for a tick to name.
+func (s *Store) WantedLeases() []int64 { return s.leases.Wanted() }
+
+// WantKey is told of a key that a client is watching. The store itself notices those that are read or compared.
+func (s *Store) WantKey(key string) {
+	if r := s.live(s.find([]byte(key))); r != nil {
+		s.leases.Want(r.Lease)
+	}
+}
 
 // SiftLeases does a slice of the work that a coming tick would otherwise do at once, and reports whether there is more.
 func (s *Store) SiftLeases(budget int) (more bool) { return s.leases.Sift(budget) }
@@ -224,15 +239,22 @@ func (s *Store) longestTick() int64 {
 
 // expireLeases ends one tick's worth of those that have run out.
 func (s *Store) expireLeases(t *wire.Tick) {
-	lag := ExpiryLag(t)
+	by := s.clock - ExpiryLag(t)
+	s.endLeases(t, s.leases.ExpiringOf(t.WantedLeases, by))
 	order := lease.Order{
 		// While a deletion is unsettled, replicas may differ on which leases have keys.
 		KeyedFirst: s.rules >= 1 && len(s.deletions) == 0,
 		TakeTurns:  s.rules >= 2,
 		FirstTurn:  int(mix(s.index) >> 33),
 	}
+	s.endLeases(t, s.leases.Expiring(by, order, s.prefetchEnds))
+	s.leases.EndTick(by)
+}
+
+func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
+	lag := ExpiryLag(t)
 	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for id := range s.leases.Expiring(s.clock-lag, order, s.prefetchEnds) {
+	for id := range expiring {
 		if s.leases.Reprieve(id, t.SilentRelays, lag) {
 			continue
 		}
@@ -273,6 +295,7 @@ func (s *Store) timeToLive(id, ceiling int64) (_ []byte, found bool) {
 	if !found {
 		return appendInt(b, 3, -1), false
 	}
+	s.leases.Want(id)
 	// The slack covers one usual tick that is still to come.
 	b = appendInt(b, 3, l.SecondsLeft(max(s.clock, ceiling-lease.UsualTickMillis)))
 	return appendInt(b, 4, l.TTL), true

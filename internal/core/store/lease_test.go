@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -57,24 +55,46 @@ func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
 	}
 }
 
-// With authentication off, the lock is in the middle of a crowd that looks just like it.
+// With authentication off, the lock is in the middle of a crowd that looks just like it, except that somebody asks about it.
 func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
-	ticksAmid := func(crowd int) (ticks int) {
-		s := newStore(t)
-		for i := range crowd {
-			apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
-			apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
+	for name, ask := range map[string]func(i int) proto.Message{
+		"a read":         func(i int) proto.Message { return &pb.RangeRequest{Key: keyName(i)} },
+		"a list":         func(i int) proto.Message { return &pb.RangeRequest{Key: keyName(i), RangeEnd: keyName(i + 2)} },
+		"a time to live": func(i int) proto.Message { return &pb.LeaseTimeToLiveRequest{ID: int64(1 + i)} },
+		"a swap": func(i int) proto.Message {
+			free := &pb.Compare{Key: keyName(i), Target: pb.Compare_CREATE}
+			take := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: keyName(i)}}}
+			return &pb.TxnRequest{Compare: []*pb.Compare{free}, Success: []*pb.RequestOp{take}}
+		},
+	} {
+		ticksAmid := func(crowd int) (ticks int) {
+			s := newStore(t)
+			for i := range crowd {
+				apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
+				apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
+			}
+			for elapse(s, 2000+lease.SlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+				must[proto.Message](t, s, ask(crowd/2))
+				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.WantedLeases()}})
+			}
+			return ticks
 		}
-		for elapse(s, 2000+lease.SlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
-			instantTick(s)
+		if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+			t.Errorf("%s: the lock's delay grows with the crowd, from %d ticks to %d", name, few, many)
 		}
-		return ticks
 	}
-	var err error
-	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
-		err = fmt.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
+}
+
+func TestATickEndsNoWantedLeaseThatHasNotRunOut(t *testing.T) {
+	s := newStore(t)
+	apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: 1, TTL: 2})))
+	elapse(s, 2000+lease.SlackMillis-2)
+	for _, step := range []struct{ elapsed, lag, left int64 }{{1, 0, 1}, {1, 1, 1}, {0, 0, 0}} {
+		apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: step.elapsed, RenewalWaitMs: step.lag, WantedLeases: []int64{0, 1, 1, 2}}})
+		if int64(s.Leases()) != step.left {
+			t.Errorf("after %+v there are %d leases", step, s.Leases())
+		}
 	}
-	knownbug.Expect(t, "B56", "grows with the crowd", err)
 }
 
 // The crowd runs out both before the lock and after it.

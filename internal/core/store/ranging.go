@@ -304,5 +304,8 @@ func (r *ranging) encode(b []byte, budget *int) (_ []byte, done bool) {
 		b = r.s.appendKV(b, 2, r.s.record(*r.found.at(r.next)), r.detail)
 		*budget -= 1 + (len(b)-before)/bytesPerVisit
 	}
+	if r.found.len > 0 { // The first may be the holder of a lock.
+		r.s.leases.Want(r.s.record(*r.found.at(0)).Lease)
+	}
 	return appendInt(appendInt(b, 3, boolInt(r.more)), 4, r.count), true
 }

@@ -215,6 +215,7 @@ func (s *Store) get(key []byte, d detail) []byte {
 	if r == nil {
 		return appendHeader(make([]byte, 0, headerSize(s.rev)), s.rev)
 	}
+	s.leases.Want(r.Lease)
 	b := make([]byte, 0, headerSize(s.rev)+nestedSize(s.kvSize(r, d))+intSize(1))
 	return appendInt(s.appendKV(appendHeader(b, s.rev), 2, r, d), 4, 1)
 }

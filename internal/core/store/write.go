@@ -311,8 +311,12 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {
+		r := s.live(e)
+		if !found {
+			s.leases.Want(r.Lease)
+		}
 		found = true
-		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, s.live(e))
+		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, r)
 		return holds
 	})
 	if !found {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -258,4 +259,29 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 	}
 	slowDisks(c, 200*ms)
 	within(t, c, (ttl+1+5)*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+}
+
+func TestAWatchedLockEndsAheadOfItsCrowd(t *testing.T) {
+	const crowd, lock = 40_000, 20_000
+	c, name := founded(t, Config{Replicas: 3}), func(id int64) []byte { return fmt.Appendf(nil, "crowd/%06d", id) }
+	slowDisks(c, 5*ms)
+	for id := int64(1); id <= crowd; id++ {
+		offer(c, c.Leader(), service.Call{Command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id, TTL: 10})})
+		put := offer(c, c.Leader(), service.Call{Command: command(api.Op_OP_PUT, &pb.PutRequest{Key: name(id), Lease: id})})
+		if id%1000 == 0 {
+			within(t, c, time.Second, "the puts", func() bool { return put.done })
+		}
+	}
+	var ids []int64
+	for id := int64(1); id <= crowd; id++ {
+		ids = append(ids, id)
+	}
+	for set := range slices.Chunk(ids, 1000) { // so that all run out together
+		offer(c, c.Leader(), service.Call{Command: service.RenewalOf(set...)})
+	}
+	waiter := watchKey(followers(c)[0], name(lock))
+	within(t, c, 15*time.Second, "the lock's end", func() bool { return waiter.responses > 0 })
+	if left := leases(c); left < crowd/2 {
+		t.Errorf("it waited until only %d leases were left", left)
+	}
 }
