@@ -72,6 +72,7 @@ type call struct {
 	requeued        bool   // it has begun, and waits its turn for another copy
 	inquired        bool   // see furtherCopy
 	lentNumber      uint64 // zero unless the relay has given it its identity
+	loginKey        uint64 // see homeOf
 	upload          routing.Upload
 	uploadOn        *link
 	offers          offers
@@ -102,7 +103,7 @@ func (r *Relay) Submit(request *service.Call) {
 		return
 	}
 	command.Credential = r.credential(command.Credential)
-	c := &call{Call: request, lane: laneOf(command)}
+	c := &call{Call: request, lane: laneOf(command), loginKey: loginKey(command)}
 	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
 	if c.returnsKeys && c.Room != nil {
 		c.wantedBytes = store.FirstRoom(len(command.Body))
@@ -256,7 +257,13 @@ func (r *Relay) forward(c *call) {
 	inTime := c.Timeout == 0 || left > 0
 	c.lookAt = routing.Never
 	if inTime {
-		to, c.lookAt = r.policy.Route(&c.route, r.clock(), func(e *route) bool { return e.Value.link.window(c.lane).Admits(c.Holder(), 1) })
+		home := r.homeOf(c)
+		to, c.lookAt = r.policy.Route(&c.route, r.clock(), func(e *route) bool {
+			if home != nil {
+				return e.Value.link == home
+			}
+			return e.Value.link.window(c.lane).Admits(c.Holder(), 1)
+		})
 	}
 	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && r.policy.Primary() != nil
 	if lacksRoom && !c.requeued {
