@@ -1,6 +1,8 @@
 package etcdapi
 
 import (
+	"time"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
@@ -10,6 +12,9 @@ const (
 	renewalBytes = 96
 	// promptCalls is how many calls a pipeline makes before it gathers renewals for the next.
 	promptCalls = 64
+	// etcd's Go client repeats an unanswered renewal twice a second, which would multiply a fleet's load whenever answers are late.
+	// So a repetition waits for the answer, or for the first renewal that comes repeatSpacing after the original.
+	repeatSpacing = 2 * time.Second
 )
 
 // A pipeline holds one stream's renewals from when they are read until their answers are due, which is in order. Each takes
@@ -26,6 +31,8 @@ type pipeline struct {
 
 type renewal struct {
 	lease    int64
+	repeats  bool      // the one before it
+	cameAt   time.Time // or when its original did
 	response []byte
 	failure  *service.Answer
 }
@@ -34,13 +41,28 @@ func (p *pipeline) bytes() int { return len(p.queue) * renewalBytes }
 
 // add takes a renewal, which waits for flush.
 func (p *pipeline) add(lease int64) {
-	p.queue = append(p.queue, &renewal{lease: lease})
+	r := &renewal{lease: lease, cameAt: time.Now()}
+	if last := p.last(); last.lease == lease && last.response == nil && r.cameAt.Sub(last.cameAt) < repeatSpacing {
+		r.repeats = true
+		r.cameAt = last.cameAt
+	}
+	p.queue = append(p.queue, r)
 	p.unsent++
+}
+
+// last returns the newest renewal, or a zero one.
+func (p *pipeline) last() renewal {
+	if len(p.queue) == 0 {
+		return renewal{}
+	}
+	return *p.queue[len(p.queue)-1]
 }
 
 // flush submits the renewals that wait, if they are worth a call. Otherwise the next answer does.
 func (p *pipeline) flush() {
-	if p.calls < promptCalls || p.unsent >= min(p.calls, api.MaxRenewed) {
+	enough := p.calls < promptCalls || p.unsent >= min(p.calls, api.MaxRenewed)
+	canWait := p.last().repeats && p.unsent < promptCalls
+	if enough && !canWait {
 		p.sendUnsent()
 	}
 }

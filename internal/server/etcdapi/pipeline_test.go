@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,4 +60,31 @@ func TestAStreamOfRenewalsIsReadWhileNoneIsAnswered(t *testing.T) {
 			t.Fatalf("response %d is %v, %v", id, resp, err)
 		}
 	}
+}
+
+func TestRepetitionsOfAnUnansweredRenewalAddLittleLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var answers []func()
+		p := pipeline{submit: func(c *api.Command, done func(service.Answer)) {
+			leases := service.AppendRenewed(nil, c.Body)
+			answers = append(answers, func() { done(service.Answer{Body: service.RenewalResponse(9, leases[0], leases)}) })
+		}}
+		const sent = 12
+		for range sent {
+			p.add(7)
+			p.flush()
+			time.Sleep(500 * time.Millisecond)
+		}
+		if len(answers) != 3 {
+			t.Errorf("a stall of 6 s brought %d calls", len(answers))
+		}
+		for i := 0; i < len(answers); i++ {
+			answers[i]()
+		}
+		for i := range sent {
+			if p.next() == nil {
+				t.Fatalf("renewal %d has no answer", i)
+			}
+		}
+	})
 }
