@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/h2"
@@ -14,6 +15,8 @@ const (
 	lobbyPatience = 19 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once, but may wait to be accepted.
 	placeKept = 5 * time.Second
+	// mostDoubted is the most guests that one dial has let in. With more, newcomers would keep bringing a crowd back.
+	mostDoubted = 8
 )
 
 // A lobby holds the connections of clients that were sent away, without a handshake. Their clients
@@ -60,6 +63,22 @@ func (l *lobby) enter(socket h2.Socket) bool {
 	l.expectedAt[host] = time.Now()
 	l.waiting = append(l.waiting, guest{socket, time.Now()})
 	return true
+}
+
+// doubt follows a dial that found no place. That may be a client that was sent away, whose place a newcomer has
+// just taken. So its host's latest guests become overdue.
+func (l *lobby) doubt(remote net.Addr) {
+	if time.Since(l.expectedAt[hostOf(remote)]) >= placeKept {
+		return
+	}
+	var doubted []guest
+	for i := len(l.waiting) - 1; i >= 0 && len(doubted) < mostDoubted && time.Since(l.waiting[i].since) < placeKept; i-- {
+		if socket := l.waiting[i].Socket; hostOf(socket.RemoteAddr()) == hostOf(remote) {
+			doubted = append(doubted, guest{Socket: socket})
+			l.waiting = slices.Delete(l.waiting, i, i+1)
+		}
+	}
+	l.waiting = slices.Insert(l.waiting, 0, doubted...)
 }
 
 // admit returns those whose turn has come, now that the server is well.

@@ -122,6 +122,11 @@ func (s *Server) serve(socket h2.Socket, isNew bool) {
 	g := s.open()
 	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
 	waits := (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
+	// A starved relay's pauses leave places open to newcomers. A starved replica has more to lose by a crowd's return.
+	_, isReplica := s.backend.(service.Maintainer)
+	if isNew && !waits && !isReplica && s.usher.stance() == Starved {
+		s.lobby.doubt(socket.RemoteAddr())
+	}
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {
 		socket.Discard()
