@@ -193,7 +193,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B53](b53-config-context.md): the end of `Config.Context` closed the client.
 - [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
-- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (open for a lock of the same user).
+- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
 - [B57](b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
 - [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](b59-idle-watchers.md): idle watchers slowed every write.
@@ -398,6 +398,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B553](b553-bursts-outrun-backup.md): a backup or a whole checkpoint could not outrun writes that came in bursts.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B620](b620-strangers-share-fills.md): a relay held only 1,642 watch streams with tokens from elsewhere, and then refused logins too.
+- [B680](b680-stop-fails-calls.md): a graceful stop failed the writes of busy clients.
+- [B681](b681-posing-as-a-relay.md): any user could pose as a relay.
+- [B682](b682-repeated-renewals.md): late answers multiplied a fleet's renewals.
+- [B683](b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
 - [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

@@ -33,3 +33,27 @@ of edition 1 (`version.Rules`), and turns only in edition 2. The state's format 
 
 **Closed too soon.** When [expiry ceased to wait for commits](lease-sets.md#mass-expiry), the open part was called fixed. Its test gave way to `sim.TestALockAmidLeasesWithKeysEndsInTime`, which only bounds the delay for 60,000 leases.
 But the delay still grows: the last of 752,000 ended 5.9 s after its TTL. So `store.TestALockAmidLeasesWithKeysEndsInTime` is back, with its old crowds and limit, as an expected failure: 9 ticks amid 7,500 leases, and 39 amid 30,000.
+
+## A lock is a lease that somebody asks about
+
+"Nothing in the log tells them apart" was the wrong turn. The replicas can: nobody can see that a lock is late without reading, comparing or watching its key.
+
+While a tick leaves a backlog, a store notes the leases of it whose keys are asked about, up to 64. After each tick the state loop also looks up 512 of the keys that are watched singly, in turn.
+Replicas put these IDs in their reports, and the leader in its next tick, which ends those first that have run out by its own measure. So the hint is local, and only what is logged changes the state. Without a backlog a read pays one test of a flag.
+
+| Not built | Why |
+|---|---|
+| End the whole crowd at once, and write the deletions later | Each is an event, in order. The lock's waiter would hear no sooner, and every other watcher would wait behind them. |
+| Have logged transactions mark the leases that they touch | A waiter further back in a line only reads and watches. |
+| Refuse leases beyond some number | It would fail calls that succeed on etcd. |
+
+`store.TestALockAmidLeasesWithKeysEndsInTime` keeps its crowds and its limit, and now passes. It used to look at the lock behind the store's back, and now also asks as a client does, in four ways.
+`sim.TestAWatchedLockEndsAheadOfItsCrowd` has a watch at a follower. Without the look at watched keys, that lock ends last of 40,000.
+
+**Left.** A key that is seen only through a watch of a range goes with its crowd, and so may a lock while clients ask about more of the crowd than 64 a tick.
+
+## A million on real replicas
+
+    go test ./cmd/steadyhand -run xxx -bench MassExpiry -benchtime 1x
+
+One user's million leases, with a random key each, run out within one second on three replicas. Times include the second that every lease is allowed.

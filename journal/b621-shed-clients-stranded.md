@@ -20,3 +20,10 @@ A shorter wait in the lobby was not built: a starved relay would repeat thousand
 **Still open,** as B66. A newcomer can take the place kept for another on its host: 2 of 228 timed out in three runs, and none of 186 on 861b0a1. And the replicas cannot see a fault that lies only between a client and its other relay.
 
 **Test.** `native.TestNoRelayShedsJustAfterAnotherHasLeft`, which fails without the fix.
+
+## The newcomer
+
+Whoever takes another's place leaves that one without, and it dials at once. So when a dial finds no place, a starved relay lets in the last eight guests that its host has sent in 5 s. They are tried again like any client.
+To let in all of them [brought a crowd back](b66-slow-replica-refuses.md). The rule was first built for slow replicas too, but `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` requires that a newcomer there brings nobody back.
+
+**Test.** `etcdapi.TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns`, which fails without the fix.

@@ -42,3 +42,16 @@ Nothing in the profiles stood out as growing faster than the workers. With the f
 In the second no stream was refused. Around the restarts the two processes of workers used 4.2 cores, a relay 0.6 and each replica 0.5. The first error was a connection closed after its goodbye:
 a stopping relay waits only `closeGrace`, 1 s, for its last clients. A longer wait was not tried, and would keep a client with no other endpoint waiting for any frozen one.
 That the workers' lack of CPU explains the rest is likely, but not proven.
+
+## At full size
+
+`steadyhand lab relays --dir /dev/shm`, with 40,000 workers, on 32 cores that were shared with other work. All joined within 50 s in each run, so B620 was probably what had kept them out.
+
+| Code | Load average | Cores that the run got during the restarts | Failed calls | Lost leases | Broken watches | Longest call |
+|---|---|---|---|---|---|---|
+| 8f1d38b1, at low priority by mistake | 180 to 220 | about 10 | 268,546 of 497,087 | 40,000 | 18,528 | 32 s |
+| With [B680](b680-stop-fails-calls.md)'s fix | 210 to 260 | about 11 | 159,194 of 474,990 | 18,597 | 0 | 7.5 s |
+| With [B682](b682-repeated-renewals.md)'s and [B683](b683-logins-repeat-bcrypt.md)'s too | 130 to 165 | about 21 | 0 of 396,444 | 0 | 0 | 1.1 s |
+
+In the second no call failed by a closed connection: they timed out. The workers' 256 threads had the same claim to those few cores as each replica's two loops, which fell seconds behind, and the leader changed about 20 times.
+So the last row differs both in code and in cores, and says nothing of either alone.
