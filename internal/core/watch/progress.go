@@ -53,15 +53,20 @@ func (st *Stream) answerProgress() {
 		st.lane.awaiting.Set(st)
 	default:
 		st.askedAt = 0
-		if sink, ok := st.sink.(service.ResumingSink); ok && (st.ending || sink.Leaving()) && st.anyNeedsNoNotice() {
+		if (st.ending || st.isLeaving()) && st.anyNeedsNoNotice() {
 			st.notifyOthers()
 			if !st.ending {
-				sink.End(api.ErrNotServing) // Its server closes the stream, which a pump may not do here.
+				st.sink.End(api.ErrNotServing) // Its server closes the stream, which a pump may not do here.
 			}
 			return
 		}
 		st.reply(head{rev: st.lane.revision, id: wholeStream})
 	}
+}
+
+func (st *Stream) isLeaving() bool {
+	sink, ok := st.sink.(service.ResumingSink)
+	return ok && sink.Leaving()
 }
 
 // needsNoNotice reports whether a watcher can resume from what its client has heard. It must then get no notice that it did
@@ -70,10 +75,16 @@ func (st *Stream) answerProgress() {
 // of service, and so cannot know what the others keep.
 func (w *watcher) needsNoNotice() bool {
 	st := w.stream
-	heard := max(w.sent, w.start-1)
-	unheard := st.lane.revision - heard
-	isRecent := !st.ending && heard-st.hub.store.Compacted() >= unheard
-	return unheard <= 0 || isRecent
+	heard := w.heard()
+	return heard >= st.lane.revision || (!st.ending && st.isRecent(heard))
+}
+
+// heard is the revision after which the watcher's client would resume.
+func (w *watcher) heard() int64 { return max(w.sent, w.start-1) }
+
+// isRecent reports whether a revision is in the newer half of the history.
+func (st *Stream) isRecent(revision int64) bool {
+	return revision-st.hub.store.Compacted() >= st.lane.revision-revision
 }
 
 func (st *Stream) anyNeedsNoNotice() (found bool) {
@@ -102,6 +113,49 @@ func (st *Stream) notifyEach() bool {
 	}
 	st.notifyOthers()
 	return true
+}
+
+// notifyBehind stands in for a notice to a whole stream that is full or lags, and at a slow replica may never catch up.
+// Each watcher that needs it is told its own place. It reports whether all now know theirs, and the stream
+// may end. It does nothing if a watcher is so far behind that another replica may lack its events.
+func (st *Stream) notifyBehind() bool {
+	isBehind := st.askedAt != 0 && (st.full || st.lagging.Len() > 0)
+	owesResponses := st.fragmenting != nil || len(st.waiting) > 0
+	if !isBehind || owesResponses || !st.lagsAreRecent() || !st.allowed() {
+		return false
+	}
+	allKnow := true
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		switch through := w.deliveredThrough(); {
+		case through <= w.heard() || w.needsNoNotice():
+		case st.full:
+			allKnow = false
+		default:
+			st.reply(head{rev: through, id: w.id})
+		}
+		return allKnow
+	})
+	return allKnow
+}
+
+func (st *Stream) lagsAreRecent() (all bool) {
+	all = true
+	st.lagging.Scan(func(_ int64, w *watcher) bool {
+		all = st.isRecent(w.deliveredThrough())
+		return all
+	})
+	return all
+}
+
+// deliveredThrough is a revision up to which the watcher lacks nothing, or 0 if it has ended or has yet to begin.
+func (w *watcher) deliveredThrough() int64 {
+	switch delivered := w.stream.lane.revision; {
+	case w.lag != nil:
+		return w.next - 1
+	case w.group != nil && w.next-1 <= delivered:
+		return delivered
+	}
+	return 0
 }
 
 // reviewProgress has the next pump look at the stream's progress request, if it has one.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"maps"
 	"math/bits"
 	"testing"
 
@@ -151,6 +152,45 @@ func TestAWatchThatIsSteeredAwayGetsANoticeOnlyIfItsPlaceIsOld(t *testing.T) {
 		c.askProgress()
 		if got := c.take(); len(got) != wantNotices || wantNotices == 0 && c.ended == nil {
 			t.Errorf("after %d other writes it got %v, and ended with %v", otherWrites, got, c.ended)
+		}
+	}
+}
+
+func TestAFullStreamLeavesWithoutCatchingUpUnlessItIsFarBehind(t *testing.T) {
+	for missed, leaves := range map[int]bool{5: true, 50: false} {
+		r := newRig(t, 1<<20)
+		c := r.client()
+		c.sink = leaving{c}
+		for _, key := range []string{"busy", "quiet", "woken"} {
+			c.watch(on(key, 0))
+		}
+		for range 20 {
+			r.put("other", 1)
+		}
+		c.room = 1
+		filledAt := r.put("busy", 1)
+		r.settle()
+		c.take()
+		last := r.put("woken", 1)
+		for range missed {
+			last = r.put("busy", 1)
+		}
+		r.settle()
+		c.askProgress()
+		if c.ended != nil {
+			t.Fatal("the stream ended before its quiet watches were told their places")
+		}
+		c.resume(2)
+		places := map[int64]int64{}
+		for _, notice := range c.take() {
+			places[notice.WatchId] = notice.Header.Revision
+		}
+		var want map[int64]int64
+		if leaves {
+			want = map[int64]int64{1: last, 2: filledAt}
+		}
+		if (c.ended != nil) != leaves || !maps.Equal(places, want) {
+			t.Errorf("%d behind: ended with %v, at the places %v and not %v", missed, c.ended, places, want)
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (st *Stream) request(r request, usersAreCurrent bool) {
 	case r.GetProgressRequest() != nil:
 		st.askedAt = h.store.Revision()
 		st.answerProgress()
-		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Leaving() && st.notifyEach() {
+		if st.isLeaving() && (st.notifyEach() || st.notifyBehind()) {
 			st.end(api.ErrNotServing)
 		}
 	}
@@ -151,6 +151,9 @@ func (st *Stream) Resume() {
 	st.full = false
 	st.releaseUnread()
 	st.proceed()
+	if st.isLeaving() && st.notifyBehind() { // before a pump fills it again
+		st.end(api.ErrNotServing)
+	}
 }
 
 // Written says that a sink which is still full no longer holds what it was sent.

@@ -16,7 +16,7 @@ type departure struct {
 }
 
 // reasons are why a stream might leave.
-type reasons struct{ retired, dismissed, cutOff bool }
+type reasons struct{ retired, dismissed, cutOff, pilesUp bool }
 
 // A departurePlan is what the stream is to do.
 type departurePlan struct {
@@ -32,7 +32,7 @@ func newDeparture(now time.Duration, readmitted bool) departure {
 
 func (d *departure) review(now time.Duration, why reasons) departurePlan {
 	left := d.waitEnds - now
-	cutOff := why.cutOff && !d.readmitted
+	betterElsewhere := (why.cutOff || why.pilesUp) && !d.readmitted
 	switch {
 	case why.retired && !d.retiring:
 		d.retiring = true
@@ -41,9 +41,9 @@ func (d *departure) review(now time.Duration, why reasons) departurePlan {
 		return departurePlan{leaving: true, reviewIn: left}
 	case d.retiring:
 		return departurePlan{overdue: true}
-	case why.dismissed || (cutOff && left <= 0):
+	case why.dismissed || (betterElsewhere && left <= 0):
 		return d.ask(now, shortestStream)
-	case cutOff:
+	case betterElsewhere:
 		return departurePlan{reviewIn: left}
 	}
 	return departurePlan{}

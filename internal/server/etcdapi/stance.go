@@ -71,6 +71,9 @@ func (s *Server) Adopt(stance Stance) {
 			g.transport.WakeAll()
 		})
 	}
+	if g != nil && stance.dismisses() && !previous.dismisses() {
+		s.running.Go(s.backlogs.wakeAll)
+	}
 	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
 		s.usher.crowded.Store(true)
 	}

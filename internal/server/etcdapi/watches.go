@@ -29,6 +29,7 @@ type watches struct {
 	leaderLost <-chan struct{}
 	sink       watchSink
 	departure  departure
+	pileUp     pileUp
 	timer      *time.Timer
 	began      time.Duration // by the usher's clock
 	lent       int           // the size of the batch that the transport has
@@ -50,6 +51,7 @@ func (g *generation) startWatches(s *h2.Stream) {
 		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient()},
 	}
 	w.departure = newDeparture(w.began, expired && !refused)
+	w.pileUp = pileUp{movable: tokenOf(ctx) == "" && !s.Proxied(), began: time.Now()}
 	w.release = service.HoldToken(g.backend, g.credentialOf(ctx))
 	s.Handle(w)
 }
@@ -159,6 +161,7 @@ func (w *watches) read() error {
 		}
 		w.requested = true
 		w.fromRevision = w.fromRevision || req.GetCreateRequest().GetStartRevision() > 0
+		w.pileUp.count(req)
 		w.source.Request(req)
 		w.stream.Keep(0) // The backend counts it now.
 	}
@@ -172,7 +175,8 @@ func (w *watches) considerLeaving() error {
 	case isClosed(w.leaderLost):
 		return rpctypes.ErrGRPCNoLeader
 	case w.sink.resumes:
-		return w.depart(reasons{retired: retired, dismissed: w.stream.Dismissed(), cutOff: w.usher.stance() == CutOff})
+		cutOff := w.usher.stance() == CutOff
+		return w.depart(reasons{retired: retired, dismissed: w.stream.Dismissed(), cutOff: cutOff, pilesUp: w.pilesUp()})
 	case retired:
 		return errTryElsewhere
 	}

@@ -172,6 +172,12 @@ func (s *watchSink) isFull() bool {
 	return s.full
 }
 
+func (s *watchSink) hasBacklog() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes >= backlogStepBytes
+}
+
 func (s *watchSink) hasEnded() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

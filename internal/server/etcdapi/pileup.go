@@ -1,0 +1,69 @@
+package etcdapi
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/server/poll"
+)
+
+// A client that only watches makes no call by which it could be tried, and so is never sent away. So a slow server ends a stream
+// of etcd's Go client whose events pile up, as one that is cut off does. The client resumes at its next endpoint, or here.
+//
+// Invariants, which keep that harmless to a client with nowhere else:
+//   - The connection stays.
+//   - A stream is ended only if it is cheap to open again: it has few watches, and needs no login.
+//   - One that comes back is left alone for returnedRest.
+
+const (
+	// mostWatchesToMove is few because etcd's client creates them again one round trip at a time.
+	mostWatchesToMove = 16
+	returnedRest      = time.Minute
+)
+
+// A pileUp decides whether one stream should leave a slow server.
+type pileUp struct {
+	movable bool // it has no token, and no proxy that might bring it back on another connection
+	began   time.Time
+	watches int // created, less those cancelled
+	found   bool
+}
+
+func (p *pileUp) count(r *pb.WatchRequest) {
+	switch {
+	case r.GetCreateRequest() != nil:
+		p.watches++
+	case r.GetCancelRequest() != nil:
+		p.watches--
+	}
+}
+
+// pilesUp reports whether the stream should leave. Once it should, it does for as long as the server is slow.
+func (w *watches) pilesUp() bool {
+	p := &w.pileUp
+	switch {
+	case !w.usher.stance().dismisses():
+		p.found = false
+	case !p.found && p.movable && p.watches <= mostWatchesToMove:
+		p.found = w.sink.hasBacklog() && !w.stream.Stranded() && visitOf(w.stream).maySendOn(p.began)
+	}
+	return p.found
+}
+
+// maySendOn is false for a stream that has taken the place of one that was sent on.
+func (v *visit) maySendOn(began time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if time.Since(v.sentOnAt) >= returnedRest {
+		v.sentOnAt = time.Now()
+	}
+	return began.Before(v.sentOnAt)
+}
+
+// wakeAll wakes the streams that have a backlog, which may otherwise sleep until their clients have read it.
+func (b *backlogs) wakeAll() {
+	for sink := range b.charged.Range {
+		sink.(*watchSink).sender.Wake(poll.Background)
+	}
+}

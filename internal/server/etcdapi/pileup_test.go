@@ -1,0 +1,54 @@
+package etcdapi
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// feed sends a new stream's watch events of a size, until it is asked for progress or has lasted for so long.
+func feed(w *fakeWatch, valueBytes int, patience time.Duration) (asked bool) {
+	<-w.requests
+	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, Created: true}), nil)
+	events := encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: 6, Value: make([]byte, valueBytes)}}}})
+	for overdue := time.After(patience); ; {
+		select {
+		case <-time.After(50 * time.Millisecond):
+			w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 6}}), events)
+		case <-w.resumed:
+		case r := <-w.requests:
+			return r.GetProgressRequest() != nil
+		case <-overdue:
+			return false
+		}
+	}
+}
+
+func TestAWatchWhoseEventsPileUpLeavesASlowReplicaOnce(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	go stockClient(t, f).Watch(t.Context(), "busy")
+	w := <-f.watches
+	f.server.Adopt(Slow)
+	if !feed(w, backlogStepBytes, 10*time.Second) {
+		t.Fatal("the stream of a client that only watches stays")
+	}
+	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 6}, WatchId: -1}), nil)
+	<-w.closed
+	if feed(<-f.watches, backlogStepBytes, 2*shortestStream) {
+		t.Error("a stream that came straight back is sent on again")
+	}
+}
+
+func TestAWatchWithFewEventsStaysAtASlowReplica(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	go stockClient(t, f).Watch(t.Context(), "quiet")
+	w := <-f.watches
+	f.server.Adopt(Slow)
+	if feed(w, 10, 2*shortestStream) {
+		t.Error("the stream is sent on")
+	}
+}
