@@ -109,11 +109,14 @@ func (c localConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, name st
 	return callerSide{s, io.EOF}, nil
 }
 
-// transcode copies a message as the network would.
+// transcode passes on a message as the network would. Its encoding may be shared, and must not change.
 func transcode(from, into any) error {
 	parts, err := marshal(from)
 	if err != nil {
 		return err
+	}
+	if len(parts) == 1 {
+		return unmarshal(parts[0], into)
 	}
 	return unmarshal(api.Join(0, parts...), into)
 }

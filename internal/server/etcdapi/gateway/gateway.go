@@ -16,7 +16,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
@@ -52,23 +51,23 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 	if !cfg.Enabled {
 		return
 	}
-	conn := server.Local()
+	conn := undecoded{server.Local()}
 	codec := &boundedJSON{mostBytes: jsonBytes(server.MessageBytes()), JSONPb: runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}}
-	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError),
+	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError), runtime.WithWriteContentLength(),
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec))
-	// These only add routes, and cannot fail.
+	// These only add routes, and cannot fail. The last are tried first.
 	ctx := context.Background()
-	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))
 	_ = gw.RegisterWatchHandlerClient(ctx, calls, pb.NewWatchClient(conn))
-	_ = gw.RegisterLeaseHandlerClient(ctx, calls, pb.NewLeaseClient(conn))
 	_ = gw.RegisterClusterHandlerClient(ctx, calls, pb.NewClusterClient(conn))
 	_ = gw.RegisterMaintenanceHandlerClient(ctx, calls, pb.NewMaintenanceClient(conn))
 	_ = gw.RegisterAuthHandlerClient(ctx, calls, pb.NewAuthClient(conn))
 	_ = lockgw.RegisterLockHandlerClient(ctx, calls, v3lockpb.NewLockClient(conn))
 	_ = electiongw.RegisterElectionHandlerClient(ctx, calls, v3electionpb.NewElectionClient(conn))
+	_ = gw.RegisterLeaseHandlerClient(ctx, calls, pb.NewLeaseClient(conn))
+	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))
 
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		if !cfg.admit(w, r) {
@@ -76,7 +75,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		}
 		meter, ctx := server.NewMeter(callerOf(r))
 		defer meter.Release()
-		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r)}
+		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r), length: r.ContentLength}
 		if err := meter.Hold(body.headers); err != nil {
 			w.Header().Set("Connection", "close") // or the server would wait for the body, and keep the headers meanwhile
 			runtime.DefaultHTTPErrorHandler(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), calls, codec, w, r, err)
@@ -89,7 +88,8 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
 			r.URL.Path = "/v3/" + rest
 		}
-		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
+		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
+		if !body.unary {
 			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {
 				body.stream = runBothWays(w)
 				defer stopReading(body.stream)
@@ -175,53 +175,4 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
 	ctx = context.WithValue(ctx, progressKey{}, conn)
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
-}
-
-// boundedJSON limits each message of a body. A limit on the whole would end long streams.
-type boundedJSON struct {
-	runtime.JSONPb
-	mostBytes int
-}
-
-// Marshal encodes a long range a key at a time, into a buffer that need not grow, for the reason
-// given at api.Join.
-func (m *boundedJSON) Marshal(v any) ([]byte, error) {
-	const manyKeys, namesAndNumbersBytes = 16, 200
-	r, _ := v.(*pb.RangeResponse)
-	if len(r.GetKvs()) < manyKeys {
-		return m.JSONPb.Marshal(v)
-	}
-	// One empty key marks the place of them all.
-	rest, err := m.JSONPb.Marshal(&pb.RangeResponse{Header: r.Header, Kvs: []*mvccpb.KeyValue{{}}, More: r.More, Count: r.Count})
-	if err != nil {
-		return nil, err
-	}
-	before, after, _ := bytes.Cut(rest, []byte("[{}]"))
-	size := len(rest)
-	for _, kv := range r.Kvs {
-		size += namesAndNumbersBytes + (len(kv.Key)+len(kv.Value))/3*4
-	}
-	out := append(append(make([]byte, 0, size), before...), '[')
-	for _, kv := range r.Kvs {
-		piece, err := m.JSONPb.Marshal(kv)
-		if err != nil {
-			return nil, err
-		}
-		out = append(append(out, piece...), ',')
-	}
-	out[len(out)-1] = ']'
-	return append(out, after...), nil
-}
-
-func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
-	limited := &io.LimitedReader{R: body}
-	decoder := m.JSONPb.NewDecoder(limited)
-	return runtime.DecoderFunc(func(v any) error {
-		limited.N = int64(m.mostBytes)
-		err := decoder.Decode(v)
-		if err != nil && limited.N == 0 {
-			return errTooLarge
-		}
-		return err
-	})
 }

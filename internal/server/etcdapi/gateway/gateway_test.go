@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -132,6 +131,20 @@ func TestRefusals(t *testing.T) {
 	start(t, Config{}).expect(http.StatusNotFound, "", "/v3/kv/put", "{}")
 }
 
+func TestABodyIsReadAsEtcdReadsIt(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	value := strings.Repeat("dmFs", 10_000)
+	for _, body := range []string{`{"value":"` + value + `"}`, `{"value":"` + value + `"} {"value":""} and more`} {
+		f.expect(http.StatusOK, "header", "/v3/kv/put", body)
+		if put := new(pb.PutRequest); proto.Unmarshal(f.last.Load().Body, put) != nil || string(put.Value) != strings.Repeat("val", 10_000) {
+			t.Errorf("%.20s...%s put %d bytes", body, body[len(body)-20:], len(put.Value))
+		}
+	}
+	f.expect(http.StatusOK, "header", "/v3/lease/leases", " ")
+	f.expect(http.StatusBadRequest, "invalid character 'k'", "/v3/kv/put", "{key}")
+	f.expect(http.StatusBadRequest, "unexpected EOF", "/v3/kv/put", `{"value":"`+value)
+}
+
 func TestAStreamRunsBothWaysUntilTheReplicaSheds(t *testing.T) {
 	f := start(t, Config{Enabled: true})
 	body, requests := io.Pipe()
@@ -236,7 +249,8 @@ func TestALongRangeIsEncodedWithoutRegrowing(t *testing.T) {
 		want.Kvs = append(want.Kvs, &mvccpb.KeyValue{Key: fmt.Append(nil, i), Value: make([]byte, 10<<10),
 			CreateRevision: most, ModRevision: most, Version: most, Lease: -most})
 	}
-	text, err := (&boundedJSON{JSONPb: runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}).Marshal(want)
+	encoded, _ := proto.Marshal(want)
+	text, err := toJSON(want.ProtoReflect().Descriptor(), encoded, "", "")
 	got := new(pb.RangeResponse)
 	if err := errors.Join(err, protojson.Unmarshal(text, got)); err != nil || !proto.Equal(got, want) {
 		t.Fatalf("%v: %.200s", err, text)

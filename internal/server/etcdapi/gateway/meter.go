@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -66,11 +68,18 @@ func costOfHeaders(r *http.Request) int {
 type gauge struct {
 	depth, bytes, values int
 	inString, escaped    bool
+	ended                bool // an earlier message has
 }
 
 // scan returns the highest cost that a message reached within data, and its number of values.
 func (g *gauge) scan(data []byte) (cost, values int) {
-	for _, b := range data {
+	for i := 0; i < len(data); i++ {
+		if g.inString && !g.escaped {
+			plain := plainPrefix(data[i : len(data)-1])
+			i += plain
+			g.bytes += plain
+		}
+		b := data[i]
 		g.bytes++
 		switch {
 		case g.escaped:
@@ -88,10 +97,19 @@ func (g *gauge) scan(data []byte) (cost, values int) {
 			g.depth--
 		case b == '}' || b == ']':
 			cost, values = max(cost, g.cost()), max(values, g.values)
-			*g = gauge{}
+			*g = gauge{ended: true}
 		}
 	}
 	return max(cost, g.cost()), max(values, g.values)
+}
+
+// plainPrefix counts bytes that neither end a string nor begin an escape. It looks only so far, or many escapes would take quadratic time.
+func plainPrefix(data []byte) int {
+	const farthest = 512
+	data = data[:min(len(data), farthest)]
+	data, _, _ = bytes.Cut(data, []byte{'"'})
+	data, _, _ = bytes.Cut(data, []byte{'\\'})
+	return len(data)
 }
 
 func (g *gauge) cost() int { return g.bytes*costOfByte + g.values*costOfValue }
@@ -103,6 +121,8 @@ type meteredBody struct {
 	ctx     context.Context
 	meter   *etcdapi.Meter
 	headers int                      // their cost
+	length  int64                    // negative if it is unknown
+	unary   bool                     // the call takes one message
 	stream  *http.ResponseController // nil unless the body is a stream of messages
 
 	gauge   gauge
@@ -128,6 +148,28 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 		return 0, b.refusal
 	}
 	return n, err
+}
+
+// readMessage reads until a message or the body has ended, or up to a limit. Its buffer grows within what has been charged.
+func (b *meteredBody) readMessage(limit int) ([]byte, error) {
+	const firstBytes, growth = 2 << 10, costOfByte / 2
+	if b.length >= 0 {
+		limit = int(min(b.length, int64(limit)))
+	}
+	data := make([]byte, 0, min(firstBytes, limit))
+	for !b.gauge.ended && len(data) < limit {
+		if len(data) == cap(data) {
+			data = slices.Grow(data, min(growth*len(data), limit)-len(data))
+		}
+		n, err := b.Read(data[len(data):min(cap(data), limit)])
+		data = data[:len(data)+n]
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
 }
 
 func (b *meteredBody) admit(cost, values int) error {

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+)
+
+// undecoded gives the generated handlers each response still encoded, as the unknown fields of an empty message.
+// They only pass it to boundedJSON.
+type undecoded struct{ grpc.ClientConnInterface }
+
+func (c undecoded) Invoke(ctx context.Context, name string, request, response any, options ...grpc.CallOption) error {
+	var encoded []byte
+	err := c.ClientConnInterface.Invoke(ctx, name, request, &encoded, options...)
+	response.(proto.Message).ProtoReflect().SetUnknown(encoded)
+	return err
+}
+
+func (c undecoded) NewStream(ctx context.Context, desc *grpc.StreamDesc, name string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := c.ClientConnInterface.NewStream(ctx, desc, name, options...)
+	return undecodedStream{stream}, err
+}
+
+type undecodedStream struct{ grpc.ClientStream }
+
+func (s undecodedStream) RecvMsg(response any) error {
+	var encoded []byte
+	err := s.ClientStream.RecvMsg(&encoded)
+	response.(proto.Message).ProtoReflect().SetUnknown(encoded)
+	return err
+}
+
+// boundedJSON limits each message of a body. A limit on the whole would end long streams.
+type boundedJSON struct {
+	runtime.JSONPb
+	mostBytes int
+}
+
+// Marshal is given an undecoded response, alone or as a stream's result, or else an error.
+func (m *boundedJSON) Marshal(v any) ([]byte, error) {
+	inner, before, after := v, "", ""
+	if chunk, streamed := v.(map[string]any); streamed {
+		inner, before, after = chunk["result"], `{"result":`, "}"
+	}
+	if message, ok := inner.(proto.Message); ok {
+		if r := message.ProtoReflect(); len(r.GetUnknown()) > 0 {
+			return toJSON(r.Descriptor(), r.GetUnknown(), before, after)
+		}
+	}
+	return m.JSONPb.Marshal(v)
+}
+
+func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	if metered, ok := body.(*meteredBody); ok && metered.unary {
+		return runtime.DecoderFunc(func(v any) error { return m.decodeOnly(metered, v.(proto.Message)) })
+	}
+	return m.newStreamDecoder(body)
+}
+
+// decodeOnly decodes a call's one request. A stream's decoder would scan it twice more, to find an end that the body has found already.
+func (m *boundedJSON) decodeOnly(body *meteredBody, request proto.Message) error {
+	first, err := body.readMessage(m.mostBytes)
+	if err != nil {
+		return err
+	}
+	if m.UnmarshalOptions.Unmarshal(first, request) == nil {
+		return nil
+	}
+	// etcd takes an empty body, ignores what follows the request, and has encoding/json word its errors.
+	proto.Reset(request)
+	return m.newStreamDecoder(io.MultiReader(bytes.NewReader(first), body)).Decode(request)
+}
+
+func (m *boundedJSON) newStreamDecoder(body io.Reader) runtime.Decoder {
+	limited := &io.LimitedReader{R: body}
+	decoder := m.JSONPb.NewDecoder(limited)
+	return runtime.DecoderFunc(func(v any) error {
+		limited.N = int64(m.mostBytes)
+		err := decoder.Decode(v)
+		if err != nil && limited.N == 0 {
+			return errTooLarge
+		}
+		return err
+	})
+}
