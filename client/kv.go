@@ -83,6 +83,9 @@ func appendField(b []byte, field protowire.Number, s string) []byte {
 type kvStub struct{ r *router }
 
 func (s kvStub) Range(ctx context.Context, in *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	if isPastPage(in) {
+		return readPastPage(ctx, s.r, in)
+	}
 	return command[pb.RangeResponse](ctx, s.r, api.Op_OP_RANGE, read, in)
 }
 
