@@ -62,16 +62,15 @@ func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	return m.newStreamDecoder(body)
 }
 
-// decodeOnly decodes a call's one request. A stream's decoder would scan it twice more, to find an end that the body has found already.
+// decodeOnly decodes a call's one request. Unless it is plain, the libraries that etcd uses decide what it means, or word its error.
 func (m *boundedJSON) decodeOnly(body *meteredBody, request proto.Message) error {
 	first, err := body.readMessage(m.mostBytes)
 	if err != nil {
 		return err
 	}
-	if m.UnmarshalOptions.Unmarshal(first, request) == nil {
+	if readPlain(first, request.ProtoReflect()) {
 		return nil
 	}
-	// etcd takes an empty body, ignores what follows the request, and has encoding/json word its errors.
 	proto.Reset(request)
 	return m.newStreamDecoder(io.MultiReader(bytes.NewReader(first), body)).Decode(request)
 }
