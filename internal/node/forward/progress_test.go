@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
@@ -48,5 +49,29 @@ func TestProgressSpeaksForNoLaterWatch(t *testing.T) {
 
 	if len(r.responses) != 1 || len(r.responses[0].Events) != 1 {
 		t.Errorf("got %v, want the event at %d", r.responses, missed)
+	}
+}
+
+type leaving struct{ *rig }
+
+func (leaving) Resumes() bool { return true }
+func (leaving) Leaving() bool { return true }
+
+func TestAForwardedStreamLeavesWithoutWaitingBehindItsEvents(t *testing.T) {
+	r := newRig(t)
+	r.stream.Close()
+	r.stream = r.OpenWatch(leaving{r}, nil, share.Holder{Party: share.User(1)})
+	r.watch("quiet")
+	place := r.put("other")
+	r.replica.step(allTasks)
+	r.setBehind(true)
+	r.responses = nil
+	r.stream.Request(watching.ProgressRequest)
+	if r.ended != nil {
+		t.Fatal("a stream that may be up to date did not wait for its notice")
+	}
+	r.stream.Request(watching.ProgressRequest)
+	if r.ended == nil || len(r.responses) != 1 || r.responses[0].Header.Revision != place {
+		t.Errorf("the stream got %v and ended with %v, and its place is %d", r.responses, r.ended, place)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -28,6 +29,7 @@ type stream struct {
 	set     *streamSet // that it is in
 	history uint64     // of its sources
 	watches watches
+	full    bool  // the sink is
 	charged int64 // to the Switch's requestRoom
 }
 
@@ -35,7 +37,11 @@ type stream struct {
 type leg struct {
 	stream *stream
 	source service.WatchStream
+	began  time.Time
 }
+
+// A stream's places are good enough to leave with for handoverLasts after it has come to the relay.
+const handoverLasts = 10 * time.Second
 
 // OpenWatch is service.Backend's.
 func (s *Switch) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
@@ -54,7 +60,7 @@ func (s *Switch) OpenWatch(sink service.WatchSink, credential []byte, holder sha
 func (st *stream) open(at Source, set *streamSet) {
 	status, _ := at.Status()
 	st.history = status.HistoryID
-	st.leg = &leg{stream: st}
+	st.leg = &leg{stream: st, began: time.Now()}
 	st.leg.source = at.OpenWatch(st.leg, st.credential, st.holder)
 	st.set = set
 	set.add(st)
@@ -89,7 +95,20 @@ func (st *stream) sendAll(responses [][]byte) {
 func (st *stream) Request(r *pb.WatchRequest) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	if r.GetProgressRequest() != nil && st.leavesBehind() {
+		st.end(api.ErrNotServing)
+	}
 	st.request(r)
+}
+
+// leavesBehind reports whether a forwarded stream that is leaving should not wait for its notice, which would come
+// behind all the events that it has yet to be sent. It needs st.mu.
+func (st *stream) leavesBehind() bool {
+	if st.leg == nil || st.set != &st.owner.forwarded || !st.leg.Leaving() {
+		return false
+	}
+	isBehind := st.full || st.watches.owed > 0
+	return isBehind && !st.watches.fragmenting && time.Since(st.leg.began) < handoverLasts
 }
 
 // request needs st.mu.
@@ -127,6 +146,7 @@ func (st *stream) dismiss() {
 func (st *stream) Resume() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	st.full = false
 	if st.leg != nil {
 		st.leg.source.Resume()
 	}
@@ -205,6 +225,7 @@ func (l *leg) Send(head, events []byte) (room bool) {
 	st.charge(st.watches.unansweredBytes)
 	st.owner.floor.raise(response.Revision)
 	room = st.sink.Send(head, events)
+	st.full = !room
 	st.sendAll(st.watches.takeReplies())
 	return room
 }
