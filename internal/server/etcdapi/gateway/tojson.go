@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/segmentio/asm/base64"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -225,7 +225,7 @@ func (f *field) appendValue(out []byte, v value) []byte {
 	case protoreflect.MessageKind:
 		return f.message.append(out, v.bytes)
 	case protoreflect.BytesKind:
-		return append(base64.StdEncoding.AppendEncode(append(out, '"'), v.bytes), '"')
+		return append(appendBase64(append(out, '"'), v.bytes), '"')
 	case protoreflect.StringKind:
 		quoted, _ := protojson.Marshal(wrapperspb.String(strings.ToValidUTF8(string(v.bytes), "�"))) // which cannot fail
 		return append(out, quoted...)
@@ -244,4 +244,11 @@ func (f *field) appendValue(out []byte, v value) []byte {
 		}
 		return strconv.AppendInt(out, int64(number), 10)
 	}
+}
+
+func appendBase64(out, data []byte) []byte {
+	start, size := len(out), base64.StdEncoding.EncodedLen(len(data))
+	out = slices.Grow(out, size)[:start+size]
+	base64.StdEncoding.Encode(out[start:], data)
+	return out
 }

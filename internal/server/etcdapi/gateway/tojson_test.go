@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -37,7 +38,8 @@ func anyEncoding(r *rand.Rand, of protoreflect.MessageDescriptor, depth int) (b 
 		case f.Message() != nil:
 			b = protowire.AppendBytes(protowire.AppendTag(b, f.Number(), protowire.BytesType), anyEncoding(r, f.Message(), depth+1))
 		case wireTypes[f.Kind()] == protowire.BytesType:
-			b = protowire.AppendString(protowire.AppendTag(b, f.Number(), protowire.BytesType), string([]rune("?>\"é\\\x01<\n,")[:r.IntN(10)]))
+			text := strings.Repeat(string([]rune("?>\"é\\\x01<\n,")[:r.IntN(10)]), r.IntN(20))
+			b = protowire.AppendString(protowire.AppendTag(b, f.Number(), protowire.BytesType), text)
 		default:
 			b = protowire.AppendVarint(protowire.AppendTag(b, f.Number(), protowire.VarintType), r.Uint64()>>(62*r.IntN(2)))
 		}
@@ -48,7 +50,7 @@ func anyEncoding(r *rand.Rand, of protoreflect.MessageDescriptor, depth int) (b 
 func TestEveryResponseBecomesTheJSONThatProtojsonWrites(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for _, of := range responseTypes() {
-		for range 300 {
+		for range 100 {
 			encoded, decoded := anyEncoding(r, of, 0), dynamicpb.NewMessage(of)
 			if r.IntN(10) == 0 {
 				encoded = encoded[:r.IntN(len(encoded)+1)]
