@@ -57,21 +57,23 @@ type leaving struct{ *rig }
 func (leaving) Resumes() bool { return true }
 func (leaving) Leaving() bool { return true }
 
-func TestAForwardedStreamLeavesWithoutWaitingBehindItsEvents(t *testing.T) {
-	r := newRig(t)
-	r.stream.Close()
-	r.stream = r.OpenWatch(leaving{r}, nil, share.Holder{Party: share.User(1)})
-	r.watch("quiet")
-	place := r.put("other")
-	r.replica.step(allTasks)
-	r.setBehind(true)
-	r.responses = nil
-	r.stream.Request(watching.ProgressRequest)
-	if r.ended != nil {
-		t.Fatal("a stream that may be up to date did not wait for its notice")
-	}
-	r.stream.Request(watching.ProgressRequest)
-	if r.ended == nil || len(r.responses) != 1 || r.responses[0].Header.Revision != place {
-		t.Errorf("the stream got %v and ended with %v, and its place is %d", r.responses, r.ended, place)
+func TestAStreamLeavesThoughItsSourceGivesNoNotice(t *testing.T) {
+	for _, forwarded := range []bool{false, true} {
+		r := newRig(t)
+		r.stream.Close()
+		r.stream = r.OpenWatch(leaving{r}, nil, share.Holder{Party: share.User(1)})
+		r.watch("quiet")
+		place := r.put("other")
+		r.replica.step(allTasks)
+		r.setBehind(forwarded)
+		r.responses = nil
+		r.stream.Request(watching.ProgressRequest)
+		if r.ended != nil {
+			t.Fatal("a stream that may be up to date did not wait for its notice")
+		}
+		r.stream.Request(watching.ProgressRequest)
+		if r.ended == nil || len(r.responses) != 1 || r.responses[0].Header.Revision != place {
+			t.Errorf("the stream got %v and ended with %v, and its place is %d", r.responses, r.ended, place)
+		}
 	}
 }

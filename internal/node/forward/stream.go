@@ -96,19 +96,23 @@ func (st *stream) Request(r *pb.WatchRequest) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if r.GetProgressRequest() != nil && st.leavesBehind() {
+		st.watches.leapToPlaces()
 		st.end(api.ErrNotServing)
 	}
 	st.request(r)
 }
 
-// leavesBehind reports whether a forwarded stream that is leaving should not wait for its notice, which would come
-// behind all the events that it has yet to be sent. It needs st.mu.
+// leavesBehind reports whether a stream that is leaving should wait no longer for its source's notice. It needs st.mu.
 func (st *stream) leavesBehind() bool {
-	if st.leg == nil || st.set != &st.owner.forwarded || !st.leg.Leaving() {
+	if st.leg == nil || !st.leg.Leaving() || st.watches.fragmenting {
 		return false
 	}
-	isBehind := st.full || st.watches.owed > 0
-	return isBehind && !st.watches.fragmenting && time.Since(st.leg.began) < handoverLasts
+	askedBefore := st.watches.owed > 0
+	if st.set == &st.owner.local { // The replica ends a full stream by itself, unless another would lack its events.
+		return askedBefore && !st.full
+	}
+	// The relay's notice would come behind all the events that the stream has yet to be sent.
+	return (askedBefore || st.full) && time.Since(st.leg.began) < handoverLasts
 }
 
 // request needs st.mu.

@@ -233,15 +233,21 @@ func (ws *watches) beginProbe() bool {
 	return true
 }
 
-// restart is for a change of source. It returns the requests that take up the watches there, and then those to ask again.
-func (ws *watches) restart() (again, unanswered []*pb.WatchRequest) {
-	for id, w := range ws.byID {
+func (ws *watches) leapToPlaces() {
+	for _, w := range ws.byID {
 		if w.place != nil {
 			w.leap(w.place.Next())
 		}
 		if ws.answers > w.answersBefore {
 			w.leap(ws.toldThrough + 1)
 		}
+	}
+}
+
+// restart is for a change of source. It returns the requests that take up the watches there, and then those to ask again.
+func (ws *watches) restart() (again, unanswered []*pb.WatchRequest) {
+	ws.leapToPlaces()
+	for id, w := range ws.byID {
 		w.place, w.orphaned = nil, w.ended
 		switch {
 		case w.canceling:
