@@ -26,6 +26,7 @@ const (
 func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 	var ledAt time.Time
 	var stance etcdapi.Stance
+	var madeWay bool // since it became starved
 	for ctx.Err() == nil {
 		led := n.cfg.Idle.Idle() // An idle replica has a leader until it is stirred.
 		late := restFromSteering(ctx, n.cfg.Idle, server)
@@ -43,7 +44,10 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
 			n.log.Info("changed how etcd's own clients are treated", "stance", next)
 		}
-		if next == etcdapi.Starved && next != stance {
+		if next != etcdapi.Starved {
+			madeWay = false
+		} else if !madeWay && mayMakeWay(status) {
+			madeWay = true
 			n.goodbyes.Store(new(server.Goodbyes()))
 		}
 		stance = next
@@ -61,6 +65,10 @@ func restFromSteering(ctx context.Context, gate *idle.Gate, server *etcdapi.Serv
 	time.Sleep(steerEvery)
 	return time.Since(slept) - steerEvery
 }
+
+// mayMakeWay is false for a leader until it has heard of its successor, and so has sent it the writes that it could not commit. Each
+// moment by which they are logged later is log that this replica must apply before it can answer them, which takes it many times as long.
+func mayMakeWay(s *service.Status) bool { return s.Leader != 0 && s.Leader != s.MemberID }
 
 // makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers
 // have convicted it, so nobody else is waiting for it.
