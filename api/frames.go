@@ -50,8 +50,10 @@ const (
 	// readBufferBytes lets a frame with a 4 KiB value arrive in one read, and is small because
 	// a process holds thousands.
 	readBufferBytes = 5 << 10
-	// firstChunkBytes is the most that a peer can make us allocate on its word alone.
-	firstChunkBytes = 64 << 10
+	// firstChunkBytes is the most that a client can make us allocate on its word alone. A server
+	// is believed for more, so that a large value or a usual page is not copied as it arrives.
+	firstChunkBytes       = 64 << 10
+	firstServerChunkBytes = 768 << 10
 )
 
 // ErrFrameTooLarge is returned by a FrameReader for a frame over its limit.
@@ -195,7 +197,11 @@ func CutFrame(data []byte) (kind Kind, message, rest []byte, ok bool) {
 
 // readLarge grows the message as its bytes arrive.
 func (r *FrameReader) readLarge(size int) ([]byte, error) {
-	message, filled := make([]byte, min(size, firstChunkBytes)), 0
+	believed := firstChunkBytes
+	if r.maxBytes == MaxServerFrameBytes {
+		believed = firstServerChunkBytes
+	}
+	message, filled := make([]byte, min(size, believed)), 0
 	for {
 		if _, err := io.ReadFull(r.in, message[filled:]); err != nil {
 			return nil, err

@@ -47,7 +47,7 @@ type visit struct {
 	watchAt    time.Time // when such a stream last began or ended
 	renewalsAt time.Time
 	strandedAt time.Time // when a stream last began, if they have kept coming since one waited for this connection
-	sentOnAt   time.Time // see maySendOn
+	sentOn     sendings
 
 	token    uint64 // the hash of the latest stream's
 	refusals int    // of that token, since the latest login: see secondChance

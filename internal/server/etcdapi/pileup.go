@@ -14,7 +14,7 @@ import (
 // Invariants, which keep that harmless to a client with nowhere else:
 //   - The connection stays.
 //   - A stream is ended only if it is cheap to open again: it has few watches, and needs no login.
-//   - One that comes back is left alone for returnedRest.
+//   - One may come back once by chance. After that it is left alone for returnedRest.
 
 const (
 	// mostWatchesToMove is few because etcd's client creates them again one round trip at a time.
@@ -51,14 +51,27 @@ func (w *watches) pilesUp() bool {
 	return p.found
 }
 
-// maySendOn is false for a stream that has taken the place of one that was sent on.
+// sendings counts how often a connection's streams have lately been sent on. Those that were open together count once.
+type sendings struct {
+	count int
+	last  time.Time
+}
+
 func (v *visit) maySendOn(began time.Time) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if time.Since(v.sentOnAt) >= returnedRest {
-		v.sentOnAt = time.Now()
+	sent := &v.sentOn
+	switch {
+	case time.Since(sent.last) >= returnedRest:
+		sent.count = 0
+	case began.Before(sent.last):
+		return true
+	case sent.count == deflections:
+		return false
 	}
-	return began.Before(v.sentOnAt)
+	sent.count++
+	sent.last = time.Now()
+	return true
 }
 
 // wakeAll wakes the streams that have a backlog, which may otherwise sleep until their clients have read it.

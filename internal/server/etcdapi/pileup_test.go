@@ -26,19 +26,22 @@ func feed(w *fakeWatch, valueBytes int, patience time.Duration) (asked bool) {
 	}
 }
 
-func TestAWatchWhoseEventsPileUpLeavesASlowReplicaOnce(t *testing.T) {
+func TestAWatchWhoseEventsPileUpLeavesASlowReplicaUnlessItKeepsComingBack(t *testing.T) {
 	t.Parallel()
 	f := start(t)
 	go stockClient(t, f).Watch(t.Context(), "busy")
 	w := <-f.watches
 	f.server.Adopt(Slow)
-	if !feed(w, backlogStepBytes, 10*time.Second) {
-		t.Fatal("the stream of a client that only watches stays")
+	for range deflections {
+		if !feed(w, backlogStepBytes, 10*time.Second) {
+			t.Fatal("the stream of a client that only watches stays")
+		}
+		w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 6}, WatchId: -1}), nil)
+		<-w.closed
+		w = <-f.watches
 	}
-	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 6}, WatchId: -1}), nil)
-	<-w.closed
-	if feed(<-f.watches, backlogStepBytes, 2*shortestStream) {
-		t.Error("a stream that came straight back is sent on again")
+	if feed(w, backlogStepBytes, 2*shortestStream) {
+		t.Error("a stream that has nowhere else is sent on again")
 	}
 }
 
