@@ -51,14 +51,14 @@ func (r *router) renewByBypass(ctx context.Context, in *pb.LeaseKeepAliveRequest
 func (r *router) usedHistory() api.History {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.history
+	return r.pool.history
 }
 
 // takeBypass returns nil unless a link is clogged.
 func (r *router) takeBypass() *bypass {
 	r.mu.Lock()
 	defer r.unlock()
-	if !r.clogged(time.Now()) {
+	if !r.pool.clogged(r.calls.bytes, r.account.token, time.Now()) {
 		return nil
 	}
 	if r.bypass == nil {
@@ -93,20 +93,20 @@ func (r *router) leaveBypass(b *bypass) {
 
 // clogged reports whether any link is, and pings those of which it cannot tell. If it is the cluster that is
 // slow, the replies come at once, and so a bypass adds nothing to an overload.
-func (r *router) clogged(now time.Time) (found bool) {
-	for _, l := range r.links {
+func (p *pool) clogged(callBytes int, token []byte, now time.Time) (found bool) {
+	for _, l := range p.links {
 		switch {
-		case l.inFlight == 0 || l.endpoint.route.State() > r.policy.Best(): // No renewal depends on it.
+		case l.inFlight == 0 || l.endpoint.route.State() > p.policy.Best(): // No renewal depends on it.
 		case l.probedAt.IsZero():
 			l.probedAt = now
-			r.ping(l)
+			l.ping(token)
 		case now.Sub(l.probedAt) >= cloggedAfter:
-			found = found || r.callBytes >= bulkyBytes || time.Duration(l.heard.Load()) > r.clock(l.probedAt)
+			found = found || callBytes >= bulkyBytes || time.Duration(l.heard.Load()) > p.clock.read(l.probedAt)
 		}
 	}
 	return found
 }
 
-func (r *router) ping(l *link) {
-	l.enqueue(api.Kind_KIND_PING, &api.Request{Command: &api.Command{Credential: r.account.token}})
+func (l *link) ping(token []byte) {
+	l.enqueue(api.Kind_KIND_PING, &api.Request{Command: &api.Command{Credential: token}})
 }

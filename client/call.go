@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,12 +16,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing"
 )
-
-// maxIdleCalls is how many finished calls a client keeps for reuse.
-const maxIdleCalls = 8
-
-// maxSessions is for how many calls' own tokens a client keeps a session open.
-const maxSessions = 256
 
 // errClosed has the code that clientv3.IsConnCanceled looks for.
 var errClosed = status.Error(codes.Canceled, "steadyhand: the client is closed")
@@ -40,7 +33,7 @@ const (
 )
 
 // A call is one command, from the caller's first attempt to its last. The caller's goroutine
-// sends the first copy and the minder any others; everyone else only records news and nudges it.
+// sends the first copy and the scheduler any others; everyone else only records news and nudges it.
 type call struct {
 	wake chan struct{} // for the caller, once it is done or stopped
 
@@ -69,7 +62,7 @@ type call struct {
 	queued   bool      // waiting in a lane for that
 	held     bool      // waiting for room in a throttle
 	turn     turn
-	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
+	place    int // in the scheduler's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
 	upload    upload
@@ -90,28 +83,6 @@ type response interface {
 	GetHeader() *pb.ResponseHeader
 }
 
-// checkSendSize, like decode, words its error as gRPC does.
-func (r *router) checkSendSize(bytes int) error {
-	if bytes > r.maxSendBytes {
-		return status.Errorf(codes.ResourceExhausted, "trying to send message larger than max (%d vs. %d)", bytes, r.maxSendBytes)
-	}
-	return nil
-}
-
-// decode reads a response, and completes its header from the sender's notice.
-func (r *router) decode(body []byte, out response, origin *api.Notice) error {
-	if len(body) > r.maxRecvBytes {
-		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", len(body), r.maxRecvBytes)
-	}
-	if err := proto.Unmarshal(body, out); err != nil {
-		return status.Errorf(codes.Internal, "steadyhand: malformed response: %v", err)
-	}
-	if h := out.GetHeader(); h != nil {
-		h.ClusterId, h.MemberId, h.RaftTerm = origin.GetClusterId(), origin.GetMemberId(), origin.GetTerm()
-	}
-	return nil
-}
-
 // exchange runs one command, and decodes its result into out.
 //
 // When the cluster stalls, an application may start a goroutine for every command that falls due,
@@ -119,7 +90,10 @@ func (r *router) decode(body []byte, out response, origin *api.Notice) error {
 // this function keeps the stack shallow, and leaves deep work to the client's own goroutines.
 func (r *router) exchange(ctx context.Context, op api.Op, class class, body []byte, out response) error {
 	md, _ := metadata.FromOutgoingContext(ctx) // It makes a copy, so once is enough.
-	identity, err := r.vet(ctx, md, op, class, body)
+	identity, err := vet(ctx, md, op, class, body)
+	if err == nil {
+		err = r.limits.checkSendSize(len(body))
+	}
 	if err != nil {
 		return err
 	}
@@ -127,17 +101,16 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !slices.Equal(names, r.names) {
+	if !slices.Equal(names, r.pool.names) {
 		r.reroute(time.Now())
 	}
 	now := time.Now()
-	c := r.begin(class, now)
+	c := r.calls.add(op, class, body, now)
+	r.retries.began(c, now)
 	defer r.recycle(c)
 	c.ctx, c.out, c.requireLeader = ctx, out, needsLeader
-	c.command.Op, c.command.Body = op, body
-	r.callBytes += len(body)
 	r.beginRouting(c)
-	c.command.Credential, c.logins = r.credentialFor(token, now), r.account.logins
+	c.command.Credential, c.logins = r.account.credentialFor(token, now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.MayRun = identity.session, identity.sequence, identity.born, true
 		c.command.LowestUnanswered, c.history = identity.lowest, identity.history
@@ -157,14 +130,14 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 		return r.abandon(c, rpctypes.ErrRequestTooLarge)
 	}
 	if c.err != nil && api.Unsettled(c.err) {
-		r.retire(c.session)
+		r.sessions.retire(c.session)
 		c.MayRun = true
 		return r.abandon(c, c.err)
 	}
 	c.settle()
 	if c.undecoded != nil {
 		r.mu.Unlock()
-		c.err = r.decode(c.undecoded, out, c.origin)
+		c.err = r.limits.decode(c.undecoded, out, c.origin)
 		r.mu.Lock()
 		r.noteResult(c)
 	}
@@ -172,7 +145,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 }
 
 // vet checks a command before anything is sent, and returns the identity that it is to reuse, if any.
-func (r *router) vet(ctx context.Context, md metadata.MD, op api.Op, class class, body []byte) (*reused, error) {
+func vet(ctx context.Context, md metadata.MD, op api.Op, class class, body []byte) (*reused, error) {
 	var identity *reused
 	if class == write {
 		if borrowed, ok := ctx.Value(identityKey{}).(Identity); ok {
@@ -190,12 +163,12 @@ func (r *router) vet(ctx context.Context, md metadata.MD, op api.Op, class class
 	if identity != nil && (identity.session == 0 || identity.fingerprint != fingerprint(op, body)) {
 		return nil, ErrWrongIdentity
 	}
-	return identity, r.checkSendSize(len(body))
+	return identity, nil
 }
 
 func (r *router) noteResult(c *call) {
 	// Results come in any order, and a large one may be decoded after the history has changed.
-	if c.err == nil && !c.origin.History().Differs(r.history) {
+	if c.err == nil && !c.origin.History().Differs(r.pool.history) {
 		r.revision = max(r.revision, c.out.GetHeader().GetRevision())
 	}
 }
@@ -219,36 +192,13 @@ func requiresLeader(md metadata.MD) bool {
 	return slices.Contains(md[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
 }
 
-func (r *router) begin(class class, now time.Time) (c *call) {
-	if n := len(r.idle); n > 0 {
-		c, r.idle = r.idle[n-1], r.idle[:n-1]
-	} else {
-		c = &call{wake: make(chan struct{}, 1)}
-	}
-	r.lastID++
-	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
-	r.calls[c.id] = c
-	if class != renewal {
-		r.begunSinceSend++
-	}
-	r.laneOf(c).budget.earn(1)
-	r.release(r.laneOf(c), now)
-	return c
-}
-
+// recycle takes a call that has ended out of every part.
 func (r *router) recycle(c *call) {
 	r.scheduler.agenda.book(c, time.Time{})
-	r.callBytes -= len(c.command.Body)
-	if delete(r.calls, c.id); len(r.calls) == 0 {
-		r.scheduler.rest()
-	}
-	r.laneOf(c).leave(c)
-	r.unhold(c)
-	r.leaveWindow(c)
-	if len(r.idle) < maxIdleCalls {
-		*c = call{wake: c.wake}
-		r.idle = append(r.idle, c)
-	}
+	r.retries.leave(c)
+	r.admission.unhold(c)
+	r.window.leave(c)
+	r.calls.remove(c)
 }
 
 func (r *router) reasonToStop(c *call) error {
@@ -257,9 +207,9 @@ func (r *router) reasonToStop(c *call) error {
 		return c.ctx.Err()
 	case r.closed:
 		return errClosed
-	case c.history.Differs(r.history) && !r.bornAt.IsZero(): // without a leader, the client may yet move
+	case c.history.Differs(r.pool.history) && !r.pool.bornAt.IsZero(): // without a leader, the client may yet move
 		return ErrHistoryChanged
-	case c.requireLeader && r.noLeader && (r.streamsEnd || c.class != renewal && c.command.Op != api.Op_OP_AUTHENTICATE):
+	case c.requireLeader && r.pool.noLeader && (r.pool.streamsEnd || c.class != renewal && c.command.Op != api.Op_OP_AUTHENTICATE):
 		return rpctypes.ErrNoLeader
 	}
 	return nil
@@ -273,7 +223,7 @@ func (r *router) abandon(c *call, cause error) error {
 	}
 	// The write stays unanswered in its session for good, which keeps its result for a retry.
 	// That would keep every later result too, so later writes get a new session.
-	r.retire(c.session)
+	r.sessions.retire(c.session)
 	if errors.Is(cause, errClosed) {
 		cause = context.Canceled // clientv3 would unwrap a gRPC cancellation, and hide the doubt.
 	}
@@ -286,31 +236,6 @@ func (c *call) settle() {
 	if c.session != nil {
 		c.session.Settle(c.command.Sequence)
 	}
-}
-
-// sessionFor returns the session in which to number c.
-func (r *router) sessionFor(c *call) *session {
-	if c.Rebirths > 0 {
-		// Connections that were made before and after a change of certificate would take the next from each other too.
-		return newSession()
-	}
-	var token string // The client's own may change, but seldom its user.
-	if len(r.account.token) == 0 {
-		token = string(c.command.Credential)
-	}
-	s := r.sessions[token]
-	if s == nil {
-		if len(r.sessions) >= maxSessions {
-			clear(r.sessions)
-		}
-		s = newSession()
-		r.sessions[token] = s
-	}
-	return s
-}
-
-func (r *router) retire(s *session) {
-	maps.DeleteFunc(r.sessions, func(_ string, open *session) bool { return open == s })
 }
 
 // beginRouting starts c afresh under its present ID.

@@ -91,7 +91,7 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	if logsIn {
 		login.r, cli.Auth = r, ownLogins{cli.Auth, r}
 		cli.Username, cli.Password, cli.Token = user, password, ""
-		err = r.logInFirst(cfg.DialTimeout)
+		err = r.account.logInFirst(cfg.DialTimeout)
 	}
 	if err == nil && cfg.RejectOldCluster {
 		err = checkVersion(cfg)

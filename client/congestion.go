@@ -3,9 +3,18 @@ package client
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/routing"
 )
 
-// The window of writes keeps an overload's excess in this client. Its rules are in package routing.
+// A writeWindow keeps an overload's excess in this client.
+type writeWindow struct {
+	scheduler *scheduler
+	clock     clock
+
+	rules   routing.Window
+	outside []*call // writes that wait for room, oldest first; each is a blocked caller
+}
 
 // A turn is where a write stands with respect to the client's window; see routing.Window.
 type turn uint8
@@ -16,49 +25,63 @@ const (
 	inWindow
 )
 
-// enterWindow reports whether c may be sent. If not, it is nudged when it may. Writes enter oldest first.
-func (r *router) enterWindow(c *call, now time.Time) bool {
+// enter reports whether c may be sent. If not, it is nudged when it may. Writes enter oldest first.
+func (w *writeWindow) enter(c *call, now time.Time) bool {
 	if c.class != write {
 		return true
 	}
-	if c.turn == notAsked && len(r.outside) == 0 && r.window.Room(1, r.clock(now)) > 0 {
-		r.window.Enter()
+	if c.turn == notAsked && len(w.outside) == 0 && w.rules.Room(1, w.clock.read(now)) > 0 {
+		w.rules.Enter()
 		c.turn = inWindow
 	}
 	if c.turn == notAsked {
 		c.turn = awaitingRoom
-		r.outside = append(r.outside, c)
+		w.outside = append(w.outside, c)
 	}
 	if c.turn == awaitingRoom {
-		r.fillWindow(now)
+		w.fill(now)
 	}
 	return c.turn == inWindow
 }
 
-// fillWindow lets in as many waiting writes as there is room for.
-func (r *router) fillWindow(now time.Time) {
-	n := r.window.Room(len(r.outside), r.clock(now))
-	for _, c := range r.outside[:n] {
-		r.window.Enter()
+// fill lets in as many waiting writes as there is room for.
+func (w *writeWindow) fill(now time.Time) {
+	n := w.rules.Room(len(w.outside), w.clock.read(now))
+	for _, c := range w.outside[:n] {
+		w.rules.Enter()
 		c.turn = inWindow
-		r.nudge(c)
+		w.scheduler.nudge(c)
 	}
-	clear(r.outside[:n])
-	r.outside = r.outside[n:]
+	clear(w.outside[:n])
+	w.outside = w.outside[n:]
 }
 
-// leaveWindow is told that c has ended. It may be called many times.
-func (r *router) leaveWindow(c *call) {
+// leave is told that c has ended. It may be called many times.
+func (w *writeWindow) leave(c *call) {
 	switch c.turn {
 	case awaitingRoom:
-		i := slices.Index(r.outside, c)
-		r.outside = slices.Delete(r.outside, i, i+1)
+		i := slices.Index(w.outside, c)
+		w.outside = slices.Delete(w.outside, i, i+1)
 	case inWindow:
-		r.window.Leave()
-		if len(r.outside) > 0 {
-			r.fillWindow(time.Now())
+		w.rules.Leave()
+		if len(w.outside) > 0 {
+			w.fill(time.Now())
 		}
 	case notAsked:
 	}
 	c.turn = notAsked
+}
+
+// answered is told of a call's result, and whether that shows congestion.
+func (w *writeWindow) answered(c *call, congested bool, now time.Time) {
+	if c.turn == inWindow {
+		w.rules.Took(now.Sub(c.began))
+		w.rules.Answered(congested, w.clock.read(now))
+		w.leave(c)
+	}
+}
+
+// widensAt returns when there will be more room even without an answer.
+func (w *writeWindow) widensAt(now time.Time) time.Time {
+	return w.clock.timeOf(w.rules.WidensAt(w.clock.read(now)))
 }

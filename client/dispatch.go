@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -23,56 +22,6 @@ const (
 	overdueFactor    = 2
 	maxGatheredBytes = 32 << 10
 )
-
-// Renewals have a lane of their own, so that other commands cannot use up their retries.
-const (
-	commonLane = iota
-	renewalLane
-	laneCount
-)
-
-// A lane is a retry budget and the calls that wait for it, oldest first. Each of those is a
-// blocked caller, which is what bounds the queue.
-type lane struct {
-	budget  retryBudget
-	waiting []*call
-}
-
-func (c *call) lane() int {
-	if c.class == renewal {
-		return renewalLane
-	}
-	return commonLane
-}
-
-func (r *router) laneOf(c *call) *lane { return &r.lanes[c.lane()] }
-
-// release lets as many calls retry as the budget allows.
-func (r *router) release(l *lane, now time.Time) {
-	for len(l.waiting) > 0 && l.budget.allow(now) {
-		c := l.waiting[0]
-		l.leave(c)
-		c.paid = true
-		r.nudge(c)
-	}
-}
-
-func (l *lane) leave(c *call) {
-	if c.queued {
-		i := slices.Index(l.waiting, c)
-		l.waiting, c.queued = slices.Delete(l.waiting, i, i+1), false
-	}
-}
-
-// releaseRetries is part of reroute, whose timer drives the probes.
-func (r *router) releaseRetries(now time.Time) {
-	for i := range r.lanes {
-		l := &r.lanes[i]
-		if r.release(l, now); len(l.waiting) > 0 {
-			r.rerouteDue.advanceTo(l.budget.nextProbe(), now)
-		}
-	}
-}
 
 // advance sends the call's next copy if one is due. It returns when to call it again, or zero to
 // wait until nudged.
@@ -95,18 +44,18 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	if l := c.arrivesOn; l != nil && !l.closed && l.endpoint.route.State() < routing.Silent {
 		return time.Time{}
 	}
-	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) || c.history.Differs(r.history) {
+	if c.class != read && c.command.Session == 0 && !r.pool.bornIsFresh(now) || c.history.Differs(r.pool.history) {
 		r.policy.Await()
 		return time.Time{}
 	}
-	if !r.enterWindow(c, now) {
-		return r.timeOf(r.window.WidensAt(r.clock(now)))
+	if !r.window.enter(c, now) {
+		return r.window.widensAt(now)
 	}
 	if l := c.failedOn; l != nil && (l.closed || l.endpoint.route.State() > r.policy.Best()) {
 		// The failure was that replica's own, so it is no reason to spare the others.
 		c.paid, c.failedOn, c.notUntil = true, nil, time.Time{}
 	}
-	for _, l := range r.links {
+	for _, l := range r.pool.links {
 		if l.out != nil && c.route.Awaits(l.endpoint.route) {
 			l.release() // It was gathered.
 		}
@@ -115,46 +64,51 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		return c.notUntil
 	}
 	if c.route.Copies() > 0 && !r.policy.NeedsCopy(&c.route) {
-		if until := r.inTransit(c, now); now.Before(until) {
+		if until := r.pool.inTransit(c, now); now.Before(until) {
 			return until
 		}
 	}
-	if c.route.Copies() == 0 && !c.paid && !r.payForRetry(c, now) {
-		return time.Time{}
+	if c.route.Copies() == 0 && !c.paid {
+		if r.retries.join(c, now) {
+			r.reroute(now)
+		}
+		if !c.paid {
+			return time.Time{}
+		}
 	}
 
 	if c.held && !r.policy.NeedsCopy(&c.route) {
-		r.unhold(c) // Its replica has recovered.
+		r.admission.unhold(c) // Its replica has recovered.
 	}
 	var opensAt time.Time
-	to, next := r.policy.Route(&c.route, r.clock(now), func(e *route) bool {
+	to, next := r.policy.Route(&c.route, r.clock.read(now), func(e *route) bool {
 		open, at := r.admits(e.Value.link, c, now)
 		opensAt = earlier(opensAt, at)
 		return open
 	})
 	if to == nil {
-		return earlier(r.timeOf(next), opensAt)
+		return earlier(r.clock.timeOf(next), opensAt)
 	}
 	r.send(c, to.Value.link, now)
 	if next == routing.Never {
 		return now.Add(2 * r.overdue()) // It will not be hedged, but may have been gathered.
 	}
-	return r.timeOf(next)
+	return r.clock.timeOf(next)
 }
 
 // bearAgain gives c a later born, if its fate allows.
 // If its copies were refused because the client is now another user, c gets another session too.
 func (r *router) bearAgain(c *call) bool {
 	refusal := c.Inconclusive
-	if c.session == nil || c.history.Differs(r.history) || !c.BearAgain(c.route.Copies()) {
+	if c.session == nil || c.history.Differs(r.pool.history) || !c.BearAgain(c.route.Copies()) {
 		return false
 	}
 	if errors.Is(refusal, api.ErrNotOwner) {
 		c.settle()
-		r.retire(c.session)
+		r.sessions.retire(c.session)
 		c.session, c.command.Session = nil, 0
 	}
-	c.command.Born = max(c.command.Born, r.born)
+	c.command.Born = max(c.command.Born, r.pool.born)
 	c.paid = true
 	return true
 }
@@ -167,36 +121,22 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// payForRetry reports whether c may be retried now. If not, it is nudged when it may.
-func (r *router) payForRetry(c *call, now time.Time) bool {
-	if l := r.laneOf(c); !c.queued {
-		l.waiting, c.queued = append(l.waiting, c), true
-		if r.release(l, now); len(l.waiting) == 1 {
-			r.reroute(now) // to schedule the probe
-		}
-	}
-	return c.paid
-}
-
 // admits reports whether l can take a copy of c. If not, it returns when it is expected to, or zero.
 func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
-	if l.full() || (c.class == write && r.policy.Behind(l.endpoint.route, r.clock(now))) {
+	if l.full() || (c.class == write && r.policy.Behind(l.endpoint.route, r.clock.read(now))) {
 		return false, time.Time{}
 	}
 	if c.class == write && r.bringsUnwanted(l, now) {
 		return false, now.Add(reviewEvery)
 	}
-	if c.class == renewal && r.shuns(l, now) {
+	if c.class == renewal && r.pool.shuns(l, now) {
 		return false, now.Add(reviewEvery)
 	}
 	if until := l.awayUntil[c.lane()]; now.Before(until) {
 		return false, until
 	}
-	if c.class == renewal || r.throttle.free(l, 1) > 0 {
+	if r.admission.admits(l, c) {
 		return true, time.Time{}
-	}
-	if r.policy.NeedsCopy(&c.route) {
-		r.holdBack(c)
 	}
 	return false, now.Add(throttleLasts)
 }
@@ -204,13 +144,13 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 // send queues a copy of c on l.
 func (r *router) send(c *call, l *link, now time.Time) {
 	if c.class != read && c.command.Session == 0 {
-		c.session, c.history = r.sessionFor(c), r.history
-		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.Begin(), r.born
+		c.session, c.history = r.sessions.of(c, len(r.account.token) > 0), r.pool.history
+		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.Begin(), r.pool.born
 	}
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.Lowest()
 	} else if c.class == write {
-		c.history = c.history.Or(r.history) // A name says nothing of it.
+		c.history = c.history.Or(r.pool.history) // A name says nothing of it.
 	}
 	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{
@@ -220,8 +160,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	if c.class == renewal {
 		r.request.Receipt = r.account.receipt
 	} else {
-		r.request.HeldBack = max(r.begunSinceSend, 1) - 1
-		r.begunSinceSend = 0
+		r.request.HeldBack = r.calls.takeHeldBack()
 	}
 	if l.owedSince.IsZero() {
 		l.owedSince = now
@@ -232,8 +171,8 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	if l.hold(api.Kind_KIND_REQUEST, &r.request); len(c.command.Body) > largeBytes {
 		c.upload = upload{l, routing.NewUpload(l.queued)}
 	}
-	r.laneOf(c).leave(c)
-	r.unhold(c)
+	r.retries.leave(c)
+	r.admission.unhold(c)
 	l.inFlight++
 	c.paid, c.sentAt = false, now
 	if !r.worthGathering(l, now) {
@@ -267,16 +206,7 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.release()
 	}
 	l.inFlight, l.arrival = l.inFlight-1, nil
-	switch {
-	case !refusedForLoad(a):
-		r.throttle.answered(len(r.held) > 0, now)
-	case l.endpoint.route.State() <= r.policy.Best(): // A slow replica's lack of room is its own.
-		r.throttle.refused(l.inFlight, now)
-	}
-	if !r.throttle.on() && now.Sub(r.shedding.at) >= throttleLasts {
-		r.shedding = shedding{}
-	}
-	r.releaseHeld(l)
+	r.admission.answered(l, a, now)
 	if l.inFlight == 0 {
 		r.policy.Keep(l.endpoint.route, false)
 	}
@@ -290,17 +220,17 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED || elsewhere:
 		if r.policy.NeedsCopy(&c.route) {
 			c.paid = true
-			r.nudge(c)
+			r.scheduler.nudge(c)
 		}
 	case a.Outcome != api.Outcome_OUTCOME_FINAL:
 		r.turnedDown(c, l, a, now)
-		r.nudge(c)
+		r.scheduler.nudge(c)
 	case inconclusive(a):
-		r.hearIndex(l, a.Index, now)
-		r.earnRetries(now)
+		r.pool.hearIndex(l, a.Index, now)
+		r.retries.succeeded(now)
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
-	case r.outlivesToken(c, a):
-		r.renewToken(c)
+	case r.account.outlivesToken(c, a):
+		r.account.renewToken(c)
 	default:
 		r.finish(c, l, a, frames, now)
 	}
@@ -311,23 +241,19 @@ func inconclusive(a *api.Answer) bool { return a.Failure != nil && api.Inconclus
 // awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
 func (r *router) awaitOthers(c *call, err error, notRun bool) {
 	c.Doubt(err, notRun)
-	for _, l := range r.links {
+	for _, l := range r.pool.links {
 		if c.route.Awaits(l.endpoint.route) {
 			r.policy.Keep(l.endpoint.route, true)
 			l.release() // It may have been gathered.
 		}
 	}
-	r.nudge(c)
+	r.scheduler.nudge(c)
 }
 
 // finish ends c with a final answer.
 func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader, now time.Time) {
-	if c.turn == inWindow {
-		r.window.Took(now.Sub(c.began))
-		// A slow replica's queue is its own, like its refusals.
-		r.window.Answered(a.Congested && l.endpoint.route.State() <= r.policy.Best(), r.clock(now))
-		r.leaveWindow(c)
-	}
+	// A slow replica's queue is its own, like its refusals.
+	r.window.answered(c, a.Congested && l.endpoint.route.State() <= r.policy.Best(), now)
 	defer signal(c.wake)
 	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice
 	switch {
@@ -335,21 +261,13 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 	case len(a.Body) > maxInlineBytes:
 		c.undecoded = frames.Keep(a.Body)
 	default:
-		c.err = r.decode(a.Body, c.out, c.origin)
+		c.err = r.limits.decode(a.Body, c.out, c.origin)
 		r.noteResult(c)
 	}
-	r.hearIndex(l, a.Index, now)
-	r.earnRetries(now)
+	r.pool.hearIndex(l, a.Index, now)
+	r.retries.succeeded(now)
 	if c.route.Copies() == 0 {
 		r.floors[min(c.class, write)].observe(now.Sub(c.sentAt))
-	}
-}
-
-// earnRetries is told that the cluster has given a command's outcome.
-func (r *router) earnRetries(now time.Time) {
-	for i := range r.lanes {
-		r.lanes[i].budget.succeeded(now)
-		r.release(&r.lanes[i], now)
 	}
 }
 
@@ -362,12 +280,12 @@ func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
 		outcome = routing.Declined
 	}
-	c := r.calls[a.Id]
+	c := r.calls.byID[a.Id]
 	var waiting *routing.Call[*endpoint]
 	if c != nil && !c.done && c.route.Awaits(l.endpoint.route) {
 		waiting = &c.route
 	}
-	r.policy.Answered(l.endpoint.route, a.Id, waiting, outcome, r.clock(now))
+	r.policy.Answered(l.endpoint.route, a.Id, waiting, outcome, r.clock.read(now))
 	r.schedulePlan(now)
 	if waiting == nil {
 		return nil
@@ -383,7 +301,7 @@ func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
 	if refusedForLoad(a) && c.class != renewal {
 		c.paid = c.route.Copies() == 0 // The throttle paces it, and keeps it ahead of younger calls.
 	} else {
-		r.laneOf(c).budget.failed(now)
+		r.retries.failed(c, now)
 	}
 
 	pause := time.Duration(a.RetryAfterMs) * time.Millisecond

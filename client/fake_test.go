@@ -138,8 +138,8 @@ func (c *fakeCluster) connected(cli *clientv3.Client) (replicas []*fakeReplica) 
 	r := cli.Watcher.(*watcher).r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, l := range r.links {
-		if l == r.primary() {
+	for _, l := range r.pool.links {
+		if l == r.pool.primary() {
 			replicas = slices.Insert(replicas, 0, c.named(l.endpoint.name))
 		} else {
 			replicas = append(replicas, c.named(l.endpoint.name))

@@ -32,76 +32,80 @@ var ErrHistoryChanged = status.Error(codes.FailedPrecondition, // the code that 
 
 // checkHistory takes a notice, and returns an error if its link must be closed. If the link shows that
 // the client's history has been replaced, the client moves to the new one, and dials afresh.
-func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
+func (p *pool) checkHistory(l *link, n *api.Notice, now time.Time) error {
 	theirs := n.History()
-	unrelated := n.Serving && r.history.Differs(theirs) && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry)
+	unrelated := n.Serving && p.history.Differs(theirs) && !api.Ancestry(n.Ancestry).MaySucceed(p.ancestry)
 	if n.Serving {
 		l.endpoint.history, l.endpoint.stranger = theirs, unrelated && n.Leader != 0
 	}
-	if !r.history.Differs(theirs) {
+	if !p.history.Differs(theirs) {
 		if n.Serving {
-			r.history, r.ancestry = r.history.Or(theirs), n.Ancestry
+			p.history, p.ancestry = p.history.Or(theirs), n.Ancestry
 		}
 		return nil
 	}
 	if unrelated {
 		return api.ErrUnrelated
 	}
-	led := slices.ContainsFunc(r.links, func(other *link) bool { return other != l && other.knowsLeader() })
-	if !led && n.Serving && n.Leader != 0 && r.rival(theirs, now).Replaces(r.history) {
-		r.ancestry = n.Ancestry
-		r.changeHistory(theirs, now)
+	led := slices.ContainsFunc(p.links, func(other *link) bool { return other != l && other.knowsLeader() })
+	if !led && n.Serving && n.Leader != 0 && p.rival(theirs, now).Replaces(p.history) {
+		p.ancestry = n.Ancestry
+		p.changeHistory(theirs, now)
 		return nil
 	}
-	return fmt.Errorf("it is in %v, and this client uses %v", theirs, r.history)
+	return fmt.Errorf("it is in %v, and this client uses %v", theirs, p.history)
 }
 
 // displaced reports whether the client's cluster is gone, and one to which it will not move has most of its endpoints.
-func (r *router) displaced(now time.Time) bool {
-	if now.Sub(r.ledAt) < api.StrandedAfter || slices.ContainsFunc(r.links, (*link).knowsLeader) {
+func (p *pool) displaced(now time.Time) bool {
+	if now.Sub(p.ledAt) < api.StrandedAfter || slices.ContainsFunc(p.links, (*link).knowsLeader) {
 		return false
 	}
 	strangers := 0
-	for _, e := range r.endpoints {
+	for _, e := range p.endpoints {
 		if e.stranger {
 			strangers++
 		}
 	}
-	return 2*strangers > len(r.endpoints) && slices.Equal(r.cli.Endpoints(), r.names)
+	return 2*strangers > len(p.endpoints) && slices.Equal(p.cli.Endpoints(), p.names)
 }
 
 func (l *link) knowsLeader() bool {
 	return l.notice.GetLeader() != 0 && l.endpoint.route.State() != routing.Silent
 }
 
-func (r *router) rival(history api.History, now time.Time) api.Rival {
-	rival := api.Rival{History: history, Configured: len(r.names), Leaderless: now.Sub(r.ledAt)}
-	for _, e := range r.endpoints {
-		if e.history == history && slices.Contains(r.names, e.name) {
+func (p *pool) rival(history api.History, now time.Time) api.Rival {
+	rival := api.Rival{History: history, Configured: len(p.names), Leaderless: now.Sub(p.ledAt)}
+	for _, e := range p.endpoints {
+		if e.history == history && slices.Contains(p.names, e.name) {
 			rival.Serving++
 		}
 	}
 	return rival
 }
 
-// changeHistory forgets what was learnt of the old history. Watches, and writes that may have run
-// there, keep its name, and so end with ErrHistoryChanged. Other calls start again.
-func (r *router) changeHistory(to api.History, now time.Time) {
-	r.cli.GetLogger().Warn("the cluster's history has changed", zap.Stringer("was", r.history), zap.Stringer("now", to))
-	for len(r.links) > 0 {
-		r.reset(r.links[0])
-	}
-	r.history, r.ledAt, r.revision = to, now, 0
-	r.changed = true
-	clear(r.sessions)
-	r.directory.MoveTo(to)
-	r.useEndpoints(slices.Concat(r.names, r.directory.Found))
-	for _, e := range r.endpoints {
+// changeHistory forgets what was learnt of the old history.
+func (p *pool) changeHistory(to api.History, now time.Time) {
+	p.cli.GetLogger().Warn("the cluster's history has changed", zap.Stringer("was", p.history), zap.Stringer("now", to))
+	p.resetAll()
+	p.history, p.ledAt = to, now
+	p.changed = true
+	p.directory.MoveTo(to)
+	p.useEndpoints(slices.Concat(p.names, p.directory.Found))
+	for _, e := range p.endpoints {
 		if e.history == to {
-			r.policy.Reset(e.route)
+			p.policy.Reset(e.route)
 		}
 	}
-	for _, c := range r.calls {
+	p.owner.historyChanged()
+}
+
+// historyChanged starts calls again. Watches, and writes that may have run in the old history, keep its name, and so end
+// with ErrHistoryChanged.
+func (r *router) historyChanged() {
+	r.revision = 0
+	clear(r.sessions)
+	for _, c := range r.calls.byID {
 		if !c.done && (c.class != write || !c.MayRun && c.route.Copies() == 0) {
 			c.history, c.session, c.command.Session = api.History{}, nil, 0
 		}
@@ -123,10 +127,10 @@ func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) context.C
 	}
 	r.mu.Lock()
 	defer r.unlock()
-	if !slices.Equal(r.cli.Endpoints(), r.names) {
+	if !slices.Equal(r.cli.Endpoints(), r.pool.names) {
 		r.reroute(time.Now())
 	}
-	for _, name := range r.ancestry {
+	for _, name := range r.pool.ancestry {
 		ctx = metadata.AppendToOutgoingContext(ctx, api.AncestryKey, strconv.FormatUint(name, 16))
 	}
 	return ctx

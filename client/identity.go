@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -107,3 +108,34 @@ type session struct {
 }
 
 func newSession() *session { return &session{id: rand.Uint64N(1<<64-1) + 1} }
+
+// maxSessions is for how many calls' own tokens a client keeps a session open.
+const maxSessions = 256
+
+// openSessions are those in which new writes are numbered, by the token that calls bring, which for most is none.
+type openSessions map[string]*session
+
+// of returns the session in which to number c.
+func (open openSessions) of(c *call, clientHasToken bool) *session {
+	if c.Rebirths > 0 {
+		// Connections that were made before and after a change of certificate would take the next from each other too.
+		return newSession()
+	}
+	var token string // The client's own may change, but seldom its user.
+	if !clientHasToken {
+		token = string(c.command.Credential)
+	}
+	s := open[token]
+	if s == nil {
+		if len(open) >= maxSessions {
+			clear(open)
+		}
+		s = newSession()
+		open[token] = s
+	}
+	return s
+}
+
+func (open openSessions) retire(s *session) {
+	maps.DeleteFunc(open, func(_ string, other *session) bool { return other == s })
+}

@@ -136,7 +136,7 @@ func (s *keepAliveStream) sendGathered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	const bytesALease = 32 // which leaves room for the rest of a message
-	fits := min(s.r.maxSendBytes, s.r.maxRecvBytes) / bytesALease
+	fits := min(s.r.limits.send, s.r.limits.receive) / bytesALease
 	for set := range slices.Chunk(s.gathered, min(max(fits, 1), api.MaxRenewed)) {
 		go s.renewSet(set...)
 	}

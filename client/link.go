@@ -86,7 +86,7 @@ func (l *link) run(ctx context.Context) {
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.input.Read(p)
 	l.received.Add(int64(n))
-	l.heard.Store(int64(time.Since(l.router.epoch)))
+	l.heard.Store(int64(time.Since(l.router.clock.epoch)))
 	return n, err
 }
 
@@ -123,7 +123,7 @@ func (l *link) readFrames() error {
 		case api.Kind_KIND_RECEIPT:
 			var given api.Receipt
 			if err = given.UnmarshalVTUnsafe(message); err == nil {
-				l.router.gotReceipt(given.Receipt)
+				l.router.account.gotReceipt(given.Receipt)
 			}
 		case api.Kind_KIND_GOODBYE:
 			err = goodbye(message)
@@ -207,7 +207,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	l.written.Store(0)
 	written.release()
 	if wasFull && !l.full() {
-		l.router.nudgeAll()
+		l.router.calls.nudgeAll()
 	}
 	next, l.out = l.out, nil
 	l.flushing = next != nil

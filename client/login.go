@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,6 +29,7 @@ const (
 // An account is a client's login. It is guarded by router.mu. The name and the password are the
 // clientv3.Client's fields, which a program may change.
 type account struct {
+	accountOwner
 	hasPassword bool
 
 	token   []byte
@@ -37,6 +39,17 @@ type account struct {
 
 	keepsReceipt bool
 	receipt      []byte // nil until a replica has given one
+}
+
+// An accountOwner is what an account needs of its router.
+type accountOwner struct {
+	cli    *clientv3.Client
+	mu     *sync.Mutex
+	unlock func() // the router's
+	// authenticate is a read like any other: hedged, and retried elsewhere.
+	authenticate func(*pb.AuthenticateRequest) (*pb.AuthenticateResponse, error)
+	calls        *callTable
+	scheduler    *scheduler
 }
 
 // An attempt to log in is shared by all who need it.
@@ -52,12 +65,12 @@ func refusesToken(err error) bool {
 
 // credential returns the token to send now. An ageing one is replaced in the background, so no call
 // waits for that.
-func (r *router) credential(now time.Time) []byte {
-	if a := &r.account; !a.renewAt.IsZero() && now.After(a.renewAt) {
+func (a *account) credential(now time.Time) []byte {
+	if !a.renewAt.IsZero() && now.After(a.renewAt) {
 		a.renewAt = now.Add(minRenewDelay)
-		r.startLogin()
+		a.startLogin()
 	}
-	return r.account.token
+	return a.token
 }
 
 // tokenIn returns the token in a context's metadata, as a replica would find it there.
@@ -75,48 +88,50 @@ func tokenIn(md metadata.MD) string {
 
 // credentialFor returns the token to send for a call that brought its own, or an empty one. As in clientv3,
 // the client's comes first, then the call's, and then the certificate.
-func (r *router) credentialFor(given string, now time.Time) []byte {
-	if own := r.credential(now); len(own) > 0 || given == "" {
+func (a *account) credentialFor(given string, now time.Time) []byte {
+	if own := a.credential(now); len(own) > 0 || given == "" {
 		return own
 	}
 	return []byte(given)
 }
 
 // logInFirst waits for as long as timeout, or without end if that is zero.
-func (r *router) logInFirst(timeout time.Duration) error {
-	ctx := r.cli.Ctx()
+func (a *account) logInFirst(timeout time.Duration) error {
+	ctx := a.cli.Ctx()
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.account.hasPassword = true
-	return rpctypes.Error(r.awaitLogin(ctx, 0))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.hasPassword = true
+	return rpctypes.Error(a.awaitLogin(ctx, 0))
 }
 
-func (r *router) startLogin() *attempt {
-	a := &r.account
+func (a *account) startLogin() *attempt {
 	if a.pending == nil {
 		a.pending = &attempt{done: make(chan struct{})}
-		go r.logIn(a.pending, &pb.AuthenticateRequest{Name: r.cli.Username, Password: r.cli.Password})
+		go a.logIn(a.pending, &pb.AuthenticateRequest{Name: a.cli.Username, Password: a.cli.Password})
 	}
 	return a.pending
 }
 
-// logIn is a read like any other: hedged, and retried elsewhere.
-func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
+func (r *router) authenticate(request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, loginTimeout)
 	defer cancel()
-	resp, err := command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, request)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.account.pending, at.err = nil, r.account.take(resp, err)
+	return command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, request)
+}
+
+func (a *account) logIn(at *attempt, request *pb.AuthenticateRequest) {
+	resp, err := a.authenticate(request)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.pending, at.err = nil, a.take(resp, err)
 	close(at.done)
-	for _, c := range r.calls {
+	for _, c := range a.calls.byID {
 		if c.login == at {
-			r.resumeWithToken(c)
+			a.resumeWithToken(c)
 		}
 	}
 }
@@ -140,15 +155,15 @@ func (a *account) take(resp *pb.AuthenticateResponse, err error) error {
 
 // awaitLogin returns once there have been more logins than before, or the password has been refused.
 // It releases the mutex meanwhile.
-func (r *router) awaitLogin(ctx context.Context, before int) error {
-	for r.account.logins == before {
-		at := r.startLogin()
-		r.unlock()
+func (a *account) awaitLogin(ctx context.Context, before int) error {
+	for a.logins == before {
+		at := a.startLogin()
+		a.unlock()
 		select {
 		case <-at.done:
 		case <-ctx.Done():
 		}
-		r.mu.Lock()
+		a.mu.Lock()
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -161,25 +176,25 @@ func (r *router) awaitLogin(ctx context.Context, before int) error {
 
 // outlivesToken reports whether an answer refuses the token of a write whose only result may yet come by another copy.
 // That was sent earlier, perhaps in time, and logInAgain would stop listening for it.
-func (r *router) outlivesToken(c *call, a *api.Answer) bool {
-	return a.Failure != nil && refusesToken(a.Failure.Err()) && r.account.hasPassword && c.renewals < maxLogins &&
+func (a *account) outlivesToken(c *call, answer *api.Answer) bool {
+	return answer.Failure != nil && refusesToken(answer.Failure.Err()) && a.hasPassword && c.renewals < maxLogins &&
 		c.class == write && (c.route.Copies() > 0 || len(c.asideOn) > 0) && mayReturnKeys(&c.command)
 }
 
 // renewToken has c's further copies wait for a newer token. Those that are out may still end it.
-func (r *router) renewToken(c *call) {
-	if c.renewals++; c.logins == r.account.logins {
-		c.login = r.startLogin()
+func (a *account) renewToken(c *call) {
+	if c.renewals++; c.logins == a.logins {
+		c.login = a.startLogin()
 	} else {
-		r.resumeWithToken(c)
+		a.resumeWithToken(c)
 	}
 }
 
 // resumeWithToken also follows a login that has failed. The call is then refused again, and in the end logInAgain says why.
-func (r *router) resumeWithToken(c *call) {
-	c.command.Credential, c.logins, c.login = r.account.token, r.account.logins, nil
+func (a *account) resumeWithToken(c *call) {
+	c.command.Credential, c.logins, c.login = a.token, a.logins, nil
 	c.fetched, c.paid = false, c.route.Copies() == 0
-	r.nudge(c)
+	a.scheduler.nudge(c)
 }
 
 // logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
@@ -189,12 +204,10 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	}
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
 	c.MayRun = c.MayRun || c.route.Copies() > 0
-	delete(r.calls, c.id)
-	r.lastID++
-	c.id, c.asideOn, c.login = r.lastID, nil, nil
+	r.calls.rename(c)
+	c.asideOn, c.login = nil, nil
 	r.beginRouting(c)
-	r.calls[c.id] = c
-	if err := r.awaitLogin(ctx, c.logins); err != nil {
+	if err := r.account.awaitLogin(ctx, c.logins); err != nil {
 		return err
 	}
 	c.Inconclusive = nil
@@ -217,7 +230,7 @@ func (w *watch) logInAgain(ctx context.Context, resp *pb.WatchResponse) (retry b
 	}
 	w.detach()
 	w.reopenAt = time.Now().Add(time.Duration(w.refusals-1) * reopenDelay) // the replica may be behind
-	return true, r.awaitLogin(ctx, w.logins)
+	return true, r.account.awaitLogin(ctx, w.logins)
 }
 
 // A grpcLogin gives gRPC calls the router's token. clientv3 would get its own, from one replica,
@@ -246,7 +259,7 @@ func (g *grpcLogin) current() (token []byte, logins int) {
 func (g *grpcLogin) await(ctx context.Context, before int) error {
 	g.r.mu.Lock()
 	defer g.r.mu.Unlock()
-	return g.r.awaitLogin(ctx, before)
+	return g.r.account.awaitLogin(ctx, before)
 }
 
 func (g *grpcLogin) call(ctx context.Context, method string, req, resp any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
@@ -26,6 +27,17 @@ const (
 	// the window too, and is no overload.
 	leastWait = 100 * time.Millisecond
 )
+
+// admission is what a client does once replicas refuse its calls for want of room: it holds some back, and gives some up.
+type admission struct {
+	scheduler *scheduler
+	calls     *callTable
+	policy    *routing.Router[*endpoint]
+
+	throttle throttle
+	held     []*call // by the throttle, oldest first
+	shedding shedding
+}
 
 // A throttle keeps each link to as many commands in flight as there was room for when a replica last
 // refused one. A refusal costs a replica half as much as an answer, so the excess must wait here. It
@@ -70,32 +82,57 @@ func (t *throttle) free(l *link, most int) int {
 	return min(most, max(t.room-l.inFlight, 0))
 }
 
+// answered is told of every answer, once l no longer counts it as in flight.
+func (o *admission) answered(l *link, a *api.Answer, now time.Time) {
+	switch {
+	case !refusedForLoad(a):
+		o.throttle.answered(len(o.held) > 0, now)
+	case l.endpoint.route.State() <= o.policy.Best(): // A slow replica's lack of room is its own.
+		o.throttle.refused(l.inFlight, now)
+	}
+	if !o.throttle.on() && now.Sub(o.shedding.at) >= throttleLasts {
+		o.shedding = shedding{}
+	}
+	o.releaseHeld(l)
+}
+
+// admits reports whether the throttle lets a copy of c go on l. If not, and c needs one, it is nudged when there is room.
+func (o *admission) admits(l *link, c *call) bool {
+	if c.class == renewal || o.throttle.free(l, 1) > 0 {
+		return true
+	}
+	if o.policy.NeedsCopy(&c.route) {
+		o.holdBack(c)
+	}
+	return false
+}
+
 // holdBack lists a call that a throttle has stopped. Each is a blocked caller.
-func (r *router) holdBack(c *call) {
+func (o *admission) holdBack(c *call) {
 	if !c.held {
-		i, _ := slices.BinarySearchFunc(r.held, c, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
-		r.held, c.held = slices.Insert(r.held, i, c), true
+		i, _ := slices.BinarySearchFunc(o.held, c, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+		o.held, c.held = slices.Insert(o.held, i, c), true
 	}
 }
 
-func (r *router) unhold(c *call) {
+func (o *admission) unhold(c *call) {
 	if c.held {
-		i := slices.Index(r.held, c)
-		r.held, c.held = slices.Delete(r.held, i, i+1), false
+		i := slices.Index(o.held, c)
+		o.held, c.held = slices.Delete(o.held, i, i+1), false
 	}
 }
 
 // releaseHeld nudges as many of the oldest as l has room for.
-func (r *router) releaseHeld(l *link) {
-	if len(r.held) == 0 {
+func (o *admission) releaseHeld(l *link) {
+	if len(o.held) == 0 {
 		return
 	}
-	n := r.throttle.free(l, len(r.held))
-	for _, c := range r.held[:n] {
+	n := o.throttle.free(l, len(o.held))
+	for _, c := range o.held[:n] {
 		c.held = false
-		r.nudge(c)
+		o.scheduler.nudge(c)
 	}
-	r.held = slices.Delete(r.held, 0, n)
+	o.held = slices.Delete(o.held, 0, n)
 }
 
 // shedding records that calls are being given up. It is cleared once they have ceased to be, and the throttle is off.
@@ -105,17 +142,17 @@ type shedding struct {
 }
 
 // sheds reports whether a call with about this much time, or more, has been kept out for all of it.
-func (r *router) sheds(timeout time.Duration) bool {
-	return timeout <= likeTimeout*r.shedding.outlasted
+func (o *admission) sheds(timeout time.Duration) bool {
+	return timeout <= likeTimeout*o.shedding.outlasted
 }
 
 // giveUpAt returns when c should stop waiting to be let in, or zero. No call fails early until one
 // is about to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
 // never give up, nor do calls without a deadline.
-func (r *router) giveUpAt(c *call) time.Time {
-	throttled := r.throttle.on() && c.route.Copies() == 0 && c.class != renewal
-	if !throttled && c.turn != awaitingRoom || r.primary() == nil {
+func (o *admission) giveUpAt(c *call) time.Time {
+	throttled := o.throttle.on() && c.route.Copies() == 0 && c.class != renewal
+	if !throttled && c.turn != awaitingRoom || o.policy.Primary() == nil {
 		return time.Time{}
 	}
 	deadline, ok := c.ctx.Deadline()
@@ -124,7 +161,7 @@ func (r *router) giveUpAt(c *call) time.Time {
 	}
 	timeout := deadline.Sub(c.began)
 	wait := timeout - timeout/reserveShare
-	if r.sheds(timeout) {
+	if o.sheds(timeout) {
 		wait = timeout / patienceShare
 	}
 	if !throttled {
@@ -134,12 +171,12 @@ func (r *router) giveUpAt(c *call) time.Time {
 }
 
 // giveUp stops a call whose time to do so has come, and has the others that wait look at their own.
-func (r *router) giveUp(c *call, now time.Time) {
-	r.shedding.at = now
+func (o *admission) giveUp(c *call, now time.Time) {
+	o.shedding.at = now
 	c.stopped = rpctypes.ErrGRPCRequestTooManyRequests
 	deadline, _ := c.ctx.Deadline()
-	if timeout := deadline.Sub(c.began); !r.sheds(timeout) {
-		r.shedding.outlasted = timeout
-		r.nudgeAll()
+	if timeout := deadline.Sub(c.began); !o.sheds(timeout) {
+		o.shedding.outlasted = timeout
+		o.calls.nudgeAll()
 	}
 }

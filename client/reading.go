@@ -12,8 +12,8 @@ import (
 // probeID is no call's.
 const probeID = math.MaxUint64
 
-func (r *router) probe(l *link) {
-	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: probeID, Command: &api.Command{Credential: r.account.token}})
+func (l *link) probe(token []byte) {
+	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: probeID, Command: &api.Command{Credential: token}})
 }
 
 func (r *router) echoed(l *link) {
@@ -21,7 +21,7 @@ func (r *router) echoed(l *link) {
 	defer r.unlock()
 	if !l.closed {
 		now := time.Now()
-		r.policy.Echoed(l.endpoint.route, r.clock(now))
+		r.policy.Echoed(l.endpoint.route, r.clock.read(now))
 		r.schedulePlan(now)
 	}
 }

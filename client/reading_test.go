@@ -48,7 +48,7 @@ func copiesOut(cli *clientv3.Client) (n int) {
 	r := cli.Lease.(lessor).r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, l := range r.links {
+	for _, l := range r.pool.links {
 		n += l.inFlight
 	}
 	return n

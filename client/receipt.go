@@ -19,15 +19,15 @@ const receiptRest = api.ReceiptLife / 6
 func (r *router) keepReceipt(now time.Time) {
 	if r.config.Token != "" && !r.account.keepsReceipt {
 		r.account.keepsReceipt = true
-		for _, l := range r.links {
-			r.askReceipt(l, now)
+		for _, l := range r.pool.links {
+			r.account.askReceipt(l, now)
 		}
 	}
 }
 
 // askReceipt is also called for each notice.
-func (r *router) askReceipt(l *link, now time.Time) {
-	if a := &r.account; a.keepsReceipt && l.notice.GetServing() && !now.Before(l.receiptDue) {
+func (a *account) askReceipt(l *link, now time.Time) {
+	if a.keepsReceipt && l.notice.GetServing() && !now.Before(l.receiptDue) {
 		l.receiptDue = now.Add(receiptRest)
 		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{
 			Credential: a.token, Receipt: a.receipt, WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes(),
@@ -35,20 +35,20 @@ func (r *router) askReceipt(l *link, now time.Time) {
 	}
 }
 
-func (r *router) gotReceipt(receipt []byte) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(r.account.receipt) {
-		r.account.receipt = bytes.Clone(receipt)
+func (a *account) gotReceipt(receipt []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(a.receipt) {
+		a.receipt = bytes.Clone(receipt)
 	}
 }
 
 // shuns reports whether renewals keep off l. A relay believes an expired token only on a connection that showed it in time,
 // so one link's refusal is final only if no other that is as good is left to try.
-func (r *router) shuns(l *link, now time.Time) bool {
+func (p *pool) shuns(l *link, now time.Time) bool {
 	refused := func(l *link) bool { return now.Sub(l.refusedAt) < receiptRest }
-	return refused(l) && slices.ContainsFunc(r.links, func(other *link) bool {
-		return other.ready() && !refused(other) && other.endpoint.route.State() <= r.policy.Best()
+	return refused(l) && slices.ContainsFunc(p.links, func(other *link) bool {
+		return other.ready() && !refused(other) && other.endpoint.route.State() <= p.policy.Best()
 	})
 }
 
@@ -57,9 +57,9 @@ func (r *router) triesElsewhere(l *link, a *api.Answer, now time.Time) bool {
 	if a.Failure == nil || !r.account.keepsReceipt || !refusesToken(a.Failure.Err()) {
 		return false
 	}
-	if c := r.calls[a.Id]; c == nil || c.class != renewal {
+	if c := r.calls.byID[a.Id]; c == nil || c.class != renewal {
 		return false
 	}
 	l.refusedAt = now
-	return r.shuns(l, now)
+	return r.pool.shuns(l, now)
 }

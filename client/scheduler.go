@@ -29,19 +29,13 @@ type scheduler struct {
 }
 
 // nudge has c looked at soon.
-func (r *router) nudge(c *call) {
+func (m *scheduler) nudge(c *call) {
 	if !c.nudged {
-		c.nudged, r.scheduler.nudged = true, append(r.scheduler.nudged, c)
-		if len(r.scheduler.nudged) == 1 {
+		c.nudged, m.nudged = true, append(m.nudged, c)
+		if len(m.nudged) == 1 {
 			now := time.Now()
-			r.scheduler.due.advanceTo(now, now)
+			m.due.advanceTo(now, now)
 		}
-	}
-}
-
-func (r *router) nudgeAll() {
-	for _, c := range r.calls {
-		r.nudge(c)
 	}
 }
 
@@ -72,11 +66,11 @@ func (r *router) mind() {
 	defer r.unlock()
 	m, now := &r.scheduler, time.Now()
 	m.due.passed()
-	r.reportHeard()
+	r.pool.reportHeard()
 	due := m.nudged
 	m.nudged = m.spare
 	if m.hasDue(now) {
-		r.restIfBehind(now)
+		m.restIfBehind(r.pool.links, r.clock.read(now), now)
 	}
 	for m.hasDue(now) {
 		c := m.agenda[0].call
@@ -86,7 +80,7 @@ func (r *router) mind() {
 	}
 	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range due {
-		if c.nudged = false; r.calls[c.id] == c {
+		if c.nudged = false; r.calls.byID[c.id] == c {
 			r.look(c, now)
 		}
 	}
@@ -103,14 +97,13 @@ func (m *scheduler) hasDue(now time.Time) bool {
 // restIfBehind puts off the appointments if it is this process that is late. When it is short of CPU, it runs its
 // timers before it reads its sockets, so hedges and the timers themselves would keep it from ever catching up.
 // A link that has been read lately shows no such thing, however much more has come.
-func (r *router) restIfBehind(now time.Time) {
-	clock := r.clock(now)
-	for _, l := range r.links {
+func (m *scheduler) restIfBehind(links []*link, clock time.Duration, now time.Time) {
+	for _, l := range links {
 		if l.inFlight == 0 || clock-time.Duration(l.heard.Load()) < minOverdue {
 			continue
 		}
 		if waited, unread := l.unreadFor(clock); unread {
-			r.scheduler.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
+			m.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
 			return
 		}
 	}
@@ -119,7 +112,7 @@ func (r *router) restIfBehind(now time.Time) {
 // start sends c's first copy, now or with the pacer's next packet. A lone call has nothing to wait for.
 func (r *router) start(c *call, now time.Time) {
 	until := r.pacer.add(c.id, r.floors[min(c.class, write)].value, now)
-	if now.Before(until) && len(r.calls) > 1 && !r.closed {
+	if now.Before(until) && len(r.calls.byID) > 1 && !r.closed {
 		r.sendPacedAt(until, now)
 		return
 	}
@@ -173,7 +166,7 @@ func (r *router) sendPaced(now time.Time) {
 	}
 	sent := false
 	for _, id := range r.pacer.release(now) {
-		c := r.calls[id]
+		c := r.calls.byID[id]
 		if c == nil {
 			continue
 		}
@@ -190,16 +183,16 @@ func (r *router) look(c *call, now time.Time) {
 	if c.done || c.stopped != nil {
 		return
 	}
-	giveUpAt := r.giveUpAt(c)
+	giveUpAt := r.admission.giveUpAt(c)
 	if c.stopped = r.reasonToStop(c); c.stopped == nil && !giveUpAt.IsZero() && now.After(giveUpAt) {
-		r.giveUp(c, now)
+		r.admission.giveUp(c, now)
 	}
 	if c.stopped != nil {
 		signal(c.wake)
 		return
 	}
 	next := r.advance(c, now)
-	giveUpAt = r.giveUpAt(c) // It may just have been kept out.
+	giveUpAt = r.admission.giveUpAt(c) // It may just have been kept out.
 	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
 		next = giveUpAt.Add(time.Millisecond)
 	}

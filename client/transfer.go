@@ -40,15 +40,15 @@ func (l *link) delivered() int64 {
 }
 
 // inTransit returns until when c is not to be hedged, since its request or its answer is moving.
-func (r *router) inTransit(c *call, now time.Time) (until time.Time) {
+func (p *pool) inTransit(c *call, now time.Time) (until time.Time) {
 	if u := &c.upload; u.link != nil && !u.link.closed && c.route.Awaits(u.link.endpoint.route) {
-		if movedAt, moved := u.MovedAt(u.link.delivered(), r.clock(now)); moved {
-			until = r.timeOf(movedAt)
+		if movedAt, moved := u.MovedAt(u.link.delivered(), p.clock.read(now)); moved {
+			until = p.clock.timeOf(movedAt)
 		}
 		c.route.NoteUpload(&u.Upload)
 	}
-	for _, l := range r.links {
-		if heard := r.timeOf(time.Duration(l.heard.Load())); l.arrival != nil && l.arrival.id == c.id && heard.After(until) {
+	for _, l := range p.links {
+		if heard := p.clock.timeOf(time.Duration(l.heard.Load())); l.arrival != nil && l.arrival.id == c.id && heard.After(until) {
 			until = heard
 		}
 	}
@@ -70,7 +70,7 @@ func (r *router) arrives(l *link, answerID uint64, bytes int) {
 	if l.closed {
 		return
 	}
-	if bytes > keptResultBytes && r.owesWrite(l) {
+	if bytes > keptResultBytes && r.calls.owesWrite(l) {
 		r.policy.Keep(l.endpoint.route, true)
 	}
 	if answerID != 0 {
@@ -78,15 +78,6 @@ func (r *router) arrives(l *link, answerID uint64, bytes int) {
 		l.arrival = a
 		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
 	}
-}
-
-func (r *router) owesWrite(l *link) bool {
-	for _, c := range r.calls {
-		if c.class == write && c.route.Awaits(l.endpoint.route) {
-			return true
-		}
-	}
-	return false
 }
 
 // mayReturnKeys reports whether the cluster may be unable to keep a write's result for a retry.
@@ -116,7 +107,7 @@ func hasField(message []byte, field protowire.Number) bool {
 // closed, which a new write must not prevent.
 func (r *router) bringsUnwanted(l *link, now time.Time) bool {
 	a := l.arrival
-	return a != nil && r.calls[a.id] == nil && now.Sub(a.began) >= reviewEvery && l.timeLeft(now) >= shortRest.Seconds()
+	return a != nil && r.calls.byID[a.id] == nil && now.Sub(a.began) >= reviewEvery && l.timeLeft(now) >= shortRest.Seconds()
 }
 
 // timeLeft is how long l's arrival will take at its pace so far.
@@ -132,14 +123,14 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 	if l.closed || l.arrival != a {
 		return
 	}
-	now, c := time.Now(), r.calls[a.id]
+	now, c := time.Now(), r.calls.byID[a.id]
 	var sooner *link
-	for _, other := range r.links {
+	for _, other := range r.pool.links {
 		if other != l && other.arrival != nil && other.arrival.id == a.id && other.timeLeft(now) <= l.timeLeft(now) {
 			sooner = other
 		}
 	}
-	if c != nil && (sooner == nil || r.owesWrite(l)) || l.timeLeft(now) < shortRest.Seconds() {
+	if c != nil && (sooner == nil || r.calls.owesWrite(l)) || l.timeLeft(now) < shortRest.Seconds() {
 		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
 		return
 	}
@@ -155,23 +146,23 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 // setAside is drop for a link that works, and so may have a write's only result: the cluster keeps no large one, and not
 // all of a burst's. Its calls are sent again on another, but it is read for as long as such a write waits.
 func (r *router) setAside(l *link) {
-	for _, c := range r.calls {
+	for _, c := range r.calls.byID {
 		if c.class == write && c.route.Awaited(l.endpoint.route) && mayReturnKeys(&c.command) {
 			c.asideOn = append(c.asideOn, l)
 		}
 	}
 	l.release() // They may have been gathered.
-	r.unlist(l)
+	r.pool.unlist(l)
 	r.reviewAside(l)
 }
 
 // reviewAside closes l once no write waits for it, or it has fallen silent.
 func (r *router) reviewAside(l *link) {
-	now := r.clock(time.Now())
+	now := r.clock.read(time.Now())
 	_, unread := l.unreadFor(now)
 	alive := unread || now-time.Duration(l.heard.Load()) < asideSilence
 	awaited := false
-	for _, c := range r.calls {
+	for _, c := range r.calls.byID {
 		if !alive {
 			r.stopAwaiting(c, l)
 		}
@@ -191,10 +182,10 @@ func (r *router) reviewAside(l *link) {
 // fetchFromAside is for a write whose result the cluster has not kept. If that waits on a link which has been set aside,
 // the same replica can send it on a new one.
 func (r *router) fetchFromAside(c *call, now time.Time) {
-	if c.fetched || len(c.asideOn) == 0 || c.route.Copies() > 0 || c.history.Differs(r.history) {
+	if c.fetched || len(c.asideOn) == 0 || c.route.Copies() > 0 || c.history.Differs(r.pool.history) {
 		return
 	}
-	to, _ := r.policy.Route(&c.route, r.clock(now), func(e *route) bool {
+	to, _ := r.policy.Route(&c.route, r.clock.read(now), func(e *route) bool {
 		return !e.Value.link.full() && slices.ContainsFunc(c.asideOn, func(l *link) bool { return l.endpoint == e.Value })
 	})
 	if to != nil {
@@ -209,15 +200,15 @@ func (r *router) stopAwaiting(c *call, l *link) bool {
 	i := slices.Index(c.asideOn, l)
 	if i >= 0 {
 		c.asideOn = slices.Delete(c.asideOn, i, i+1)
-		r.nudge(c)
+		r.scheduler.nudge(c)
 	}
 	return i >= 0
 }
 
 // answeredAside takes a final answer from a link that has been set aside. Any other is left to the call's later copies.
 func (r *router) answeredAside(l *link, a *api.Answer, frames *api.FrameReader) {
-	c := r.calls[a.Id]
-	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.history) {
+	c := r.calls.byID[a.Id]
+	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.pool.history) {
 		return
 	}
 	if a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a) && !refusesToken(a.Failure.Err()) {

@@ -45,7 +45,7 @@ func TestAClientThatIsBehindWithItsReadingDoesNotHedge(t *testing.T) {
 	awaitBothLinks := func(condition func(*link) bool) {
 		for met := false; !met; time.Sleep(time.Millisecond) {
 			r.mu.Lock()
-			met = len(r.links) == 2 && condition(r.links[0]) && condition(r.links[1])
+			met = len(r.pool.links) == 2 && condition(r.pool.links[0]) && condition(r.pool.links[1])
 			r.mu.Unlock()
 		}
 	}

@@ -92,7 +92,7 @@ func (w *watch) run(ctx context.Context) {
 	start := sync.OnceFunc(func() { close(w.started) })
 	defer close(w.out)
 	w.r.mu.Lock()
-	w.cursor.Floor, w.history = w.r.revision, w.r.history
+	w.cursor.Floor, w.history = w.r.revision, w.r.pool.history
 	w.renumber()
 	w.r.mu.Unlock()
 
@@ -130,7 +130,7 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 			continue
 		}
 		resp := new(pb.WatchResponse)
-		if err := w.r.decode(body, resp, origin); err != nil {
+		if err := w.r.limits.decode(body, resp, origin); err != nil {
 			return cancelled(err)
 		}
 		if again, err := w.logInAgain(ctx, resp); err != nil {
@@ -177,7 +177,7 @@ func (w *watch) checkFloor(ctx context.Context) error {
 		cancel()
 		w.r.mu.Lock()
 		lost := w.lostHistory(time.Now())
-		again = again || errors.Is(err, rpctypes.ErrNoLeader) && !w.r.streamsEnd
+		again = again || errors.Is(err, rpctypes.ErrNoLeader) && !w.r.pool.streamsEnd
 		w.r.mu.Unlock()
 		switch {
 		case lost:
@@ -245,7 +245,7 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 
 // lostHistory reports whether the history that the watch began in has been replaced. It needs the router's mutex.
 func (w *watch) lostHistory(now time.Time) bool {
-	return w.history.Differs(w.r.history) || w.r.displaced(now)
+	return w.history.Differs(w.r.pool.history) || w.r.pool.displaced(now)
 }
 
 // tend keeps a stream open on a suitable replica, and its place fresh.
@@ -253,7 +253,7 @@ func (w *watch) tend(now time.Time) error {
 	switch {
 	case w.lostHistory(now):
 		return ErrHistoryChanged
-	case w.requireLeader && w.r.streamsEnd:
+	case w.requireLeader && w.r.pool.streamsEnd:
 		return rpctypes.ErrNoLeader
 	case w.ended == nil:
 	case watching.EndingOf(w.ended) == watching.NoRoom && w.leaveCrowded(now):
@@ -284,12 +284,12 @@ func (w *watch) tend(now time.Time) error {
 
 // bestLink returns where the watch should be, or nil. A slow replica is better than one without room.
 func (w *watch) bestLink(now time.Time) (best *link) {
-	clock := now.Sub(w.r.epoch)
-	if l := w.r.primary(); !w.crowded.Has(l, clock) {
+	clock := now.Sub(w.r.clock.epoch)
+	if l := w.r.pool.primary(); !w.crowded.Has(l, clock) {
 		return l
 	}
 	toBeat := routing.Silent
-	for _, l := range w.r.links {
+	for _, l := range w.r.pool.links {
 		if state := l.endpoint.route.State(); state < toBeat && !w.crowded.Has(l, clock) {
 			best, toBeat = l, state
 		}
@@ -300,7 +300,7 @@ func (w *watch) bestLink(now time.Time) (best *link) {
 // leaveCrowded leaves a replica that has no room, and reports whether the watch goes on. One that has
 // been created waits for room. A new one is refused once every connection has refused it.
 func (w *watch) leaveCrowded(now time.Time) bool {
-	w.crowded.Add(w.link, now.Sub(w.r.epoch), jitter(roomDelay))
+	w.crowded.Add(w.link, now.Sub(w.r.clock.epoch), jitter(roomDelay))
 	if !w.cursor.Created && w.bestLink(now) == nil {
 		return false
 	}
@@ -317,11 +317,11 @@ func (w *watch) seeksRoom() bool {
 
 func (w *watch) attach(l *link) error {
 	w.link = l
-	w.history = w.r.history
+	w.history = w.r.pool.history
 	w.cursor.restart()
 	w.logins = w.r.account.logins
 	w.r.keepReceipt(time.Now())
-	open := &api.WatchControl{Open: true, Credential: w.r.credentialFor(w.token, time.Now()), Receipt: w.r.account.receipt}
+	open := &api.WatchControl{Open: true, Credential: w.r.account.credentialFor(w.token, time.Now()), Receipt: w.r.account.receipt}
 	err := w.send(open, w.cursor.Request(w.create))
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, watching.ProgressRequest)
@@ -340,8 +340,7 @@ func (w *watch) detach() {
 // renumber takes a new stream number, so that late frames of the old stream are ignored.
 func (w *watch) renumber() {
 	delete(w.r.watches, w.id)
-	w.r.lastID++
-	w.id = w.r.lastID
+	w.id = w.r.calls.newID()
 	w.r.watches[w.id] = w
 }
 
@@ -350,7 +349,7 @@ func (w *watch) send(control *api.WatchControl, request *pb.WatchRequest) (err e
 	if control.Request, err = proto.Marshal(request); err != nil {
 		return err
 	}
-	if err := w.r.checkSendSize(len(control.Request)); err != nil {
+	if err := w.r.limits.checkSendSize(len(control.Request)); err != nil {
 		return err
 	}
 	w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, control)
