@@ -239,6 +239,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.foundDamage, n.restored = len(recovered.Damage) > 0, st.Lineage().JustRestored()
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
 	n.writer = newWriter(files, n)
+	oldLog := newLogReader(files.Log, n.inbox)
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running, n.cfg.Idle) })
 	keeper, record := n.openRecord()
@@ -251,7 +252,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
-		Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
+		ReadLog: oldLog.read, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
 		return errors.Join(err, files.Close())
@@ -261,6 +262,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		"memory_budget", n.cfg.Budget.String())
 
 	others.Go(func() { n.writer.run(running) })
+	others.Go(func() { oldLog.run(running) })
 	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.followTokenUses(running) })
 	others.Go(func() { n.transport.Run(running) })

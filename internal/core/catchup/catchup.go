@@ -1,5 +1,5 @@
 // Package catchup brings a replica that has fallen behind up to date, from a follower if it can, so that the
-// leader does no extra work. A Fetcher asks for committed entries; if the Donor no longer has them, for the
+// leader does no extra work. A Fetcher asks for committed entries; if the Donor has them neither in memory nor in its Archive, for the
 // records that changed since its last checkpoint; failing that, for all.
 //
 // Invariants:
@@ -39,8 +39,9 @@ type Peer struct {
 	Slow    bool
 	Path    *netpath.Estimate
 
-	yield  yield
-	served *outStream // the answer to its latest fetch
+	yield   yield
+	served  *outStream // the answer to its latest fetch
+	reading bool       // the disk has been asked for entries for it
 }
 
 // A View is what a Fetcher may know of its replica, for the length of one call.

@@ -136,7 +136,7 @@ func (f *Fetcher) reviewCopy(v *View) {
 		f.log.Info("the leader is in another era; copying everything")
 		f.restartCopy(v, true)
 	}
-	hopelessBytes := hopelessFactor*(v.Summary.Footprint+v.historyBytes()) + f.limits.MaxLogBytes
+	hopelessBytes := hopelessFactor*max(v.Summary.Footprint+v.historyBytes(), c.course.stateBytes) + f.limits.MaxLogBytes
 	if c.phase == Receiving && f.disk.File().Bytes > hopelessBytes {
 		f.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", f.disk.File().Bytes)
 		f.restartFile(v)

@@ -18,6 +18,9 @@ type Source interface {
 	Applied() (index uint64, sound bool)
 	// Entries returns about so many bytes of the applied entries after an index, and that one's term, if they are still held.
 	Entries(after uint64, bytes int) (entries []*wire.LogEntry, afterTerm uint64, held bool)
+	// ReadEntries is Entries for those that only the disk has, unless it reports that the peer may not have them.
+	// It calls done later, with no entries if they could not be read.
+	ReadEntries(to *Peer, after uint64, bytes int, done func(entries []*wire.LogEntry, afterTerm uint64)) bool
 	StartJob(state.Job)
 	// MayWork reports whether the budget for background work allows a piece now, and otherwise asks for a Step when it does.
 	MayWork() bool
@@ -110,9 +113,35 @@ func (d *Donor) Step() {
 func (d *Donor) sendEntries(s *outStream, applied uint64) {
 	entries, term, held := d.source.Entries(s.after, s.pieceBytes)
 	if !held {
-		d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
+		d.readEntries(s)
 		return
 	}
+	d.sendPiece(s, entries, term, applied)
+}
+
+// readEntries keeps no other stream waiting, since the disk may hang.
+func (d *Donor) readEntries(s *outStream) {
+	if s.to.reading {
+		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+		return
+	}
+	s.to.reading = d.source.ReadEntries(s.to, s.after, s.pieceBytes, func(entries []*wire.LogEntry, term uint64) {
+		s.to.reading = false
+		switch applied, sound := d.source.Applied(); {
+		case s.to.served != s || !sound:
+			d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+		case len(entries) == 0:
+			d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
+		default:
+			d.sendPiece(s, entries, term, applied)
+		}
+	})
+	if !s.to.reading {
+		d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
+	}
+}
+
+func (d *Donor) sendPiece(s *outStream, entries []*wire.LogEntry, term, applied uint64) {
 	piece := &wire.Piece{After: s.after, AfterTerm: term, Entries: entries}
 	s.after += uint64(len(entries))
 	if s.after == applied {

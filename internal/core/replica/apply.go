@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 const (
@@ -116,6 +117,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 			r.answerEntry(e)
 			commands += r.noteEntryApplied(e)
 		}
+		r.archive.Applied(wal.Position{Index: e.Index, Term: e.Term}, e.Bytes)
 		logBytes += e.Bytes
 		written += int(e.Written)
 		took += e.Took

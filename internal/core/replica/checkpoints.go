@@ -19,7 +19,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 			MinLogBytes: l.MinLogBytes, MaxLogBytes: l.MaxLogBytes, HistoryBytes: l.HistoryBytes,
 			HeavyLogBytesASecond: l.HeavyLogBytesASecond,
 		},
-		Disk: r.cfg.Effects, Store: &r.summary, Budget: r.background, Log: r.log,
+		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
 			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: r.othersHaveItAll,
 			UnsyncedLogBytes: r.walQueue.BacklogBytes,

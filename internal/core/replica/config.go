@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/health"
@@ -61,6 +63,10 @@ type Config struct {
 	// the loop's Take, steps the loop, and passes all that it delivers to TakeResults. It must not block or call back.
 	// If it is nil, Step runs the state loop itself.
 	PostRequests func(state.Requests)
+
+	// ReadLog, if not nil, has entries read back for a peer, as by wal.Reader, and done called later as an event of the
+	// replica's loop. It must not block or call back. At most one read for each peer is outstanding.
+	ReadLog func(span wal.Span, done func([]*raftpb.Entry, error))
 
 	// Rand must differ from run to run, since it names the run.
 	Rand    *rand.Rand

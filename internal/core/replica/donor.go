@@ -1,10 +1,20 @@
 package replica
 
 import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
+
+// busyDiskDelay is the time of a sync from which the log is read only for a peer that has no other way.
+const busyDiskDelay = 25 * time.Millisecond
 
 func (r *Replica) receiveFetch(from *peer, boot uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.catchUp, boot, f, func(piece *wire.Piece) {
@@ -35,4 +45,52 @@ func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, after
 	}
 	entries, _ := r.memLog.Entries(after+1, r.applied()+1, uint64(bytes))
 	return entriesToWire(entries), afterTerm, true
+}
+
+func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done func([]*wire.LogEntry, uint64)) bool {
+	r := s.r
+	want := catchup.Want{After: after, EndsCopy: to.Report.GetKeepAfter() != 0}
+	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.base.Index))
+	traced := after >= r.summary.Lineage.Horizon() // as in dropUntracedEntries
+	affordable := want.EndsCopy || r.diskDelay() < busyDiskDelay
+	if r.cfg.ReadLog == nil || !offered || !traced || !affordable {
+		return false
+	}
+	span.Bytes = bytes
+	r.cfg.ReadLog(span, func(entries []*raftpb.Entry, err error) {
+		if err != nil {
+			r.log.Warn("the log could not be read for a peer, which will copy the state instead", "error", err)
+		}
+		done(entriesToWire(entries), afterTerm)
+	})
+	return true
+}
+
+// releaseLog frees the log that checkpoints cover, but for what peers want while the disk has room for it.
+func (s donorSource) releaseLog() {
+	r := s.r
+	if !r.archive.Holding() {
+		return
+	}
+	var wants []catchup.Want
+	if r.cfg.ReadLog != nil && r.checkpoints.RoomBesideBase() > s.StateBytes()/2 {
+		for _, p := range r.peers {
+			copying := p.report.KeepAfter != 0 && r.now-p.heardAt < copyAwaited
+			wants = append(wants, catchup.Want{After: cmp.Or(p.report.KeepAfter, p.report.Applied), EndsCopy: copying})
+		}
+	}
+	if index := r.archive.Release(wants); index != 0 {
+		r.cfg.Effects.ReleaseLog(index)
+	}
+}
+
+// An archivingDisk lets the archive decide when the log is released.
+type archivingDisk struct {
+	checkpointer.Disk
+	source donorSource
+}
+
+func (d archivingDisk) ReleaseLog(index uint64) {
+	d.source.r.archive.Covered(index)
+	d.source.releaseLog()
 }

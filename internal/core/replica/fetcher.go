@@ -30,6 +30,7 @@ func (r *Replica) startCatchUp() {
 	}
 	r.fetcher.Fetcher = catchup.NewFetcher(limits, fetcherHost{r}, copyDisk{r}, r.log)
 	r.donor = catchup.NewDonor(limits, donorSource{r})
+	r.archive = catchup.NewArchive(limits, &r.summary)
 }
 
 func (r *Replica) fetcherView() *catchup.View {
@@ -110,6 +111,7 @@ func (h fetcherHost) Again()                          { h.r.again() }
 
 func (h fetcherHost) CopyBegan() {
 	h.r.checkpoints.PrepareForCopy()
+	h.r.archive.Forget()
 	h.r.updateServing()
 }
 

@@ -83,6 +83,7 @@ type Replica struct {
 	fetcher     fetcher
 	checkpoints *checkpointer.Checkpointer
 	donor       *catchup.Donor
+	archive     *catchup.Archive
 	maintenance maintenance
 	tally       tally
 
@@ -236,6 +237,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepForecast()
 	r.fetcher.Step(r.fetcherView())
 	r.donor.Step()
+	donorSource{r}.releaseLog()
 	r.stepCheckpoints()
 	r.stepExports()
 	r.stepStateLoop()

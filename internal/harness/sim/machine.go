@@ -121,7 +121,7 @@ func (m *Machine) start(trustDisk bool) {
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
 		Record: m.record, KeepRecord: m.keepRecord,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
-		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(),
+		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())
 	if err != nil {

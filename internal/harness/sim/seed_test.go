@@ -50,7 +50,7 @@ var rarePaths = []string{
 	"follower beyond the leader's tail", "follower within the leader's tail told to fetch",
 	"a fetch outlasts its first credit", "piece END_TOO_OLD", "piece END_UNABLE",
 	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
-	"state copy goes on from another donor", "log reset to copied state",
+	"state copy goes on from another donor", "log reset to copied state", "entries read from the disk for a peer",
 	"removed keys whose deletions the donor had forgotten",
 	"replacing the leader, resource=disk", "replacing the leader, resource=cpu", "replacing the leader, resource=network",
 	"replacing the leader, resource=", // it had called itself unfit

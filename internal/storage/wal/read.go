@@ -67,12 +67,18 @@ func examine(fs vfs.FS, number uint64, owner Owner, distrust bool) (*found, erro
 // records passes on the records after the opening, up to offset limit or the
 // first bad frame, and leaves in f.length the end of the last one accepted.
 func (f *found) records(fs vfs.FS, limit int64, visit func(Record) error) error {
+	f.length = headerBytes + openingBytes
+	return f.furtherRecords(fs, limit, visit)
+}
+
+// furtherRecords is records, from f.length on.
+func (f *found) furtherRecords(fs vfs.FS, limit int64, visit func(Record) error) error {
 	file, err := fs.Open(segmentName(f.number))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	f.length, limit = headerBytes+openingBytes, min(limit, f.size)
+	limit = min(limit, f.size)
 	in := bufio.NewReaderSize(io.NewSectionReader(file, f.length, f.size), int(min(f.size, readBytes)))
 	for {
 		next, err := readFrame(in, f.salt, f.length, limit)

@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// logReader returns the replica's Config.ReadLog. A read takes as long as a sync.
+func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
+	reader := p.files.Log.NewReader()
+	return func(span wal.Span, done func([]*raftpb.Entry, error)) {
+		p.onDisk(p.Fsync, &p.logHungUntil, func() {
+			entries, err := reader.Read(span)
+			if err == nil {
+				p.c.Reached["entries read from the disk for a peer"]++
+			}
+			p.post(input{do: func(time.Duration) { done(entries, err) }})
+		})
+	}
+}
