@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,9 +24,9 @@ import (
 // This file makes a node a service.Maintainer.
 
 const (
-	// maxBackups is how many backups clients may be reading at once, each with backupChunks in memory:
+	// maxBackups is how many backups clients may be reading at once, each with backupRuns of chunks in memory:
 	// one is made while the last is summed and sent.
-	maxBackups, backupChunks = 2, 2
+	maxBackups, backupRuns = 2, 2
 	// confirmTimeout is how long a backup waits for a quorum to say that this replica is current.
 	confirmTimeout = 3 * time.Second
 
@@ -87,48 +88,56 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 	})
 	var cursor store.Cursor
 	var summary snapshot.Summary
-	fill := func(c *backupChunk) (last bool, err error) {
-		if err := n.exportChunk(ctx, c, cursor, permit); err != nil {
+	fill := func(run *backupRun) (last bool, err error) {
+		if err := n.exportRun(ctx, run, cursor, permit); err != nil {
 			return false, err
 		}
-		cursor = c.Next
-		return c.Final, nil
+		end := run.chunks[len(run.chunks)-1]
+		cursor = end.Next
+		return end.Final, nil
 	}
-	send := func(c *backupChunk) error {
-		if c.Current {
-			summary = c.summary
+	send := func(run *backupRun) error {
+		spool.firstBytes = cmp.Or(spool.firstBytes, run.stateBytes+spoolPieceBytes)
+		spool.mostBytes = run.stateBytes + store.MaxSessionBytes
+		for _, chunk := range run.chunks {
+			if chunk.Current {
+				summary = run.summary
+			}
+			if err := out.Append(chunk.Data); err != nil {
+				return err
+			}
 		}
-		spool.firstBytes, spool.mostBytes = cmp.Or(spool.firstBytes, c.stateBytes+spoolPieceBytes), c.stateBytes+store.MaxSessionBytes
-		return out.Append(c.Data)
+		return nil
 	}
-	if err := pipeline.Run(backupChunks, fill, send); err != nil {
+	if err := pipeline.Run(backupRuns, fill, send); err != nil {
 		return err
 	}
 	return out.Finish(summary)
 }
 
-// A backupChunk is a chunk, and what the store was like when it was made.
-type backupChunk struct {
-	store.Chunk
-	buffer     []byte
-	summary    snapshot.Summary // only if it is Current
+// A backupRun is the chunks from one step of the state loop, and what the store was like then.
+type backupRun struct {
+	chunks     []store.Chunk
+	summary    snapshot.Summary // only if a chunk is Current
 	stateBytes int64
+
+	buffers [][]byte // of the longest run so far
 }
 
-// exportChunk fills c. After an error the loops may still be using it.
-func (n *node) exportChunk(ctx context.Context, c *backupChunk, at store.Cursor, permit func() error) error {
-	if c.buffer == nil {
-		c.buffer = make([]byte, 0, n.cfg.Budget.Limits.BatchBytes)
-	}
-	export, done := replica.Export{Cursor: at, Buffer: c.buffer}, make(chan error, 1)
-	export.Inspect = func(chunk store.Chunk, st *store.Store) {
-		if chunk.Current {
-			c.summary = snapshot.Summarize(st)
+// exportRun fills run. After an error the loops may still be using it.
+func (n *node) exportRun(ctx context.Context, run *backupRun, at store.Cursor, permit func() error) error {
+	export, done := replica.Export{Cursor: at, Buffers: run.buffers}, make(chan error, 1)
+	export.Inspect = func(chunks []store.Chunk, st *store.Store) {
+		if slices.ContainsFunc(chunks, func(c store.Chunk) bool { return c.Current }) {
+			run.summary = snapshot.Summarize(st)
 		}
-		c.stateBytes = st.Footprint() + st.HistoryBytes()
+		run.stateBytes = st.Footprint() + st.HistoryBytes()
 	}
-	export.Done = func(chunk store.Chunk, err error) {
-		c.Chunk = chunk
+	export.Done = func(chunks []store.Chunk, err error) {
+		run.chunks = chunks
+		for i := len(run.buffers); i < len(chunks); i++ {
+			run.buffers = append(run.buffers, chunks[i].Data)
+		}
 		done <- cmp.Or(err, permit())
 	}
 	return n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done)

@@ -71,13 +71,14 @@ type account struct {
 }
 
 // New returns a budget of so many bytes a second, for jobs that work in pieces of about pieceBytes.
-// A catch-up may save up windowBytes, since it also earns while it waits to be asked for more.
+// A catch-up or a backup may save up windowBytes, since it also earns while it waits to be asked for more.
 func New(bytesASecond, pieceBytes, windowBytes int) *Budget {
 	b := &Budget{fullRate: float64(bytesASecond), mostPay: windowsOfPay * float64(windowBytes)}
 	for job := range b.accounts {
 		b.accounts[job].most = float64(pieceBytes)
 	}
 	b.accounts[CatchUp].most = float64(windowBytes)
+	b.accounts[Backup].most = float64(windowBytes)
 	b.accounts[hugeReads].most = 0
 	return b
 }
@@ -164,6 +165,9 @@ func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
 	a.activeUntil = ready + turn
 	return ready
 }
+
+// Pieces is how many of that size a job that is ready may do at once.
+func (b *Budget) Pieces(job Job, bytes int) int { return 1 + int(max(b.accounts[job].credit, 0))/bytes }
 
 // Spend charges a job for a piece that it has done.
 func (b *Budget) Spend(job Job, bytes int) { b.accounts[job].credit -= float64(bytes) }

@@ -19,6 +19,9 @@ const (
 	// handOverLasts bounds what a failed move of the leader costs, beyond the network's own delay.
 	handOverLasts = 60 * time.Millisecond
 	inviteEvery   = 2 * time.Millisecond
+
+	// chunksAnExport is more than a busy state loop applies while a backup's request goes there and back.
+	chunksAnExport = 8
 )
 
 // maintenance is the work that operators ask for.
@@ -33,19 +36,19 @@ type maintenance struct {
 	leaveAfter    bool // the heir is to remove this replica
 }
 
-// An Export asks for the next chunk of a backup, as in store.Export.
+// An Export asks for the next chunks of a backup, as in store.Export. It gets as many as the budget allows, up to chunksAnExport.
 type Export struct {
-	Cursor store.Cursor
-	Buffer []byte
-	// Inspect, unless nil, is called on the state loop. It may read the store, which with a Current
-	// chunk is in the state that the backup will hold.
-	Inspect func(store.Chunk, *store.Store)
+	Cursor  store.Cursor
+	Buffers [][]byte // to be used again
+	// Inspect, unless nil, is called on the state loop. It may read the store, which, if any chunk
+	// is Current, is in the state that the backup will hold.
+	Inspect func([]store.Chunk, *store.Store)
 	// Done follows on the consensus loop, before any later entry counts as applied. Neither
 	// may block, and Done is never called if the replica closes first.
-	Done func(store.Chunk, error)
+	Done func([]store.Chunk, error)
 }
 
-// Export queues a request, which is served at the pace of a checkpoint.
+// Export queues a request, which is served at the pace of background work.
 func (r *Replica) Export(e Export) { r.maintenance.exports = append(r.maintenance.exports, e) }
 
 func (r *Replica) stepExports() {
@@ -57,16 +60,21 @@ func (r *Replica) stepExports() {
 	m.exports[0], m.exports = Export{}, m.exports[1:]
 	r.again()
 	if r.lifecycle() != lifeServing {
-		e.Done(store.Chunk{}, api.ErrNotServing)
+		e.Done(nil, api.ErrNotServing)
 		return
 	}
 	m.exporting = true
-	r.handoff.start(&state.Export{Cursor: e.Cursor, Buffer: e.Buffer, Inspect: e.Inspect, Done: func(chunk store.Chunk, err error) {
+	run := &state.ExportRun{Cursor: e.Cursor, ChunkBytes: r.limits.BatchBytes, Buffers: e.Buffers, Inspect: e.Inspect}
+	run.Count = min(r.background.Pieces(background.Backup, run.ChunkBytes), chunksAnExport)
+	run.Done = func(run *state.ExportRun) {
 		m.exporting = false
-		// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
-		r.background.Spend(background.Backup, max(len(chunk.Data), r.limits.BatchBytes/4)/(len(m.exports)+1))
-		e.Done(chunk, err)
-	}})
+		for _, chunk := range run.Chunks {
+			// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
+			r.background.Spend(background.Backup, max(len(chunk.Data), run.ChunkBytes/4)/(len(m.exports)+1))
+		}
+		e.Done(run.Chunks, run.Err)
+	}
+	r.handoff.start(run)
 }
 
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move

@@ -1,11 +1,19 @@
 package state
 
-import "github.com/quarrystone/steadyhand/internal/core/store"
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
 
 // An ExportRun asks for several chunks in a row. It ends early with the final one, or an error.
 type ExportRun struct {
 	Cursor            store.Cursor
 	Count, ChunkBytes int
+	// Buffers, if any, are used for the first chunks.
+	Buffers [][]byte
+	// Inspect, unless nil, is called on the state loop once the chunks are made. It may read the store.
+	Inspect func([]store.Chunk, *store.Store)
 	// Done is for the consensus loop to call.
 	Done func(*ExportRun)
 
@@ -15,15 +23,25 @@ type ExportRun struct {
 
 func (e *ExportRun) run(l *Loop) {
 	for at := e.Cursor; len(e.Chunks) < e.Count; {
-		chunk, err := l.store.Export(at, make([]byte, 0, e.ChunkBytes))
+		chunk, err := l.store.Export(at, e.nextBuffer())
 		if err != nil {
 			e.Err = err
 			return
 		}
 		e.Chunks = append(e.Chunks, chunk)
 		if chunk.Final {
-			return
+			break
 		}
 		at = chunk.Next
 	}
+	if e.Inspect != nil {
+		e.Inspect(e.Chunks, l.store)
+	}
+}
+
+func (e *ExportRun) nextBuffer() []byte {
+	if n := len(e.Chunks); n < len(e.Buffers) {
+		return slices.Grow(e.Buffers[n][:0], e.ChunkBytes)[:0:e.ChunkBytes]
+	}
+	return make([]byte, 0, e.ChunkBytes)
 }

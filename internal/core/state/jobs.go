@@ -19,8 +19,6 @@ type Export struct {
 	Cursor store.Cursor
 	Buffer []byte
 	Lean   bool // as in store.ExportLean
-	// Inspect, unless nil, is called on the state loop with a chunk that has been made. It may read the store.
-	Inspect func(store.Chunk, *store.Store)
 	// Done is for the consensus loop to call.
 	Done func(store.Chunk, error)
 
@@ -34,9 +32,6 @@ func (e *Export) run(l *Loop) {
 		export = l.store.ExportLean
 	}
 	e.Chunk, e.Err = export(e.Cursor, e.Buffer)
-	if e.Err == nil && e.Inspect != nil {
-		e.Inspect(e.Chunk, l.store)
-	}
 }
 
 // A Rewind prepares for a copy of the whole state.

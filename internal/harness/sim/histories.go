@@ -90,12 +90,13 @@ func (m *Machine) recollect(from, upTo int64) *recollection {
 
 // backUp copies the replica's state into a store, as a backup and its restore would, and reads that.
 func (a *recollection) backUp(p *process, into *store.Store, from store.Cursor) {
-	p.replica.Export(replica.Export{Cursor: from, Done: func(chunk store.Chunk, err error) {
-		if err == nil {
-			_, _, err = into.Import(chunk.Data)
+	p.replica.Export(replica.Export{Cursor: from, Done: func(chunks []store.Chunk, err error) {
+		final := false
+		for ; err == nil && len(chunks) > 0; chunks = chunks[1:] {
+			from, final, err = into.Import(chunks[0].Data)
 		}
-		if err == nil && !chunk.Final {
-			a.backUp(p, into, chunk.Next)
+		if err == nil && !final {
+			a.backUp(p, into, from)
 			return
 		}
 		for revision := max(into.Compacted(), 1); err == nil && revision <= into.Revision(); revision++ {
