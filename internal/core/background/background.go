@@ -34,6 +34,11 @@ const (
 	spareStep    = 0.02
 	mostSpare    = 3
 	spareSetback = 10
+	// Slowing them cannot cure a delay that was there before they began. So they may bring it to usualFactor times that,
+	// up to mostTolerable. The usual delay is an average over about usualReviews.
+	usualFactor   = 2
+	mostTolerable = 12 * time.Millisecond
+	usualReviews  = 32
 )
 
 // A Job is a kind of background work.
@@ -53,6 +58,7 @@ type Budget struct {
 	fullRate float64
 	mostPay  float64
 	delay    time.Duration // as of the last review
+	usual    time.Duration // the delay while there is no catch-up or backup
 	leeway   time.Duration
 	calm     int // reviews in favour of the present catch-up
 	accounts [jobs]account
@@ -102,7 +108,8 @@ func (b *Budget) review(now time.Duration) {
 	switch {
 	case now-max(b.accounts[CatchUp].activeUntil, b.accounts[Backup].activeUntil) > reviewEvery:
 		b.calm = 0
-	case b.delay > tolerableDelay:
+		b.usual += (min(b.delay, mostTolerable) - b.usual) / usualReviews
+	case b.delay > b.tolerableForSpare():
 		b.calm = max(b.calm-spareSetback, 0)
 	default:
 		b.calm = min(b.calm+1, calmReviews+mostSpare/spareStep)
@@ -114,13 +121,21 @@ func (b *Budget) review(now time.Duration) {
 // allowed it, since until that ends the cluster has less room for a fault.
 func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
 
+// tolerableForSpare is the delay that a catch-up or a backup need not give way to.
+func (b *Budget) tolerableForSpare() time.Duration {
+	return min(max(usualFactor*b.usual, tolerableDelay), mostTolerable)
+}
+
 // level is the part of the full rate that a job is given.
 func (b *Budget) level(job Job) float64 {
 	takesSpare := job == CatchUp || job == Backup
-	if takesSpare && b.delay <= tolerableDelay {
+	tolerable := tolerableDelay
+	if takesSpare {
+		tolerable = b.tolerableForSpare()
+	}
+	if takesSpare && b.delay <= tolerable {
 		return 1 + spareStep*float64(max(b.calm-calmReviews, 0))
 	}
-	tolerable := tolerableDelay
 	if job == CatchUp {
 		tolerable += b.leeway
 	}

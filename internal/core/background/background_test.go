@@ -146,3 +146,29 @@ func TestACopyOutrunsWritesThatComeInBursts(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupGivesWayOnlyToTheDelayThatItAdds(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		before, during time.Duration
+		want           float64
+	}{
+		{before: 4 * ms, during: 6 * ms, want: 1 + mostSpare},
+		{before: 4 * ms, during: 16 * ms, want: 0.5},
+		{before: 0, during: 6 * ms, want: 0.5},
+		{before: 100 * ms, during: 100 * ms, want: leastLevel},
+	} {
+		b := New(rate, piece, piece)
+		now := time.Second
+		for ; now < time.Minute; now += reviewEvery {
+			b.Observe(test.before, now)
+		}
+		for ; now < 2*time.Minute; now += reviewEvery {
+			b.Observe(test.during, now)
+			b.ReadyAt(Backup, now)
+		}
+		if got := b.level(Backup); math.Abs(got-test.want) > 0.01 {
+			t.Errorf("%+v: the level is %v", test, got)
+		}
+	}
+}
