@@ -3,6 +3,7 @@ package node
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -69,8 +70,10 @@ func (l *loader) perform(step loadStep) {
 		l.failure = nil
 	case l.failure != nil:
 	case step.entry != nil:
+		l.store.Importer().Order(pipeline.Each)
 		replica.Replay(l.store, step.entry, step.decoded)
 	default:
+		l.store.Importer().PostponeOrder()
 		_, _, l.failure = l.store.Importer().Add(&step.chunk.Parsed)
 		select {
 		case l.spare <- step.chunk:
@@ -115,4 +118,5 @@ func (l *loader) Reset() {
 func (l *loader) close() {
 	_ = l.Settle() // checkpoint.Load has heard of any failed import
 	close(l.stop)
+	l.store.Importer().Order(pipeline.Each)
 }

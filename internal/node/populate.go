@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
@@ -89,16 +90,8 @@ func populateGently(region []byte, over time.Duration, regions <-chan []byte, po
 func populateTogether(region []byte, populate func([]byte)) {
 	const pieceBytes, mostWorkers = 4 << 20, 4
 	pieces := slices.Collect(slices.Chunk(region, pieceBytes))
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers) {
-		workers.Go(func() {
-			for n := int(taken.Add(1)); n <= len(pieces); n = int(taken.Add(1)) {
-				populate(pieces[n-1])
-			}
-		})
-	}
-	workers.Wait()
+	workers := min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers)
+	pipeline.EachOn(workers, len(pieces), func(i int) { populate(pieces[i]) })
 }
 
 // supplyResponses does the same for the large responses of long reads. The store limits the bytes

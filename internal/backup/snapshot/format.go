@@ -181,7 +181,9 @@ func (r *Reader) Load(st *store.Store) (Summary, error) {
 		_, final, err = st.Importer().Add(&f.parsed)
 		return err
 	}
+	st.Importer().PostponeOrder()
 	summary, err := r.each(forChunks(parse), forChunks(build))
+	st.Importer().Order(pipeline.Each)
 	if err == nil && (!final || Summarize(st) != summary) {
 		err = fmt.Errorf("%w: its state is not the one that it describes", ErrDamaged)
 	}

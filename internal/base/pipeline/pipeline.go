@@ -7,6 +7,7 @@ package pipeline
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,4 +55,21 @@ func Run[T any](depth int, fill func(*T) (last bool, err error), stages ...func(
 	running.Wait()
 	slices.Reverse(errs) // A later stage has an earlier item.
 	return cmp.Or(append(errs, fillErr)...)
+}
+
+// Each calls task with each number below n, on all the cores, and returns when all are done.
+func Each(n int, task func(i int)) { EachOn(runtime.GOMAXPROCS(0), n, task) }
+
+// EachOn is Each on so many cores at most. The tasks begin in order.
+func EachOn(cores, n int, task func(i int)) {
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(cores, n) {
+		workers.Go(func() {
+			for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+				task(i - 1)
+			}
+		})
+	}
+	workers.Wait()
 }

@@ -27,6 +27,8 @@ type Importer struct {
 	ending   *ending // once the final chunk has come
 	swept    int64
 
+	unordered bool // see PostponeOrder
+
 	parsed Parsed // for its memory
 }
 
@@ -123,6 +125,18 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	return h.cursorAfter(cursorDetail{small: m.arrived, listed: chunk.listed}), h.Final, nil
 }
 
+// PostponeOrder makes the imports into an empty store quicker, by leaving the order of keys to Order. Until that is
+// called the store may only be imported into or reset, even if it is Whole. It does nothing to a store whose keys are in order.
+func (m *Importer) PostponeOrder() { m.unordered = m.into.byKey.Empty() }
+
+// Order does what PostponeOrder has left, if anything.
+func (m *Importer) Order(run index.Runner) {
+	if m.unordered {
+		m.into.byKey.Build(&m.into.byHash, run)
+		m.unordered = false
+	}
+}
+
 // Index is the entry that the chunks so far are as of. The whole state will be as of no earlier one.
 func (m *Importer) Index() uint64 {
 	if m.partial {
@@ -171,7 +185,9 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 	s := m.into
 	var hashes [prefetch.Window]uint32
 	s.batch = s.batch[:0] // the new keys
-	defer func() { s.byKey.AddAll(s.batch) }()
+	if !m.unordered {
+		defer func() { s.byKey.AddAll(s.batch) }()
+	}
 	for window := range slices.Chunk(records, prefetch.Window) {
 		for i := range window {
 			hashes[i] = s.byHash.PrefetchBucket(window[i].key)

@@ -354,8 +354,11 @@ func (x *ByKey) newLeaf() arena.Ref {
 	return at
 }
 
-// Remove forgets an entry that is listed.
+// Remove forgets an entry that is listed, or that waits for Build.
 func (x *ByKey) Remove(e arena.Ref) {
+	if x.empty() {
+		return
+	}
 	found := x.locate(x.key(e))
 	p, i := found.leafPlace, found.slot
 	l := x.leaf(p)
@@ -414,6 +417,9 @@ func commonPrefix[T string | []byte](a, b T) (n int) {
 
 // Replace puts a copy of an entry in its place.
 func (x *ByKey) Replace(old, with arena.Ref) {
+	if x.empty() {
+		return
+	}
 	p := x.locate(x.key(old))
 	x.leaf(p.leafPlace).entries[p.slot] = with
 }
