@@ -18,7 +18,7 @@ const (
 )
 
 // A loader is a datadir.Machine that fills its store on a goroutine of its own, so that a restart
-// reads, checks and decodes on one core while it builds the state on another. It is a
+// reads on one core, parses on several, and builds the state on another. It is a
 // checkpoint.Settler.
 type loader struct {
 	store   *store.Store
@@ -40,7 +40,8 @@ type loadStep struct {
 
 type loadedChunk struct {
 	store.Parsed
-	data []byte
+	data   []byte
+	parsed chan error
 }
 
 func newLoader(st *store.Store, loaded func(bytes int)) *loader {
@@ -73,8 +74,7 @@ func (l *loader) perform(step loadStep) {
 		l.store.Importer().Order(pipeline.Each)
 		replica.Replay(l.store, step.entry, step.decoded)
 	default:
-		l.store.Importer().PostponeOrder()
-		_, _, l.failure = l.store.Importer().Add(&step.chunk.Parsed)
+		l.failure = l.add(step.chunk)
 		select {
 		case l.spare <- step.chunk:
 		default:
@@ -82,17 +82,24 @@ func (l *loader) perform(step loadStep) {
 	}
 }
 
+func (l *loader) add(chunk *loadedChunk) error {
+	if err := <-chunk.parsed; err != nil {
+		return err
+	}
+	l.store.Importer().PostponeOrder()
+	_, _, err := l.store.Importer().Add(&chunk.Parsed)
+	return err
+}
+
 func (l *loader) Import(data []byte) error {
 	var chunk *loadedChunk
 	select {
 	case chunk = <-l.spare:
 	default:
-		chunk = new(loadedChunk)
+		chunk = &loadedChunk{parsed: make(chan error, 1)}
 	}
 	chunk.data = append(chunk.data[:0], data...)
-	if err := chunk.Parse(chunk.data); err != nil {
-		return err
-	}
+	go func() { chunk.parsed <- chunk.Parse(chunk.data) }() // loadAheadBytes bounds them
 	l.steps.Put(loadStep{chunk: chunk}, len(data)+eventOverhead)
 	l.loaded(len(data))
 	return nil

@@ -88,7 +88,7 @@ func populateGently(region []byte, over time.Duration, regions <-chan []byte, po
 
 // populateTogether goes from the front, where the store will begin, and leaves the store a core.
 func populateTogether(region []byte, populate func([]byte)) {
-	const pieceBytes, mostWorkers = 4 << 20, 4
+	const pieceBytes, mostWorkers = 4 << 20, 8
 	pieces := slices.Collect(slices.Chunk(region, pieceBytes))
 	workers := min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers)
 	pipeline.EachOn(workers, len(pieces), func(i int) { populate(pieces[i]) })
