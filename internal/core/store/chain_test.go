@@ -6,6 +6,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -115,7 +117,13 @@ func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 
 // checkChain recovers a store from checkpoints and the log, as a restart does.
 func (c *cluster) checkChain(chain [][]byte, truth []position, keys []string) {
-	s := New()
+	postponed := New()
+	postponed.Importer().PostponeOrder()
+	c.checkChainIn(postponed, chain, truth, keys)
+	c.checkChainIn(New(), chain, truth, keys)
+}
+
+func (c *cluster) checkChainIn(s *Store, chain [][]byte, truth []position, keys []string) {
 	defer s.Close()
 	for _, data := range chain {
 		_, _, err := s.Import(data)
@@ -123,6 +131,7 @@ func (c *cluster) checkChain(chain [][]byte, truth []position, keys []string) {
 			c.t.Fatal(err)
 		}
 	}
+	s.Importer().Order(pipeline.Each)
 	audit(c.t, s)
 	sameSurveys(c.t, s, truth, keys)
 	c.follow(s, len(c.log))
