@@ -26,6 +26,8 @@ type loader struct {
 	steps   *queue.Queue[loadStep]
 	spare   chan *loadedChunk
 	loaded  func(bytes int)
+	// grown, unless nil, is called on the goroutine after each chunk or entry. It must be set before the first.
+	grown   func()
 	stop    chan struct{}
 	failure error // the goroutine's: the first since the last Settle
 }
@@ -58,6 +60,9 @@ func newLoader(st *store.Store, loaded func(bytes int)) *loader {
 			steps = l.steps.Take(steps)
 			for _, step := range steps {
 				l.perform(step)
+				if step.settled == nil && l.failure == nil && l.grown != nil {
+					l.grown()
+				}
 			}
 		}
 	}()

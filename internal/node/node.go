@@ -301,10 +301,22 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	identity := n.cluster.identity(n.cfg.Name)
 	n.loading.Store(true)
 	defer n.loading.Store(false)
+	shed := func() { n.shedHistory(st) }
 	for {
 		machine := newLoader(st, n.newLoadProgress(datadir.BytesToLoad(folder)).add)
+		machine.grown = shed
 		files, recovered, err := datadir.Open(folder, identity, datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
 		machine.close()
+		if err == nil && st.Shedder().Misread() {
+			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping all of that")
+			_ = files.Close() // Opening it again reports any error.
+			st.Reset()
+			shed = nil
+			continue
+		}
+		if rev := st.Shedder().TrimTo(); rev != 0 {
+			n.log.Warn("the history does not fit --memory-budget; this replica serves once the leader has trimmed it", "to_revision", rev)
+		}
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
 		}
@@ -326,6 +338,16 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		case <-time.After(2 * fullDiskRetry):
 		}
 	}
+}
+
+// shedHistory keeps a start within the budget. With other members it takes what the machine can spare,
+// since their leader may have a larger budget, and may never trim what would be shed.
+func (n *node) shedHistory(st *store.Store) {
+	spareBytes := n.cfg.Budget.SpareBytes
+	if len(n.cluster.roster.GetMembers()) == 1 && len(st.Roster().GetMembers()) <= 1 {
+		spareBytes = 0
+	}
+	replica.ShedHistory(st, &n.cfg.Budget.Limits, spareBytes)
 }
 
 func (n *node) now() time.Duration { return time.Since(n.started) }

@@ -38,7 +38,10 @@ type Summary struct {
 	Swept    int64
 
 	LacksHistory bool
-	PastReads    uint64
+	// ShedBefore and Misread are TrimTo and Misread of store.Shedder.
+	ShedBefore int64
+	Misread    bool
+	PastReads  uint64
 }
 
 // Sizes are the figures that may also change between entries, as the store is tidied.
@@ -79,6 +82,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Whole: s.Whole(), Imported: s.Importer().Index(), Swept: s.Importer().Swept(),
 
 		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(),
+		ShedBefore: s.Shedder().TrimTo(), Misread: s.Shedder().Misread(),
 	}
 }
 

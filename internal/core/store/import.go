@@ -26,6 +26,7 @@ type Importer struct {
 	sweeping *sweep  // of a short list
 	ending   *ending // once the final chunk has come
 	swept    int64
+	spent    int64 // by the last record; the store learns its own only from the small state
 
 	unordered bool // see PostponeOrder
 
@@ -211,6 +212,7 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 			s.addRecord(&r.record, r.value)
 			s.rev, s.nextSeq = r.Rev, r.Seq+1
 			s.hollowUntil = max(s.hollowUntil, r.hollowUntil)
+			m.spent = r.Spent
 			added++
 		}
 	}

@@ -155,6 +155,7 @@ func (s *Store) checkRevision(rev int64) error {
 		return rpctypes.ErrGRPCCompacted
 	case s.running != nil:
 		s.pastReads++
+		s.shedder.noteRead(rev)
 	}
 	return nil
 }

@@ -75,6 +75,7 @@ type Store struct {
 
 	exporter exporter
 	importer Importer
+	shedder  Shedder
 
 	retention mvcc.Retention
 	responses responses
@@ -165,6 +166,7 @@ func (s *Store) Reset() {
 	s.retention.Forget()
 	s.exporter = exporter{from: s}
 	s.importer = Importer{into: s}
+	s.shedder = Shedder{from: s}
 	s.resetTable()
 	s.leases = lease.NewTable(0)
 	s.sessions.Reset()

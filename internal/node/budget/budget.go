@@ -63,6 +63,8 @@ const (
 type Plan struct {
 	Total  int64
 	Limits replica.Limits
+	// SpareBytes is the memory that the machine or the container has beyond Total, as far as is known.
+	SpareBytes int64
 	// GarbageBytes is how much the heap may grow between two collections. Under the runtime's memory
 	// limit collections come sooner when there is less room, so bursts may borrow most of it.
 	GarbageBytes int
@@ -102,7 +104,7 @@ func (m machine) share(w Wishes) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	p := Plan{Total: total, Limits: replica.DefaultLimits()}
+	p := Plan{Total: total, SpareBytes: max(m.available()-total, 0), Limits: replica.DefaultLimits()}
 	if warning != "" {
 		p.Warnings = []string{warning}
 	}

@@ -1,0 +1,12 @@
+package replica
+
+import "github.com/quarrystone/steadyhand/internal/core/store"
+
+const misreadAdvice = "a command has read history that did not fit --memory-budget: the data folder is sound, so first try a restart"
+
+// ShedHistory keeps a store that is being loaded within its memory and spareBytes more, as far as its history is to blame.
+// The replica then serves only once a leader has trimmed what was shed, as it does itself at once.
+func ShedHistory(st *store.Store, l *Limits, spareBytes int64) {
+	// The keys' bytes are less than their footprint, so this is no less than the limit that it would log.
+	st.Shedder().Shed(l.historyCeiling(st.Bytes()), l.Memory.ArenaBytes+spareBytes)
+}

@@ -1,0 +1,76 @@
+package store
+
+import "github.com/quarrystone/steadyhand/internal/core/store/index"
+
+// A Shedder lets a start fit a history that was kept with more memory. The log alone may trim, so it makes the
+// oldest replaced versions hollow, as in leanexport.go.
+//
+// Invariants:
+//   - It sheds only what trimming to the same limit would compact, so a leader with that limit ends the lack.
+//   - If an entry reads a revision that it has made hollow, Misread says so for good.
+type Shedder struct {
+	from *Store
+
+	edge    uint64 // the first record with no more than the limit after it
+	next    uint64 // the records before this one have hollow predecessors
+	until   int64  // the last revision among those, or zero
+	misread bool
+}
+
+// Shedder returns the store's. Reset starts it afresh.
+func (s *Store) Shedder() *Shedder { return &s.shedder }
+
+// Shed frees the values that lie beyond a limit on the history, if the store uses more than so much memory.
+// No read, watch or export may be under way.
+func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
+	s := d.from
+	if int64(s.arena.Used()) <= memoryBytes || s.Deleting() {
+		return
+	}
+	edgeRev := d.moveEdge(max(s.spent, s.importer.spent) - historyBytes)
+	s.bySeq.Ascend(max(d.next, s.tidiedSeq), func(seq uint64, at ref) bool {
+		r := s.record(at)
+		if r.Rev >= edgeRev {
+			return false
+		}
+		d.next = seq + 1
+		if r.Prev != 0 && s.record(r.Prev).Size() > 0 {
+			d.hollowPredecessor(r)
+		}
+		return true
+	})
+}
+
+// moveEdge goes to the first record with a running cost of at least spent, and returns its revision.
+func (d *Shedder) moveEdge(spent int64) (rev int64) {
+	s := d.from
+	s.bySeq.Ascend(max(d.edge, s.tidiedSeq), func(seq uint64, at ref) bool {
+		d.edge = seq
+		rev = s.record(at).Rev
+		return s.record(at).Spent < spent
+	})
+	return rev
+}
+
+func (d *Shedder) hollowPredecessor(r *record) {
+	s := d.from
+	hollow := index.NewRecord(&s.arena, s.record(r.Prev), nil)
+	s.bySeq.Replace(s.record(r.Prev), hollow)
+	s.arena.Free(r.Prev)
+	r.Prev = hollow
+	d.until = r.Rev
+	s.hollowUntil = max(s.hollowUntil, r.Rev)
+}
+
+// TrimTo is the revision at which compaction would leave nothing that has been shed, or zero if nothing is left.
+func (d *Shedder) TrimTo() int64 {
+	if d.until == 0 || d.until < d.from.compacted {
+		return 0
+	}
+	return d.until + 1
+}
+
+// Misread reports whether an entry may have had another result than it should. The state is then of no use.
+func (d *Shedder) Misread() bool { return d.misread }
+
+func (d *Shedder) noteRead(rev int64) { d.misread = d.misread || (rev > 0 && rev < d.until) }
