@@ -39,6 +39,8 @@ type Config struct {
 	Latency, Fsync time.Duration
 	// StateDelay, if not zero, runs the state loop apart, and is the longest that a batch takes between the loops. It excludes Hardware.
 	StateDelay time.Duration
+	// UnreadableLogs makes every read of a log for a peer fail, so that one who is beyond the tail copies the state.
+	UnreadableLogs bool
 	// Drift is the most by which a clock runs fast or slow, as a fraction.
 	Drift float64
 	Noise Noise

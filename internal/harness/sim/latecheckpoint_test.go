@@ -18,7 +18,7 @@ func TestAShortAbsenceCostsAShortCopyHoweverLateTheCheckpoint(t *testing.T) {
 	const held, missed, valueBytes = 400, 30, 100 << 10
 	limits := replica.DefaultLimits()
 	limits.TailBytes, limits.MinLogBytes = 1<<20, 4<<20
-	c := founded(t, Config{Limits: limits})
+	c := founded(t, Config{Limits: limits, UnreadableLogs: true})
 	m := followers(c)[0]
 	put := func(from, count int) {
 		for i := range count {
@@ -40,7 +40,7 @@ func TestAShortAbsenceCostsAShortCopyHoweverLateTheCheckpoint(t *testing.T) {
 	within(t, c, 10*time.Second, "serving", c.Whole)
 	sent := m.bulkBytes
 	t.Logf("it missed %d kB, and was sent %d", missed*valueBytes/1000, sent/1000)
-	if sent > 2*missed*valueBytes {
+	if sent > 2*missed*valueBytes || c.Reached["state copied"] == 0 {
 		t.Fail()
 	}
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,9 @@ func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
 	return func(span wal.Span, done func([]*raftpb.Entry, error)) {
 		p.onDisk(p.Fsync, &p.logHungUntil, func() {
 			entries, err := reader.Read(span)
+			if p.c.cfg.UnreadableLogs {
+				entries, err = nil, syscall.EIO
+			}
 			if err == nil {
 				p.c.Reached["entries read from the disk for a peer"]++
 			}
