@@ -31,10 +31,10 @@ const (
 	// A long catch-up or backup takes what is spare. After calmReviews with no delay to speak of, each further one adds
 	// spareStep to its level, up to mostSpare. One with a delay undoes spareSetback of them.
 	calmReviews  = 30
-	spareStep    = 0.02
+	spareStep    = 0.05
 	mostSpare    = 3
 	spareSetback = 10
-	// Slowing them cannot cure a delay that was there before they began. So they may bring it to usualFactor times that,
+	// Slowing them cannot cure a delay that was there before they began. So they are allowed usualFactor times that as well,
 	// up to mostTolerable. The usual delay is an average over about usualReviews.
 	usualFactor   = 2
 	mostTolerable = 12 * time.Millisecond
@@ -123,7 +123,7 @@ func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
 
 // tolerableForSpare is the delay that a catch-up or a backup need not give way to.
 func (b *Budget) tolerableForSpare() time.Duration {
-	return min(max(usualFactor*b.usual, tolerableDelay), mostTolerable)
+	return min(tolerableDelay+usualFactor*b.usual, mostTolerable)
 }
 
 // level is the part of the full rate that a job is given.
@@ -164,7 +164,9 @@ func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
 			sharers++
 		}
 	}
-	rate := b.fullRate * b.level(job) / float64(sharers)
+	// What is spare was found with the others under way, so it is not theirs to share.
+	spare := max(b.level(job)-1, 0)
+	rate := b.fullRate * ((b.level(job)-spare)/float64(sharers) + spare)
 
 	a := &b.accounts[job]
 	if now-a.earnedAt >= idleAfter {
