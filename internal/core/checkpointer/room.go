@@ -82,7 +82,7 @@ func (c *Checkpointer) DiskHolds() int64 {
 
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
 func (c *Checkpointer) wholeFileBytes() int64 {
-	return c.cfg.Store.ExportBytes + c.cfg.Store.HistoryBytes
+	return c.cfg.Store.WholeExportBytes
 }
 
 // RoomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to

@@ -31,7 +31,7 @@ func (s donorSource) Spend(bytes int)        { s.r.background.Spend(background.C
 func (s donorSource) Term() uint64           { return s.r.term }
 func (s donorSource) Again()                 { s.r.again() }
 
-func (s donorSource) StateBytes() int64 { return s.r.summary.ExportBytes + s.r.summary.HistoryBytes }
+func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
 
 func (s donorSource) Applied() (index uint64, sound bool) {
 	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged

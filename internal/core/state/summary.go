@@ -38,6 +38,8 @@ type Summary struct {
 	Swept    int64
 
 	LacksHistory bool
+	// WholeExportBytes is about the size of a base, or of a whole copy.
+	WholeExportBytes int64
 	// ShedBefore and Misread are TrimTo and Misread of store.Shedder.
 	ShedBefore int64
 	Misread    bool
@@ -82,7 +84,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Whole: s.Whole(), Imported: s.Importer().Index(), Swept: s.Importer().Swept(),
 
 		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(),
-		ShedBefore: s.Shedder().TrimTo(), Misread: s.Shedder().Misread(),
+		ShedBefore: s.Shedder().TrimTo(), Misread: s.Shedder().Misread(), WholeExportBytes: s.WholeExportBytes(),
 	}
 }
 

@@ -198,3 +198,10 @@ func appendRecord(b []byte, r *record, key, value []byte) []byte {
 	b = codec.AppendNumbers(b, int64(r.Seq), r.Rev, r.Create, r.Version, r.Lease, r.Spent, r.PrevRev)
 	return codec.AppendBlob(codec.AppendBlob(b, key), value)
 }
+
+// WholeExportBytes estimates an export from the empty cursor, history included, and errs on the large side.
+// HistoryBytes counts the values of new keys a second time, so after a bulk load the memory in use tells more.
+func (s *Store) WholeExportBytes() int64 {
+	repeatedKeys := int64(s.nextSeq-s.historySeq) * (s.longestKey + usualRecordPrefix)
+	return min(s.ExportBytes()+s.HistoryBytes(), int64(s.arena.Used())+repeatedKeys+s.smallStateBytes())
+}

@@ -38,6 +38,8 @@ type table struct {
 	liveBytes int64  // of the keys that exist, and those of unsettled deletions
 	liveHash  uint64 // sum over the same
 
+	longestKey int64 // that there has been
+
 	scanned int64 // entries that each has visited, deleted or not; tests of cost read it
 }
 
@@ -145,6 +147,7 @@ func (t *table) addEntry(key []byte) ref {
 func (t *table) addUnorderedEntry(key []byte) ref {
 	e := index.NewEntry(&t.arena, key)
 	t.byHash.Add(e)
+	t.longestKey = max(t.longestKey, int64(len(key)))
 	return e
 }
 
