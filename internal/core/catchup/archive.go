@@ -74,7 +74,8 @@ func (a *Archive) find(w Want) (place int, offered bool) {
 	if place == 0 || place == len(a.marks) {
 		return 0, false
 	}
-	most := a.store.ExportBytes / absenceShare
+	refetched := min(a.store.Bytes/2, a.limits.MaxLogBytes) // A copy goes on from the peer's last checkpoint.
+	most := a.store.ExportBytes/absenceShare + refetched
 	if w.EndsCopy {
 		most += a.limits.MaxLogBytes + bytesALease*int64(a.store.Leases)
 	}
