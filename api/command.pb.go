@@ -31,7 +31,7 @@ const (
 	Op_OP_DELETE_RANGE       Op = 3  // DeleteRangeRequest
 	Op_OP_TXN                Op = 4  // TxnRequest
 	Op_OP_COMPACT            Op = 5  // CompactionRequest
-	Op_OP_LEASE_GRANT        Op = 6  // LeaseGrantRequest
+	Op_OP_LEASE_GRANT        Op = 6  // LeaseGrantRequest; see also Command.NameHolder
 	Op_OP_LEASE_REVOKE       Op = 7  // LeaseRevokeRequest
 	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest. It opens no session: a copy is known by the lease's latest renewal.
 	Op_OP_LEASE_TIME_TO_LIVE Op = 9  // LeaseTimeToLiveRequest
@@ -41,6 +41,7 @@ const (
 	Op_OP_MEMBER_UPDATE      Op = 22 // MemberUpdateRequest
 	Op_OP_MEMBER_PROMOTE     Op = 23 // MemberPromoteRequest
 	Op_OP_MEMBER_LIST        Op = 24 // MemberListRequest
+	Op_OP_FINALIZE_UPGRADE   Op = 25 // FinalizeRequest, below
 	Op_OP_ALARM              Op = 30 // AlarmRequest
 	Op_OP_HASH               Op = 31 // HashRequest
 	Op_OP_HASH_KV            Op = 32 // HashKVRequest
@@ -84,6 +85,7 @@ var (
 		22: "OP_MEMBER_UPDATE",
 		23: "OP_MEMBER_PROMOTE",
 		24: "OP_MEMBER_LIST",
+		25: "OP_FINALIZE_UPGRADE",
 		30: "OP_ALARM",
 		31: "OP_HASH",
 		32: "OP_HASH_KV",
@@ -123,6 +125,7 @@ var (
 		"OP_MEMBER_UPDATE":               22,
 		"OP_MEMBER_PROMOTE":              23,
 		"OP_MEMBER_LIST":                 24,
+		"OP_FINALIZE_UPGRADE":            25,
 		"OP_ALARM":                       30,
 		"OP_HASH":                        31,
 		"OP_HASH_KV":                     32,
@@ -281,6 +284,103 @@ func (x *Command) GetCredential() []byte {
 	return nil
 }
 
+// A FinalizeRequest moves the cluster to the newest version that any member can run, if all can. It is for root.
+type FinalizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtLeast       uint32                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"` // it is refused unless every member can run this version
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeRequest) Reset() {
+	*x = FinalizeRequest{}
+	mi := &file_api_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeRequest) ProtoMessage() {}
+
+func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeRequest) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FinalizeRequest) GetAtLeast() uint32 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
+}
+
+type FinalizeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"` // the same, if there was nothing to do
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeResponse) Reset() {
+	*x = FinalizeResponse{}
+	mi := &file_api_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeResponse) ProtoMessage() {}
+
+func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeResponse) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FinalizeResponse) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FinalizeResponse) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_api_command_proto protoreflect.FileDescriptor
 
 const file_api_command_proto_rawDesc = "" +
@@ -295,7 +395,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04born\x18\x06 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"credential\x18\a \x01(\fR\n" +
-	"credential*\xa3\x06\n" +
+	"credential\",\n" +
+	"\x0fFinalizeRequest\x12\x19\n" +
+	"\bat_least\x18\x01 \x01(\rR\aatLeast\"<\n" +
+	"\x10FinalizeResponse\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xbc\x06\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -316,7 +421,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x10OP_MEMBER_REMOVE\x10\x15\x12\x14\n" +
 	"\x10OP_MEMBER_UPDATE\x10\x16\x12\x15\n" +
 	"\x11OP_MEMBER_PROMOTE\x10\x17\x12\x12\n" +
-	"\x0eOP_MEMBER_LIST\x10\x18\x12\f\n" +
+	"\x0eOP_MEMBER_LIST\x10\x18\x12\x17\n" +
+	"\x13OP_FINALIZE_UPGRADE\x10\x19\x12\f\n" +
 	"\bOP_ALARM\x10\x1e\x12\v\n" +
 	"\aOP_HASH\x10\x1f\x12\x0e\n" +
 	"\n" +
@@ -353,10 +459,12 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_command_proto_goTypes = []any{
-	(Op)(0),         // 0: steadyhand.api.Op
-	(*Command)(nil), // 1: steadyhand.api.Command
+	(Op)(0),                  // 0: steadyhand.api.Op
+	(*Command)(nil),          // 1: steadyhand.api.Command
+	(*FinalizeRequest)(nil),  // 2: steadyhand.api.FinalizeRequest
+	(*FinalizeResponse)(nil), // 3: steadyhand.api.FinalizeResponse
 }
 var file_api_command_proto_depIdxs = []int32{
 	0, // 0: steadyhand.api.Command.op:type_name -> steadyhand.api.Op
@@ -378,7 +486,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -849,9 +849,11 @@ type Status struct {
 	// The absolute path of its data folder. It is withheld with the members.
 	DataDir string `protobuf:"bytes,202,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
 	// The relays that report to it. They too are withheld with the members.
-	Relays        []*RelayReport `protobuf:"bytes,411,rep,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relays []*RelayReport `protobuf:"bytes,411,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Zero from a relay, and from a replica that has yet to learn it.
+	ClusterVersion uint32 `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1015,6 +1017,13 @@ func (x *Status) GetRelays() []*RelayReport {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *Status) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -1330,7 +1339,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\xdc\x04\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\x86\x05\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1354,7 +1363,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\alineage\x18\xc8\x01 \x01(\fR\alineage\x12$\n" +
 	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\x12\x1a\n" +
 	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\x124\n" +
-	"\x06relays\x18\x9b\x03 \x03(\v2\x1b.steadyhand.api.RelayReportR\x06relays\"\xc4\x02\n" +
+	"\x06relays\x18\x9b\x03 \x03(\v2\x1b.steadyhand.api.RelayReportR\x06relays\x12(\n" +
+	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\"\xc4\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +

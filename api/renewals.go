@@ -35,15 +35,21 @@ func AppendFurther(message []byte, numbers []int64) []byte {
 type Further []byte
 
 // FurtherOf reads as much of a message as is well formed.
-func FurtherOf(message []byte) (further Further) {
+func FurtherOf(message []byte) Further {
+	further, _ := bytesField(message, furtherField)
+	return further
+}
+
+// bytesField returns the last value of a field, in as much of a message as is well formed.
+func bytesField(message []byte, number protowire.Number) (value []byte, wellFormed bool) {
 	for {
 		field, kind, size := protowire.ConsumeField(message)
 		if size < 0 {
-			return further
+			return value, len(message) == 0
 		}
-		if field == furtherField && kind == protowire.BytesType {
+		if field == number && kind == protowire.BytesType {
 			_, _, tagSize := protowire.ConsumeTag(message)
-			further, _ = protowire.ConsumeBytes(message[tagSize:])
+			value, _ = protowire.ConsumeBytes(message[tagSize:])
 		}
 		message = message[size:]
 	}

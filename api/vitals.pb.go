@@ -37,6 +37,7 @@ type Vitals struct {
 	RoundTrips    []*RoundTrip `protobuf:"bytes,8,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	Copying       bool         `protobuf:"varint,9,opt,name=copying,proto3" json:"copying,omitempty"` // it is copying state from a peer
 	CopiedBytes   int64        `protobuf:"varint,10,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	Build         *Build       `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +149,75 @@ func (x *Vitals) GetCopiedBytes() int64 {
 	return 0
 }
 
+func (x *Vitals) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+// A Build describes the program that a replica runs.
+type Build struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The cluster versions that it can run.
+	OldestVersion uint32 `protobuf:"varint,2,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	NewestVersion uint32 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_api_vitals_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vitals_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_api_vitals_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Build) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Build) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *Build) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
 // A RoundTrip is the p99 of one replica's probes of another, through both their loops.
 type RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +230,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_api_vitals_proto_msgTypes[1]
+	mi := &file_api_vitals_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +242,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vitals_proto_msgTypes[1]
+	mi := &file_api_vitals_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +255,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_api_vitals_proto_rawDescGZIP(), []int{1}
+	return file_api_vitals_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RoundTrip) GetTo() uint64 {
@@ -225,7 +295,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_api_vitals_proto_msgTypes[2]
+	mi := &file_api_vitals_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +307,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vitals_proto_msgTypes[2]
+	mi := &file_api_vitals_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +320,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_api_vitals_proto_rawDescGZIP(), []int{2}
+	return file_api_vitals_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Observation) GetApplied() uint64 {
@@ -307,6 +377,7 @@ type RelayReport struct {
 	Shedding bool                   `protobuf:"varint,7,opt,name=shedding,proto3" json:"shedding,omitempty"`
 	Stopping bool                   `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	CutOff   bool                   `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // it reaches no replica that has a leader
+	Build    string                 `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`                // the name of its program's
 	// A replica adds these in a Status.
 	Age           int64  `protobuf:"varint,10,opt,name=age,proto3" json:"age,omitempty"`
 	Verdict       string `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"` // "silent", "cpu" or "cut off", and empty for a healthy relay
@@ -316,7 +387,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_api_vitals_proto_msgTypes[3]
+	mi := &file_api_vitals_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +399,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_vitals_proto_msgTypes[3]
+	mi := &file_api_vitals_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +412,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_api_vitals_proto_rawDescGZIP(), []int{3}
+	return file_api_vitals_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayReport) GetId() uint64 {
@@ -407,6 +478,13 @@ func (x *RelayReport) GetCutOff() bool {
 	return false
 }
 
+func (x *RelayReport) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 func (x *RelayReport) GetAge() int64 {
 	if x != nil {
 		return x.Age
@@ -425,7 +503,7 @@ var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xd9\x02\n" +
+	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\x87\x03\n" +
 	"\x06Vitals\x12\x18\n" +
 	"\aclients\x18\x01 \x01(\rR\aclients\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x1a\n" +
@@ -440,7 +518,12 @@ const file_api_vitals_proto_rawDesc = "" +
 	"roundTrips\x12\x18\n" +
 	"\acopying\x18\t \x01(\bR\acopying\x12!\n" +
 	"\fcopied_bytes\x18\n" +
-	" \x01(\x03R\vcopiedBytes\"?\n" +
+	" \x01(\x03R\vcopiedBytes\x12,\n" +
+	"\x05build\x18\xef\x03 \x01(\v2\x15.steadyhand.api.BuildR\x05build\"i\n" +
+	"\x05Build\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\"?\n" +
 	"\tRoundTrip\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x10\n" +
 	"\x03p99\x18\x02 \x01(\x03R\x03p99\x12\x10\n" +
@@ -452,7 +535,7 @@ const file_api_vitals_proto_rawDesc = "" +
 	"vitals_age\x18\x03 \x01(\x03R\tvitalsAge\x12\x19\n" +
 	"\bslow_for\x18\x04 \x01(\x03R\aslowFor\x12\x1b\n" +
 	"\tquiet_for\x18\x05 \x01(\x03R\bquietFor\x12\x18\n" +
-	"\adeposed\x18\x06 \x01(\bR\adeposed\"\x8a\x02\n" +
+	"\adeposed\x18\x06 \x01(\bR\adeposed\"\xa1\x02\n" +
 	"\vRelayReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -462,7 +545,8 @@ const file_api_vitals_proto_rawDesc = "" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12\x1a\n" +
 	"\bshedding\x18\a \x01(\bR\bshedding\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x17\n" +
-	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x10\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x15\n" +
+	"\x05build\x18\xef\x03 \x01(\tR\x05build\x12\x10\n" +
 	"\x03age\x18\n" +
 	" \x01(\x03R\x03age\x12\x18\n" +
 	"\averdict\x18\v \x01(\tR\averdictB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
@@ -479,21 +563,23 @@ func file_api_vitals_proto_rawDescGZIP() []byte {
 	return file_api_vitals_proto_rawDescData
 }
 
-var file_api_vitals_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_vitals_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_vitals_proto_goTypes = []any{
 	(*Vitals)(nil),      // 0: steadyhand.api.Vitals
-	(*RoundTrip)(nil),   // 1: steadyhand.api.RoundTrip
-	(*Observation)(nil), // 2: steadyhand.api.Observation
-	(*RelayReport)(nil), // 3: steadyhand.api.RelayReport
+	(*Build)(nil),       // 1: steadyhand.api.Build
+	(*RoundTrip)(nil),   // 2: steadyhand.api.RoundTrip
+	(*Observation)(nil), // 3: steadyhand.api.Observation
+	(*RelayReport)(nil), // 4: steadyhand.api.RelayReport
 }
 var file_api_vitals_proto_depIdxs = []int32{
-	1, // 0: steadyhand.api.Vitals.round_trips:type_name -> steadyhand.api.RoundTrip
-	0, // 1: steadyhand.api.Observation.vitals:type_name -> steadyhand.api.Vitals
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: steadyhand.api.Vitals.round_trips:type_name -> steadyhand.api.RoundTrip
+	1, // 1: steadyhand.api.Vitals.build:type_name -> steadyhand.api.Build
+	0, // 2: steadyhand.api.Observation.vitals:type_name -> steadyhand.api.Vitals
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_vitals_proto_init() }
@@ -507,7 +593,7 @@ func file_api_vitals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vitals_proto_rawDesc), len(file_api_vitals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

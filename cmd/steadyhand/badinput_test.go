@@ -134,7 +134,9 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 		return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
 	}
 	hello := func(cluster, from, to uint64) []byte {
-		message, err := (&wire.Hello{ClusterId: cluster, From: from, To: to, ClientUrls: other.ClientUrls}).MarshalVT()
+		message, err := (&wire.Hello{
+			ClusterId: cluster, From: from, To: to, ClientUrls: other.ClientUrls, OldestVersion: version.Oldest, NewestVersion: version.Newest,
+		}).MarshalVT()
 		must(t, err)
 		return append([]byte(preface), frame(message)...)
 	}

@@ -30,9 +30,10 @@ data folder      %d (reads %d to %d; log %d, checkpoint %d, state %d)
 backup           %d
 peer protocol    %d
 client protocol  %s
+cluster versions %d to %d
 `, version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH, etcdapi.Version,
 				version.Folder, version.OldestFolder, version.Folder, version.Log, version.Checkpoint, version.State,
-				version.Backup, version.Peer, api.Preface[len(api.Preface)-1:])
+				version.Backup, version.Peer, api.Preface[len(api.Preface)-1:], version.Oldest, version.Newest)
 			return err
 		},
 	})

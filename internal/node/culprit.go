@@ -58,6 +58,7 @@ type culpritTracker struct {
 	lastReplayed uint64
 	mapped       []byte
 	gaveUp       bool
+	wasAbsent    bool // the file, when this run began
 }
 
 func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
@@ -83,6 +84,7 @@ func NameCulprits(st *store.Store, path string, out io.Writer, before func(*api.
 func (t *culpritTracker) reportLastRun() {
 	var last application
 	data, err := os.ReadFile(t.path)
+	t.wasAbsent = os.IsNotExist(err)
 	if err == nil {
 		_, err = binary.Decode(data, binary.LittleEndian, &last)
 	}
@@ -116,6 +118,15 @@ func (t *culpritTracker) save() {
 		fmt.Fprintf(t.out, "steadyhand: if this run is killed, the next cannot say what it was applying: %v\n", err)
 		t.gaveUp = true
 		_ = os.Remove(t.path) // It may name a command that has since ended well.
+	}
+}
+
+// leaveNoTrace removes the file if loading made it, since the replica may yet prove unable to join.
+func (t *culpritTracker) leaveNoTrace() {
+	if t.wasAbsent && t.mapped != nil {
+		_ = syscall.Munmap(t.mapped) // It fails only for memory that is not mapped.
+		t.mapped = nil
+		_ = os.Remove(t.path) // If it stays, it names nothing.
 	}
 }
 

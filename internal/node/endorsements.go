@@ -14,7 +14,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/peer"
 )
 
 // With peer TLS a replica hears only the hosts of the members that it knows, so a newcomer's own word
@@ -138,7 +137,7 @@ func (n *node) endorsedRosters(h *wire.Hello, clusterID, version uint64, peerURL
 
 // hearOut takes the endorsed rosters from a caller that is not admitted, and tells it nothing. If they make it a member, its next call gets in.
 func (n *node) hearOut(conn net.Conn, peerURLs []string) {
-	if h, err := peer.Overhear(conn); err == nil {
+	if h, err := n.transport.Overhear(conn); err == nil {
 		for _, roster := range n.endorsedRosters(h, n.cluster.id, n.transport.Roster().GetVersion(), peerURLs) {
 			n.inbox.Offer(event{message: &wire.Message{Roster: roster}}, roster.SizeVT()+eventOverhead)
 		}

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -142,7 +142,7 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 	calls := make(chan *wire.Hello)
 	stop, err := n.standBy("joining: "+n.whyUncalled(), func(ctx context.Context, conn net.Conn) {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if hello, err := peer.Overhear(conn); err == nil && members.WellFormed(hello.Roster) && n.admitsInviter(conn, hello) {
+		if hello, err := n.transport.Overhear(conn); err == nil && members.WellFormed(hello.Roster) && n.admitsInviter(conn, hello) {
 			select {
 			case calls <- hello:
 			case <-ctx.Done():
@@ -153,7 +153,14 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 		return nil, err
 	}
 	defer stop()
-	return n.awaitCall(ctx, calls), nil
+	c := n.awaitCall(ctx, calls)
+	if c == nil {
+		return nil, nil
+	}
+	if err := version.CheckCluster(c.roster.ClusterVersion, version.Newest); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func (n *node) whyUncalled() string {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/pipeline"
@@ -72,7 +74,7 @@ func newLoader(st *store.Store, loaded func(bytes int)) *loader {
 func (l *loader) perform(step loadStep) {
 	switch {
 	case step.settled != nil:
-		step.settled <- l.failure
+		step.settled <- cmp.Or(l.failure, l.store.Outdated())
 		l.failure = nil
 	case l.failure != nil:
 	case step.entry != nil:

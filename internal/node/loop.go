@@ -77,6 +77,9 @@ func (n *node) loop(ctx context.Context) error {
 			close(published)
 		}
 		n.statusWaiters = nil
+		if err := n.replica.Outdated(); err != nil {
+			return err
+		}
 		if n.mistookIdentity() {
 			return errMistakenIdentity
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/node/logqueue"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
@@ -180,6 +181,7 @@ func vitalsBetween(from, to *service.Figures) *api.Vitals {
 		Clients: uint32(to.NativeClients + to.EtcdClients), Latencies: calls.Counts[:], Failed: failed(to) - failed(from),
 		SyncP99:   int64(max(to.Syncs.Since(from.Syncs).Quantile(0.99), to.DiskDelay)),
 		LoopDelay: int64(to.LoopDelay), Copying: to.Copying, CopiedBytes: to.CopiedBytes,
+		Build: &api.Build{Name: version.String(), OldestVersion: version.Oldest, NewestVersion: version.Newest},
 	}
 	for _, p := range to.Peers {
 		if i := slices.IndexFunc(from.Peers, func(earlier service.PeerFigures) bool { return earlier.ID == p.ID }); i >= 0 {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -125,6 +126,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer s.keys.watch()()
+	if err := s.newWitnesses().checkProgram(ctx); err != nil {
+		return err
+	}
 	folder, err := cfg.openFolder()
 	if err != nil {
 		return err
@@ -233,6 +237,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	defer culprit.close()
 	st.Observe(culprit.observe)
 	files, recovered, err := n.recoverState(ctx, folder, st)
+	culprit.leaveNoTrace()
 	if err != nil {
 		return err
 	}
@@ -259,7 +264,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	}
 	n.log.Info("started", "name", n.cfg.Name, "member", fmt.Sprintf("%x", n.cluster.self),
 		"cluster", fmt.Sprintf("%x", n.cluster.id), "index", recovered.State.Commit, "took", time.Since(n.started),
-		"memory_budget", n.cfg.Budget.String())
+		"memory_budget", n.cfg.Budget.String(), "build", version.String())
 
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { oldLog.run(running) })

@@ -73,14 +73,21 @@ func (w *witnesses) check(ctx context.Context, folderCluster uint64) error {
 		"correct the flags, or start on an empty folder", w.dataDir, datadir.ErrOtherCluster, folderCluster, claimant)
 }
 
-// ask yields one answer for each witness, which is nil if it gave none.
-func (w *witnesses) ask(ctx context.Context) <-chan *wire.Hello {
-	answers := make(chan *wire.Hello, len(w.flags.roster.Members))
+// A testimony is a witness's answer, or else nil and the reason.
+type testimony struct {
+	*wire.Hello
+	name string
+	err  error
+}
+
+// ask yields one testimony for each witness.
+func (w *witnesses) ask(ctx context.Context) <-chan testimony {
+	answers := make(chan testimony, len(w.flags.roster.Members))
 	for _, m := range w.flags.roster.Members {
 		if m.Id != w.flags.self {
 			go func() {
-				answer, _ := w.inquire(ctx, addressesOf(m.PeerUrls))
-				answers <- answer
+				answer, err := w.inquire(ctx, addressesOf(m.PeerUrls))
+				answers <- testimony{answer, m.Name, err}
 			}()
 		}
 	}

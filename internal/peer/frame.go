@@ -13,7 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// preface opens every connection, in both directions. Its last byte is the protocol's version.
+// preface opens every connection, in both directions. Its last byte is the greeting's format.
 const preface = "steadyp" + string(rune(version.Peer))
 
 const (
@@ -139,7 +139,12 @@ func (r *progressReader) Read(p []byte) (int, error) {
 
 func (r *progressReader) frameEnded() { r.midFrame, r.since = false, time.Time{} }
 
+// IsOtherVersion reports whether a greeting failed because the two programs cannot be in one cluster.
+func IsOtherVersion(err error) bool { return errors.Is(err, errOtherVersion) }
+
+// writeHello adds this program's range of versions to h.
 func writeHello(w io.Writer, h *wire.Hello) error {
+	h.OldestVersion, h.NewestVersion = version.Oldest, version.Newest
 	_, err := w.Write(appendFrame([]byte(preface), h))
 	return err
 }
@@ -155,6 +160,11 @@ func readHello(r *bufio.Reader) (*wire.Hello, error) {
 		return nil, fmt.Errorf("%w: it speaks version %d of the peer protocol, and this replica only version %d", errOtherVersion, got[last], version.Peer)
 	}
 	h := new(wire.Hello)
-	_, err := readFrame(r, h, maxHelloBytes)
-	return h, err
+	if _, err := readFrame(r, h, maxHelloBytes); err != nil {
+		return nil, err
+	}
+	if theirs := (version.Range{Oldest: h.OldestVersion, Newest: h.NewestVersion}); !theirs.Meets(version.Own()) {
+		return nil, fmt.Errorf("%w: it can run %v, and this replica %v", errOtherVersion, theirs, version.Own())
+	}
+	return h, nil
 }

@@ -104,8 +104,10 @@ func (t *Transport) noteRoster(h *wire.Hello) {
 
 // Overhear reads the greeting on an incoming connection, and hangs up. The caller will try
 // again, and meanwhile has told a new member who it is.
-func Overhear(conn net.Conn) (*wire.Hello, error) {
+func (t *Transport) Overhear(conn net.Conn) (*wire.Hello, error) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
-	return readHello(bufio.NewReader(conn))
+	hello, err := readHello(bufio.NewReader(conn))
+	t.complain(conn.RemoteAddr().String(), err)
+	return hello, err
 }

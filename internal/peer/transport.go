@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -158,7 +157,7 @@ func (t *Transport) answer(l *link) error {
 	_ = l.SetDeadline(time.Now().Add(helloTimeout))
 	hello, err := readHello(l.reader)
 	if errors.Is(err, errOtherVersion) {
-		_, _ = io.WriteString(l, preface) // so that the caller can say so too
+		_ = writeHello(l, new(wire.Hello)) // so that the caller can say so too
 	}
 	if err != nil {
 		return err

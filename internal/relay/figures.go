@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
 // A Condition is what the process around a relay knows of itself.
@@ -59,7 +60,7 @@ func (t *tally) report(status *service.Status) *api.RelayReport {
 	t.reported = t.calls
 	return &api.RelayReport{
 		Id: status.MemberID, Name: c.Name, Clients: uint32(c.NativeClients + c.EtcdClients),
-		P99: int64(recent.Quantile(0.99)), Delay: int64(c.Delay),
+		P99: int64(recent.Quantile(0.99)), Delay: int64(c.Delay), Build: version.String(),
 		Starved: c.Starved, Shedding: c.Shedding, Stopping: c.Stopping, CutOff: status.CutOff,
 	}
 }

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -76,7 +77,7 @@ func (r *replay) run(ctx context.Context) error {
 		r.noteRoster()
 	}
 	r.tracer.settle(unknown)
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), r.store.Outdated())
 }
 
 func (r *replay) noteRoster() {

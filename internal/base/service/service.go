@@ -210,6 +210,7 @@ type Status struct {
 	Ancestry            api.Ancestry
 	Lineage             []byte // as in api.Status
 	OtherHistory        bool
+	ClusterVersion      uint32 // as in api.Status
 	DataDir             string // absolute
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64

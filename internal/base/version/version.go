@@ -4,22 +4,23 @@ package version
 import (
 	"fmt"
 	"runtime/debug"
+	"sync"
 )
 
 // A format's number goes up with any change that an older program would misread.
 const (
-	Folder     = 6  // which files a data folder has, and what the log's entries may say
-	Log        = 3  // a segment of the log
-	Checkpoint = 1  // a checkpoint file
-	State      = 10 // the chunks in checkpoints, catch-ups and backups
-	Backup     = 1  // a backup file
-	Peer       = 9  // the protocol between replicas, and what the log's entries may say
+	Folder     = 6           // which files a data folder has, and what the log's entries may say
+	Log        = 3           // a segment of the log
+	Checkpoint = 1           // a checkpoint file
+	State      = newestState // the chunks in checkpoints, catch-ups and backups; see StateOf
+	Backup     = 1           // a backup file
+	Peer       = 9           // the greeting between replicas. What follows it goes by the cluster version.
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was
 	// logged by an older program replays as it first ran. Entries that name none have edition 0.
 	Rules = 3
 
-	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
+	// OldestFolder is the oldest that can still be read. It is marked as Folder before the first write to it.
 	OldestFolder = 1
 	// OldestLog is the oldest that can still be read.
 	OldestLog = 1
@@ -31,7 +32,9 @@ const (
 var release string
 
 // String names this build: a release, or else what Go knows of its source.
-func String() string {
+func String() string { return name() }
+
+var name = sync.OnceValue(func() string {
 	if release != "" {
 		return release
 	}
@@ -39,7 +42,7 @@ func String() string {
 		return info.Main.Version
 	}
 	return "development"
-}
+})
 
 // A FormatError refuses something that is intact, but for another version to read.
 type FormatError struct {

@@ -290,13 +290,14 @@ func (x *Place) GetPosition() uint64 {
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change. It is 1 for the founders, and 0 for a replica that knows no roster.
-	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`          // the founders by name, then the others as they were added
-	Removed       []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"` // the latest to leave. An ID is never used again.
-	Lineage       *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`         // of the log in which it was made; absent for the founders
-	Token         uint64    `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`           // a digest of the founders' --initial-cluster-token, or zero if it is not known
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version        uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members        []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                        // the founders by name, then the others as they were added
+	Removed        []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`                               // the latest to leave. An ID is never used again.
+	Lineage        *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                       // of the log in which it was made; absent for the founders
+	Token          uint64    `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                         // a digest of the founders' --initial-cluster-token, or zero if it is not known
+	ClusterVersion uint32    `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -360,6 +361,13 @@ func (x *Roster) GetLineage() *Lineage {
 func (x *Roster) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *Roster) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1318,13 +1326,14 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xb9\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe3\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
-	"\x05token\x18F \x01(\x06R\x05token\"\xf6\x02\n" +
+	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
+	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\"\xf6\x02\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +

@@ -128,18 +128,21 @@ func (Piece_End) EnumDescriptor() ([]byte, []int) {
 
 // Hello opens a peer connection, and is answered with a Hello.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
-	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
-	Refusal       string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`            // in the answer: why the connection is not wanted
-	Lane          uint32                 `protobuf:"varint,100,opt,name=lane,proto3" json:"lane,omitempty"`               // that the connection is for
-	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
-	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
-	Restored      bool                   `protobuf:"varint,150,opt,name=restored,proto3" json:"restored,omitempty"`       // the caller started on a restored state, with nothing logged after it
-	Inquiry       bool                   `protobuf:"varint,210,opt,name=inquiry,proto3" json:"inquiry,omitempty"`         // the caller only asks which cluster this is, and the answer has the roster
-	Forwarding    bool                   `protobuf:"varint,400,opt,name=forwarding,proto3" json:"forwarding,omitempty"`   // after the answer, the connection carries the native protocol for the caller's clients
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId    uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From         uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	To           uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	ClientUrls   []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
+	Refusal      string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`            // in the answer: why the connection is not wanted
+	Lane         uint32                 `protobuf:"varint,100,opt,name=lane,proto3" json:"lane,omitempty"`               // that the connection is for
+	Roster       *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
+	Endorsements []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
+	Restored     bool                   `protobuf:"varint,150,opt,name=restored,proto3" json:"restored,omitempty"`       // the caller started on a restored state, with nothing logged after it
+	Inquiry      bool                   `protobuf:"varint,210,opt,name=inquiry,proto3" json:"inquiry,omitempty"`         // the caller only asks which cluster this is, and the answer has the roster
+	Forwarding   bool                   `protobuf:"varint,400,opt,name=forwarding,proto3" json:"forwarding,omitempty"`   // after the answer, the connection carries the native protocol for the caller's clients
+	// The cluster versions that the sender can run. Programs that share none do not connect.
+	OldestVersion uint32 `protobuf:"varint,495,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	NewestVersion uint32 `protobuf:"varint,496,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +252,20 @@ func (x *Hello) GetForwarding() bool {
 		return x.Forwarding
 	}
 	return false
+}
+
+func (x *Hello) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
 }
 
 // An Endorsement is a member's signed word for a roster, which anyone may pass on.
@@ -1266,7 +1283,8 @@ type Report struct {
 	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
 	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
-	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
+	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"`                                        // of its state at hash_index
+	NewestVersion uint32  `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
@@ -1728,6 +1746,13 @@ func (x *Report) GetHashIndex() uint64 {
 func (x *Report) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
+	}
+	return 0
+}
+
+func (x *Report) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -2291,7 +2316,7 @@ var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xe5\x02\n" +
+	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xb5\x03\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2307,7 +2332,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\ainquiry\x18\xd2\x01 \x01(\bR\ainquiry\x12\x1f\n" +
 	"\n" +
 	"forwarding\x18\x90\x03 \x01(\bR\n" +
-	"forwarding\"m\n" +
+	"forwarding\x12&\n" +
+	"\x0eoldest_version\x18\xef\x03 \x01(\rR\roldestVersion\x12&\n" +
+	"\x0enewest_version\x18\xf0\x03 \x01(\rR\rnewestVersion\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
@@ -2392,7 +2419,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xfd\x10\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa5\x11\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2471,7 +2498,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
-	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12%\n" +
+	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12&\n" +
+	"\x0enewest_version\x18\xef\x03 \x01(\rR\rnewestVersion\x12%\n" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +

@@ -66,6 +66,14 @@ func (u *User) ID() uint32 {
 	return u.id
 }
 
+// Name is empty for nil. It must not be modified.
+func (u *User) Name() []byte {
+	if u == nil {
+		return nil
+	}
+	return u.record.Name
+}
+
 // PasswordHash is bcrypt's, or empty if the user cannot log in with a password.
 func (u *User) PasswordHash() []byte {
 	const shortestHash = 59 // anything less could be guessed, and so could the tokens' key

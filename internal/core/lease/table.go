@@ -31,6 +31,7 @@ type Table struct {
 	clock     int64
 	slots     *idmap.Map[int32] // by ID
 	records   records
+	holders   holders
 	recent    []int64
 	displaced displacedStamps
 
@@ -59,7 +60,7 @@ func (t *Table) Keyed() int { return t.keyed }
 func (t *Table) Owned() int { return t.owned }
 
 // Hash summarises the leases.
-func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() }
+func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() + t.holders.hash }
 
 // GrantHash summarises only their IDs and TTLs.
 func (t *Table) GrantHash() uint64 { return t.grantHash }
@@ -67,6 +68,7 @@ func (t *Table) GrantHash() uint64 { return t.grantHash }
 // Snapshot copies no lease. Pages of them are copied as they change.
 func (t *Table) Snapshot() Snapshot {
 	s := t.records.snapshot()
+	s.holders = t.holders.snapshot()
 	s.older, s.newer = t.displaced.older.list, t.displaced.newer.list
 	return s
 }
@@ -118,6 +120,7 @@ func (t *Table) Remove(id int64) {
 	t.unfile(slot)
 	t.count(t.records.at(slot), -1)
 	t.slots.Delete(id)
+	t.holders.remove(slot, t.records.len-1)
 	if last := t.records.len - 1; slot != last {
 		moved := *t.records.at(last)
 		*t.records.edit(slot) = moved

@@ -21,9 +21,9 @@ const maxStandingLearners = 1
 
 var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
 
-// Changes reports whether op asks for a change of membership.
+// Changes reports whether op asks for a change of the roster.
 func Changes(op api.Op) bool {
-	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE
+	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE || op == api.Op_OP_FINALIZE_UPGRADE
 }
 
 // A View is what the leader knows of the members just now.
@@ -32,6 +32,8 @@ type View struct {
 	Active func(id uint64) bool
 	// InStep reports whether a learner is active, and keeps up with the log.
 	InStep func(id uint64) bool
+	// Newest is the newest cluster version that a member has last said it can run, or zero.
+	Newest func(id uint64) uint32
 	// Unheard lists, for each member, those from whom it has no message but by way of a third.
 	Unheard map[uint64][]uint64
 	Rand    *rand.Rand
@@ -67,6 +69,7 @@ type request struct {
 	id       uint64
 	peerURLs []string
 	learner  bool
+	atLeast  uint32
 }
 
 // Check does the validation of a change that needs no roster.
@@ -85,6 +88,12 @@ func parse(op api.Op, body []byte) (r request, err error) {
 		m := new(pb.MemberUpdateRequest)
 		err = proto.Unmarshal(body, m)
 		r = request{id: m.ID, peerURLs: m.PeerURLs}
+	case api.Op_OP_FINALIZE_UPGRADE:
+		m := new(api.FinalizeRequest)
+		if proto.Unmarshal(body, m) != nil {
+			return r, errMalformed
+		}
+		return request{atLeast: m.AtLeast}, nil
 	default:
 		m := new(pb.MemberRemoveRequest) // a promotion looks the same
 		if proto.Unmarshal(body, m) != nil {
@@ -109,6 +118,9 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	r, err := parse(op, body)
 	if err != nil {
 		return d, err
+	}
+	if op == api.Op_OP_FINALIZE_UPGRADE {
+		return finalize(roster, r.atLeast, view)
 	}
 	next, header := Next(roster), &pb.ResponseHeader{}
 	m := Find(next, r.id)

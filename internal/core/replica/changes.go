@@ -2,11 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/grpc/status"
@@ -122,7 +120,7 @@ func (r *Replica) decide(c *api.Command, frontend uint64) {
 		view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
 	}
 	d, err := members.Decide(r.roster, c.Op, c.Body, view)
-	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+	if members.AwaitsMembers(err) {
 		// A link that stays up will soon be trusted again, and the change may then be safe.
 		if since := r.rollCallFor(c).since; r.now-since < quorumPatience || r.routes.Mending(since, r.now) {
 			return
@@ -142,6 +140,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 	if c.From = r.roster.Version; c.Roster != nil {
 		c.Roster.Version = max(c.Roster.Version, r.era())
 		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
+		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, r.leastNextVersion())
 	}
 	r.propose(r.changeEntry(c))
 	r.drainRaft()
@@ -175,7 +174,7 @@ func (r *Replica) view() members.View {
 	for _, p := range r.peers {
 		unheard[p.ID] = p.report.Unheard
 	}
-	return members.View{Active: active, InStep: inStep, Unheard: unheard, Rand: r.cfg.Rand}
+	return members.View{Active: active, InStep: inStep, Newest: r.newestVersionOf, Unheard: unheard, Rand: r.cfg.Rand}
 }
 
 // hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked

@@ -135,6 +135,7 @@ func (r *Replica) report() *wire.Report {
 	r.reportTickAge(report)
 	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
+	report.NewestVersion = r.upgrade.newest
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	r.replacement.Describe(report, r.now)
 	if n := len(r.gossip.hashes); n > 0 {

@@ -8,6 +8,7 @@ const (
 	lifeServing lifecycle = iota
 
 	lifeStopping
+	lifeOutdated
 	lifeRemoved
 	lifeJoining
 	lifeLeaving
@@ -24,6 +25,8 @@ func (r *Replica) lifecycle() lifecycle {
 	switch leader := r.reportedLeader(); {
 	case r.stopping:
 		return lifeStopping
+	case r.Outdated() != nil:
+		return lifeOutdated
 	case r.removed:
 		return lifeRemoved
 	case r.self == nil:
@@ -57,6 +60,7 @@ const divergedAdvice = "this replica's state differs from the majority's: stop i
 
 var lifecycleReasons = [...]string{
 	lifeStopping:     "stopping",
+	lifeOutdated:     "stopping: this program is too old for the cluster's version",
 	lifeRemoved:      removedAdvice,
 	lifeJoining:      "joining: waiting to hear from the members",
 	lifeLeaving:      "leaving: this replica is about to be removed",

@@ -99,6 +99,9 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	if next.GetVersion() <= r.roster.Version && !r.isForeign(r.roster) || !members.WellFormed(next) {
 		return
 	}
+	if !r.meetVersion(next.ClusterVersion) {
+		return
+	}
 	r.drainRaft() // those who are leaving should still hear of the commit
 	before, voters := r.roster, r.voters
 	r.roster, r.self, r.voters = next, members.Find(next, r.cfg.ID), members.Voters(next)

@@ -86,6 +86,7 @@ type Replica struct {
 	archive     *catchup.Archive
 	maintenance maintenance
 	tally       tally
+	upgrade     upgrade
 
 	leaderChanges    uint64
 	hugeReadsResting bool
@@ -93,11 +94,11 @@ type Replica struct {
 	leftBehindAt time.Duration // or zero; see noteLeftBehind
 	staleness    staleness
 
-	foundDamage   bool // in the folder, when this run began
-	stopping      bool
-	serving       bool
-	cutOff        bool
-	statusChanged bool
+	folderUnaltered bool // as in datadir.Recovered
+	stopping        bool
+	serving         bool
+	cutOff          bool
+	statusChanged   bool
 }
 
 // New starts a replica from what datadir.Open recovered into st, by way of Machine.
@@ -119,7 +120,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r := &Replica{
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, wakeAt: now,
-		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
+		boot: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
 	}
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
@@ -316,6 +317,9 @@ func (m machine) Import(chunk []byte) error {
 }
 
 func (m machine) ApplyEntry(e *raftpb.Entry) { Replay(m.Store, e, decodeEntry(e)) }
+
+// Settle keeps a folder from being opened whose log has gone beyond this program.
+func (m machine) Settle() error { return m.Outdated() }
 
 // Replay applies an entry of a recovered log, given what DecodeEntry made of it.
 func Replay(st *store.Store, e *raftpb.Entry, decoded *wire.Entry) {

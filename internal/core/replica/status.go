@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
@@ -127,6 +128,9 @@ func (r *Replica) Status() *service.Status {
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.summary.Lineage.ID(), r.summary.Lineage.Ancestry()
 		s.Lineage, _ = r.summary.Lineage.Encode().MarshalVT() // it cannot fail
+	}
+	if r.roster.Version > members.Founders {
+		s.ClusterVersion = r.clusterVersion()
 	}
 	s.OtherHistory = r.outgrown() || r.conflictingVoters() > 0
 	s.Members = make([]service.Member, 0, len(r.roster.Members))

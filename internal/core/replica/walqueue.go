@@ -15,13 +15,14 @@ import (
 
 func (r *Replica) startWALQueue(from datadir.Recovered) {
 	r.walQueue = walqueue.New(r.cfg.ID, from.State)
-	r.foundDamage = len(from.Damage) > 0
+	r.folderUnaltered = from.Unaltered()
 }
 
 // sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
-// up all that follows the damage, so it waits for an election, or for a leader that has every write.
+// up all that follows the damage, and that to an older program's shuts that program out. So it waits for an
+// election, or for a leader that has every write.
 func (r *Replica) sparesFolder() bool {
-	return r.foundDamage && r.walQueue.Written() == 0 && r.reportedLeader() == nil
+	return r.folderUnaltered && r.walQueue.Written() == 0 && r.reportedLeader() == nil
 }
 
 // writeLog queues a record. A new commit index alone is not worth a sync, since it can be

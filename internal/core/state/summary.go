@@ -29,6 +29,8 @@ type Summary struct {
 	Auth     *auth.State
 	Alarms   []service.Alarm
 
+	ClusterVersion uint32
+
 	Sizes
 	Expiries Expiries
 	Horizon  mvcc.Horizon
@@ -77,7 +79,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(),
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
-		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()),
+		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis),
 

@@ -34,7 +34,7 @@ func (s *Store) Footprint() int64 {
 }
 
 func (s *Store) leasesFootprint() int64 {
-	more := s.leases.Len()*moreLeaseBytes + s.leases.Keyed()*keyedLeaseBytes + s.leases.Owned()*ownedLeaseBytes
+	more := s.leases.Len()*moreLeaseBytes + s.leases.Keyed()*keyedLeaseBytes + s.leases.Owned()*ownedLeaseBytes + s.holdersBytes(holderOverhead)
 	return int64(s.leases.Len()*leaseOverhead + max(more-uncountedLeaseBytes, 0))
 }
 
@@ -51,7 +51,7 @@ func (s *Store) ExportBytes() int64 {
 // smallStateBytes is the same for the leases, sessions and kept results, which end an export.
 func (s *Store) smallStateBytes() int64 {
 	const leaseBytes = 40
-	return int64(s.leaseRecords()*leaseBytes + s.sessions.ExportBytes())
+	return int64(s.leaseRecords()*leaseBytes + s.holdersBytes(holderPrefix) + s.sessions.ExportBytes())
 }
 
 // HistoryLimit is the most history that may be kept.

@@ -59,7 +59,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 		at.Horizon, listRoom = overtaken, room/16
 	}
 	h := chunkHeader{
-		Format: version.State, From: at.Seq,
+		Format: version.StateOf(s.clusterVersion), From: at.Seq,
 		Next:      cursor{Seq: s.nextSeq, Horizon: at.Horizon, Index: s.index},
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
 		HistoryLimit: s.historyLimit,

@@ -70,6 +70,9 @@ func (m *Importer) Receive(data []byte) (next Cursor, final bool, err error) {
 func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s := m.into
 	h := chunk.header
+	if err := s.checkFormat(h.Format); err != nil {
+		return nil, false, err
+	}
 	held := m.held
 	if !m.partial {
 		held = cursor{Seq: s.nextSeq, Index: s.index}

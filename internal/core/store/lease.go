@@ -112,6 +112,7 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 		owner = 0
 	}
 	w.startLease(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3, Chosen: chosen && w.rules >= 3})
+	w.recordHolder(id)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 	return nil
 }

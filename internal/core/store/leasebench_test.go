@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -18,8 +19,10 @@ func fleetLease(i int) int64 { return int64(mix(uint64(i)) >> 1) }
 func newFleet(b *testing.B) *Store {
 	s := New()
 	b.Cleanup(s.Close)
+	moveTo(s, version.Newest)
 	for i := range fleetLeases {
 		grant := command(&pb.LeaseGrantRequest{ID: fleetLease(i), TTL: 10})
+		grant.NameHolder(addressOf(int64(i)))
 		apply(s, entryOf(grant, command(&pb.PutRequest{Key: keyName(i), Lease: fleetLease(i)})))
 		if i%(fleetLeases/10) == 0 {
 			elapse(s, 100)

@@ -59,7 +59,9 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
 	e.stages = append(e.stages, s.withdrawable.stage())
-	e.stages = append(e.stages, codec.BytesStage(&head), leasesStage(s.leases.Snapshot()), e.sessions.Append, codec.BytesStage(&rest))
+	e.stages = append(e.stages, codec.BytesStage(&head), leasesStage(s.leases.Snapshot()))
+	e.stages = append(e.stages, s.versionedStages()...)
+	e.stages = append(e.stages, e.sessions.Append, codec.BytesStage(&rest))
 	return e
 }
 

@@ -35,7 +35,8 @@ func (m *Importer) restoreSmallState(data []byte, format uint8) error {
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.Int(), d.Int(), d.Uint()
 	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.Int(), d.Int(), d.Int(), d.Uint()
 
-	ok := s.importLeases(d, format) && s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
+	ok := s.importLeases(d, format) && s.importVersioned(d, format) &&
+		s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d, format) || d.Short() || len(d.Rest()) != 0 || rev < newest {

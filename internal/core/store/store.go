@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
@@ -60,7 +61,8 @@ type Store struct {
 	jump     jump
 	skipped  skips
 
-	withdrawable withdrawableSet
+	withdrawable   withdrawableSet
+	clusterVersion uint32
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -76,6 +78,8 @@ type Store struct {
 	exporter exporter
 	importer Importer
 	shedder  Shedder
+
+	newestVersion uint32
 
 	retention mvcc.Retention
 	responses responses
@@ -135,7 +139,7 @@ type position struct {
 
 // New returns an empty store, at revision 1. It maps no memory until the first write.
 func New() *Store {
-	s := &Store{responses: responses{limitBytes: math.MaxInt32}}
+	s := &Store{responses: responses{limitBytes: math.MaxInt32}, newestVersion: version.Newest}
 	s.Reset()
 	return s
 }
@@ -162,6 +166,7 @@ func (s *Store) Reset() {
 		},
 		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited, renewed: s.renewed,
 		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions, retention: s.retention,
+		clusterVersion: version.First, newestVersion: s.newestVersion,
 	}
 	s.retention.Forget()
 	s.exporter = exporter{from: s}
@@ -180,8 +185,11 @@ func (s *Store) Close() {
 }
 
 // Apply runs a log entry, which may be nil, and reports each command's result to done, which
-// may be nil too. It keeps none of the entry's bytes. The store must be Whole.
+// may be nil too. It keeps none of the entry's bytes. The store must be Whole, or Outdated.
 func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch, i int, r Result)) {
+	if s.Outdated() != nil {
+		return
+	}
 	if !s.Whole() {
 		panic("store: Apply during an import")
 	}

@@ -137,7 +137,7 @@ func (s *Store) Written() int64 { return s.written }
 
 // Whole is false from an Import that is not final until one that is. Meanwhile the store can
 // only be imported into, tidied or reset.
-func (s *Store) Whole() bool { return !s.importer.partial }
+func (s *Store) Whole() bool { return !s.importer.partial && s.Outdated() == nil }
 
 // Cursor returns the cursor from which another store's export brings this one up to date.
 // It is empty if the store is not Whole.

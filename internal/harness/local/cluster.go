@@ -192,6 +192,17 @@ func (c *Cluster) Restart(i int) error {
 	return c.replicas[i].start()
 }
 
+// Install gives replica i another program, from its next start.
+func (c *Cluster) Install(i int, binary string) { c.replicas[i].binary = binary }
+
+// Roll stops replica i as an operator would, starts it again, and waits until it serves.
+func (c *Cluster) Roll(ctx context.Context, i int) error {
+	if err := c.replicas[i].restart(ctx); err != nil {
+		return err
+	}
+	return c.WaitServing(ctx, i)
+}
+
 // Wipe kills replica i and deletes its data. Restart brings it back empty.
 func (c *Cluster) Wipe(i int) error {
 	c.Kill(i)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/client"
@@ -52,22 +51,16 @@ func (r *Relay) Resume() error { return r.program.signal(resumeSignal) }
 
 // Restart stops it as an operator would, starts it again, and waits until it serves.
 func (r *Relay) Restart(ctx context.Context) error {
-	if err := r.program.signal(syscall.SIGTERM); err != nil {
-		return errors.Join(err, r.program.crashed())
-	}
-	stopping := r.program.process.Load()
-	select {
-	case <-stopping.exited:
-	case <-ctx.Done():
-		return fmt.Errorf("stopping %s: %w", r.program.name, ctx.Err())
-	}
-	if !stopping.cmd.ProcessState.Success() {
-		return r.program.crashed()
-	}
-	if err := r.program.start(); err != nil {
+	if err := r.program.restart(ctx); err != nil {
 		return err
 	}
 	return r.WaitServing(ctx)
+}
+
+// Install is Restart with another program.
+func (r *Relay) Install(ctx context.Context, binary string) error {
+	r.program.binary = binary
+	return r.Restart(ctx)
 }
 
 // WaitServing waits until it reaches a replica that has a leader.

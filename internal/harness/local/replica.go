@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -80,6 +81,23 @@ func (r *replica) start() error {
 	}
 	r.process.Store(p)
 	return nil
+}
+
+// restart stops the process as an operator would, and starts another.
+func (r *replica) restart(ctx context.Context) error {
+	if err := r.signal(syscall.SIGTERM); err != nil {
+		return errors.Join(err, r.crashed())
+	}
+	stopping := r.process.Load()
+	select {
+	case <-stopping.exited:
+	case <-ctx.Done():
+		return fmt.Errorf("stopping %s: %w", r.name, ctx.Err())
+	}
+	if !stopping.cmd.ProcessState.Success() {
+		return r.crashed()
+	}
+	return r.start()
 }
 
 func (r *replica) kill() {

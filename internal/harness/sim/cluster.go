@@ -30,6 +30,8 @@ type Config struct {
 	Spares    int
 	Limits    replica.Limits
 	TrustDisk bool
+	// OldPrograms is how many machines begin with the program of the previous cluster version.
+	OldPrograms int
 	// Records gives each machine a folder in memory. Without it, every restart is like a reboot.
 	Records bool
 	// SegmentBytes is the size of the log's files.
@@ -91,6 +93,7 @@ type Cluster struct {
 	revisions revisionCheck
 	clients   clients
 	operator  operator
+	upgrades  upgrades
 }
 
 // New starts a cluster on empty disks. Close frees it.
@@ -102,6 +105,9 @@ func New(cfg Config) *Cluster {
 	c.founders = &wire.Roster{Version: members.Founders}
 	for i := range cfg.Replicas + cfg.Spares {
 		m := newMachine(c, i)
+		if i < cfg.OldPrograms {
+			m.program = oldProgram
+		}
 		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, cfg.Replicas+cfg.Spares))
 		if i < cfg.Replicas {
 			m.id = uint64(i + 1)

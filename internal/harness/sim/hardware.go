@@ -205,7 +205,7 @@ func (p *process) meteredTurn() {
 		p.notify()
 	}
 	p.flushOutputs()
-	if p.startAgainIfStranded() {
+	if p.endIfOutdated() || p.startAgainIfStranded() {
 		return
 	}
 	if len(p.tasks) > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -50,6 +51,8 @@ type Machine struct {
 	rate  float64 // of its clock
 	store *store.Store
 
+	program, newestRun uint32 // the one installed, and the newest that has ever been started
+
 	wanted  bool         // the operator has asked for it to be added
 	invited *wire.Roster // that added it, unless it is a founder
 	process *process     // nil while it is down
@@ -70,7 +73,7 @@ type Machine struct {
 
 func newMachine(c *Cluster, index int) *Machine {
 	return &Machine{
-		CPU: 1, Fsync: c.cfg.Fsync, Disk: vfs.NewMem(),
+		CPU: 1, Fsync: c.cfg.Fsync, Disk: vfs.NewMem(), program: newProgram,
 		c: c, index: index, name: fmt.Sprint("r", index+1),
 		rate: 1 + c.cfg.Drift*(2*c.rand.Float64()-1), store: store.New(),
 	}
@@ -103,6 +106,8 @@ func (m *Machine) start(trustDisk bool) {
 		return
 	}
 	m.store.Reset()
+	m.store.LimitVersion(m.program)
+	m.newestRun = max(m.newestRun, m.program)
 	files, recovered, err := datadir.Open(m.Disk, datadir.Identity{ClusterID: 1, MemberID: m.id, Name: m.name},
 		datadir.Options{SegmentBytes: c.cfg.SegmentBytes, TailBytes: c.cfg.Limits.TailBytes / 4}, replica.Machine(m.store))
 	if err != nil {
@@ -155,6 +160,12 @@ func (m *Machine) exit(err error) {
 	case m.Disk.Crashed():
 		m.c.Reached["power cut within a disk operation"]++
 		m.PowerOff()
+	case errors.As(err, new(*version.OutdatedError)):
+		m.endOutdated("at its log")
+		return
+	case errors.As(err, new(*version.FormatError)) && m.program == oldProgram:
+		m.endOutdated("at its checkpoint")
+		return
 	case errors.Is(err, vfs.ErrSyncFailed), errors.Is(err, vfs.ErrFull):
 		if m.process != nil {
 			m.c.Reached["exit on a failed sync"]++

@@ -232,6 +232,7 @@ func (l *ledger) noteRoster() {
 	if changed > 0 {
 		l.c.Reached[[]string{"even", "odd"}[len(is)%2]+" number of voters"]++
 	}
+	l.c.checkVersion(before, next)
 	l.rosters = append(l.rosters, next)
 	l.c.noteOutage()
 }

@@ -142,7 +142,7 @@ func (p *process) turn() {
 		p.stopped()
 		return
 	}
-	if p.startAgainIfStranded() {
+	if p.endIfOutdated() || p.startAgainIfStranded() {
 		return
 	}
 	if next > now {

@@ -230,7 +230,7 @@ func (cs *clients) holdLease() {
 	id, s := cs.workload.leases, cs.trusted()
 	cs.submit(&request{
 		op:      checker.Op{Kind: checker.Renew, Lease: id, TTL: leaseSeconds * time.Second},
-		command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id, TTL: leaseSeconds}),
+		command: grantOf(id),
 		finish: func(*checker.Op, service.Answer) {
 			put := cs.put(checker.Put, leased+checker.Key(id), id)
 			cs.workload.leasedAs[put.op.Key] = put.op

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
 // maxScrapes bounds the scrapes in progress. Further ones get 503.
@@ -53,6 +54,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	figures := source.Figures()
 	s := scrape{out, status, figures}
 	s.asEtcd()
+	s.versions()
 	s.traffic()
 	s.alarms()
 	s.members()
@@ -89,6 +91,12 @@ func (s scrape) asEtcd() {
 	for _, p := range f.Peers {
 		s.histogram("etcd_network_peer_round_trip_time_seconds", "Probes of a peer, through both replicas' loops.", p.RoundTrips, "To", hex(p.ID))
 	}
+}
+
+func (s scrape) versions() {
+	s.gauge("steadyhand_build_info", "This replica's build, in the label.", 1, "build", version.String())
+	s.gauge("steadyhand_build_newest_cluster_version", "The newest cluster version that it can run.", version.Newest)
+	s.gauge("steadyhand_cluster_version", "The cluster version in force, or 0 until this replica knows it.", float64(s.status.ClusterVersion))
 }
 
 func (s scrape) traffic() {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
 
@@ -17,6 +18,7 @@ func RelayHandler(r *relay.Relay) http.Handler {
 		const clients = "Open client connections."
 		status, _ := r.Status()
 		s, f := scrape{out: out}, r.Figures()
+		s.gauge("steadyhand_relay_build_info", "This relay's build, in the label.", 1, "build", version.String())
 		s.gauge("steadyhand_relay_has_leader", "1 if this relay reaches a replica that has a leader.", bit(!status.CutOff))
 		s.gauge("steadyhand_relay_replicas", "Serving replicas that it is connected to.", float64(f.Replicas))
 		s.gauge("steadyhand_relay_clients", clients, float64(f.NativeClients), "protocol", "native")

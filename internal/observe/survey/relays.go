@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -10,7 +11,8 @@ import (
 
 // A Relay is one line of a report. Its figures are its own word, from when it was last heard.
 type Relay struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Build string `json:"build"`
 	// Slow is the verdict, as in api.RelayReport.
 	Slow     string  `json:"slow,omitempty"`
 	Shedding bool    `json:"shedding,omitempty"`
@@ -31,7 +33,7 @@ func (r *Report) addRelays(answers []Answer) {
 		relay := Relay{
 			Name: heard.Name, Slow: heard.Verdict, Shedding: heard.Shedding, Stopping: heard.Stopping, Clients: heard.Clients,
 			P99: float64(heard.P99) / float64(time.Millisecond), Pause: float64(heard.Delay) / float64(time.Millisecond),
-			Unheard: roundSeconds(heard.Age),
+			Unheard: roundSeconds(heard.Age), Build: heard.Build,
 		}
 		r.Relays = append(r.Relays, relay)
 		goesWithoutSaying := relay.Slow == api.RelayCutOff && r.Leader == ""
@@ -62,7 +64,7 @@ func (r *Report) writeRelays(table io.Writer) {
 	if len(r.Relays) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "RELAY\tCLIENTS\tP99\tVERDICT")
+	fmt.Fprintln(table, "RELAY\tCLIENTS\tP99\tVERDICT\tBUILD")
 	for _, relay := range r.Relays {
 		p99, verdict := "-", "healthy"
 		if relay.P99 > 0 && relay.Slow != api.RelaySilent {
@@ -73,7 +75,7 @@ func (r *Report) writeRelays(table io.Writer) {
 		} else if relay.Stopping {
 			verdict = "stopping"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", relay.Name, relay.Clients, p99, verdict)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", relay.Name, relay.Clients, p99, verdict, cmp.Or(relay.Build, "-"))
 	}
 	fmt.Fprintln(table)
 }

@@ -130,6 +130,8 @@ type Report struct {
 	Revision   int64  `json:"revision"`
 	StateBytes int64  `json:"state_bytes"`
 	QuotaBytes int64  `json:"quota_bytes"`
+	// ClusterVersion is zero if the witness has yet to learn it.
+	ClusterVersion uint32 `json:"cluster_version"`
 	// Load is timed inside the replicas, so it leaves out the way to and from the clients.
 	Load Load `json:"load"`
 }
@@ -149,6 +151,7 @@ type Member struct {
 	Deposed   bool `json:"deposed,omitempty"` // it lost the leadership by the verdict
 	// Error is why the member did not answer, if it was asked.
 	Error string `json:"error,omitempty"`
+	Build *Build `json:"build"` // nil if it has not been heard
 
 	// The rest is the member's own word, as it reached the witness unless it Answered.
 	Answered bool     `json:"answered"`
@@ -197,6 +200,7 @@ func Summarize(answers []Answer) *Report {
 	}
 	r.Term, r.Revision, r.Load = witness.GetTerm(), witness.GetRevision(), totalLoad(witness.GetMembers())
 	r.StateBytes, r.QuotaBytes = witness.GetStateBytes(), witness.GetQuotaBytes()
+	r.ClusterVersion = witness.GetClusterVersion()
 	if witness == nil {
 		r.Findings = append(r.Findings, "No replica answered.")
 	} else if r.Leader == "" {
@@ -280,7 +284,7 @@ func bestWitness(answers []Answer) (best *api.Status) {
 const probationAfter = time.Second
 
 func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
-	m := Member{Name: seen.Name, Role: "unknown", Slow: seen.Slow, Evidence: seen.Evidence}
+	m := Member{Name: seen.Name, Role: "unknown", Slow: seen.Slow, Evidence: seen.Evidence, Build: buildOf(seen.Id, answers)}
 	if len(seen.ClientUrls) > 0 {
 		m.Endpoint = bare(seen.ClientUrls[0])
 	}
@@ -391,6 +395,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintln(table)
 	}
 	r.writeRelays(table)
+	r.writeBuilds(table)
 	for _, finding := range r.Findings {
 		fmt.Fprintln(table, finding)
 	}

@@ -39,6 +39,7 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 // start is submit for one who cannot wait. Done must not block.
 func (s *Server) start(ctx context.Context, command *api.Command, done func(service.Answer)) {
 	command.Credential = s.credentialOf(ctx)
+	nameHolder(ctx, command)
 	call := &service.Call{
 		Command: command,
 		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),

@@ -179,6 +179,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	if c.write {
 		err = identify(ctx, &c.command)
 		c.named = c.command.Session != 0
+		nameHolder(ctx, &c.command)
 	}
 	if err == nil {
 		err = g.admitBy(ctx, g.leaderFor(op))

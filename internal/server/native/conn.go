@@ -328,6 +328,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
 		command.ProtoReflect().SetUnknown(nil)
 	}
+	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
 		Command:  &call.command,
 		Party:    party,

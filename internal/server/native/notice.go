@@ -188,7 +188,7 @@ func Describe(s *service.Status) *api.Status {
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
 		StateBytes: size, QuotaBytes: quota, Serving: s.Serving, Waiting: s.Waiting,
 		Received: s.Received, Ancestry: s.Ancestry,
-		Lineage: s.Lineage, OtherHistory: s.OtherHistory,
+		Lineage: s.Lineage, OtherHistory: s.OtherHistory, ClusterVersion: s.ClusterVersion,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)

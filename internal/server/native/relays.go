@@ -143,6 +143,9 @@ func (c *conn) noteRelay(report *api.RelayReport) {
 		return
 	}
 	report.Name, report.Verdict = strings.Clone(report.Name), "" // Nothing may keep the frame.
+	if report.Build = strings.Clone(report.Build); api.CheckRelayName(report.Build) != nil {
+		report.Build = ""
+	}
 	report.ProtoReflect().SetUnknown(nil)
 	c.server.listed.heard(c.number, report, time.Now())
 }

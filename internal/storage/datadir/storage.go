@@ -27,7 +27,7 @@ type Options struct {
 }
 
 // A Machine is the state that the checkpoints and the log describe. It may keep
-// the entries that it is given, but not the chunks.
+// the entries that it is given, but not the chunks. If it is a checkpoint.Settler, it may also refuse the entries.
 type Machine interface {
 	// Import takes the next chunk of the checkpoint chain.
 	Import(chunk []byte) error
@@ -52,7 +52,12 @@ type Recovered struct {
 	// Damage says, in sentences, what was found corrupt or missing. If there is
 	// any, State.Whole is false, and the replica must catch up from its peers.
 	Damage []string
+	// OlderFormat says that the folder is an older program's, which can open it until something is written.
+	OlderFormat bool
 }
+
+// Unaltered reports whether Open leaves the folder as it is, until the first record or checkpoint is written.
+func (got *Recovered) Unaltered() bool { return len(got.Damage) > 0 || got.OlderFormat }
 
 // ErrUnowned is Open's refusal of a folder that has lost its identity file and the beginning of every log file.
 var ErrUnowned = errors.New("the data folder has checkpoints, but nothing that says whose they are: " +
@@ -75,6 +80,7 @@ type Storage struct {
 //
 // What follows the damage in a folder may be the only copy, and of use again once an operator
 // has put a file back. So such a folder is left as it is, until the first record or checkpoint is written.
+// So is an older program's, which may have to come back if this one cannot join.
 func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
 	defer func() {
 		if err != nil {
@@ -108,7 +114,7 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 	}}
 	s.Log = log.Postpone(s.resumeOnce)
 	chain.Postpone(s.resumeOnce)
-	if len(got.Damage) == 0 {
+	if !got.Unaltered() {
 		if err := s.resumeOnce(); err != nil {
 			s.Close()
 			return nil, Recovered{}, err
@@ -132,6 +138,12 @@ func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery,
 	if err != nil {
 		return nil, wal.Resumption{}, err
 	}
+	if settler, ok := m.(checkpoint.Settler); ok {
+		if err := settler.Settle(); err != nil {
+			return nil, wal.Resumption{}, err
+		}
+	}
+	got.OlderFormat = label == labelOld
 	got.noteMissingFiles(label, log)
 	got.Damage = append(got.Damage, fs.damage()...)
 	got.State.Whole = got.State.Whole && len(got.Damage) == 0

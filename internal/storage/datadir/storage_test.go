@@ -142,6 +142,12 @@ func TestAnOlderFolderIsReadAndMarked(t *testing.T) {
 	if got := reopen(t, mem); got.State != filled || got.Damage != nil {
 		t.Errorf("recovered %+v, with damage %q", got.State, got.Damage)
 	}
+	if state, err := checkIdentity(mem, self); state != labelOld {
+		t.Errorf("before any write, the label is in state %d: %v", state, err)
+	}
+	if _, err := repair(mem, true); err != nil {
+		t.Fatal(err)
+	}
 	if state, err := checkIdentity(mem, self); state != labelIntact {
 		t.Errorf("the label is in state %d: %v", state, err)
 	}

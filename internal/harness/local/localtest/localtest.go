@@ -39,9 +39,14 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValues(func() (string, error) {
-	binary := filepath.Join(buildDir, "steadyhand")
-	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", racing()), "-o", binary, "./cmd/steadyhand")
+var (
+	current  = sync.OnceValues(func() (string, error) { return build("") })
+	previous = sync.OnceValues(func() (string, error) { return build("previous") })
+)
+
+func build(tag string) (string, error) {
+	binary := filepath.Join(buildDir, tag, "steadyhand")
+	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", racing()), "-tags", tag, "-o", binary, "./cmd/steadyhand")
 	// Build in the main module, even for another module's tests, to get its own dependencies.
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/quarrystone/steadyhand").Output()
 	if err != nil {
@@ -52,7 +57,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building steadyhand: %w\n%s", err, out)
 	}
 	return binary, nil
-})
+}
 
 func racing() bool {
 	info, ok := debug.ReadBuildInfo()
@@ -61,6 +66,17 @@ func racing() bool {
 
 // Binary returns the path of the steadyhand program.
 func Binary(t testing.TB) string {
+	t.Helper()
+	return built(t, current)
+}
+
+// PreviousBinary returns the path of a program that is built without the newest cluster version.
+func PreviousBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, previous)
+}
+
+func built(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	if buildDir == "" {
 		t.Fatal("this package's TestMain must call localtest.Main")
@@ -97,10 +113,13 @@ func Found(t testing.TB, replicas int, command func(i int) []string, flags ...st
 	})
 }
 
-// StartWith is like Start, for any configuration. It supplies the binary.
+// StartWith is like Start, for any configuration. It supplies the binary, if that has none.
 func StartWith(t testing.TB, cfg local.Config) *local.Cluster {
 	t.Helper()
-	cfg.Binary, cfg.Env = Binary(t), append(cfg.Env, "GORACE=halt_on_error=1")
+	if cfg.Binary == "" {
+		cfg.Binary = Binary(t)
+	}
+	cfg.Env = append(cfg.Env, "GORACE=halt_on_error=1")
 	// Unless a test names a folder, its replicas keep no record, so that each restart is like a reboot.
 	cfg.Flags = append([]string{"--runtime-dir="}, cfg.Flags...)
 	c, err := local.Start(cfg)

@@ -1,0 +1,66 @@
+package version
+
+import "fmt"
+
+// A cluster version says which messages, formats and rules a cluster uses. It rises at one entry of the log, and never
+// falls. A program behaves as the cluster's version says, whichever newer ones it knows. docs/upgrades.md says how to add one.
+const (
+	// First is also the version of whatever names none.
+	First = 1
+	// LeaseHolders makes each new lease record its holder.
+	LeaseHolders = 2
+
+	// Oldest is the oldest at which this program can take part in a cluster. It replays the logs of any.
+	Oldest = First
+)
+
+// The formats of the state that the cluster versions write.
+const (
+	firstState   = 10
+	HoldersState = 11
+)
+
+// StateOf returns the format of the state that a cluster version writes.
+func StateOf(cluster uint32) uint8 {
+	if cluster >= LeaseHolders {
+		return HoldersState
+	}
+	return firstState
+}
+
+// A Range is the cluster versions that a program can run.
+type Range struct{ Oldest, Newest uint32 }
+
+// Own is this program's range.
+func Own() Range { return Range{Oldest, Newest} }
+
+// Meets reports whether two programs could be in one cluster.
+func (r Range) Meets(other Range) bool {
+	return max(r.Oldest, other.Oldest) <= min(r.Newest, other.Newest)
+}
+
+func (r Range) String() string {
+	switch r.Newest {
+	case 0:
+		return "no cluster version"
+	case r.Oldest:
+		return fmt.Sprint("cluster version ", r.Newest)
+	}
+	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Newest)
+}
+
+// An OutdatedError says that a cluster has moved to a version which a program cannot run.
+type OutdatedError struct{ Cluster, Newest uint32 }
+
+func (e *OutdatedError) Error() string {
+	return fmt.Sprintf("the cluster is at version %d, and this program runs none beyond %d: "+
+		"start a newer one, on the same data folder", e.Cluster, e.Newest)
+}
+
+// CheckCluster returns an OutdatedError if a cluster's version is beyond a program's newest.
+func CheckCluster(cluster, newest uint32) error {
+	if cluster > newest {
+		return &OutdatedError{Cluster: cluster, Newest: newest}
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+//go:build !previous
+
+package version
+
+// Newest is the newest cluster version that this program can run.
+const Newest = LeaseHolders
+
+const newestState = HoldersState

@@ -1,0 +1,95 @@
+package members
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// The cluster version is part of the roster, so it changes at one entry, never together with the members, and
+// reaches a returning member in the first greeting.
+//
+//   - It never falls.
+//   - It rises only when the founders are first logged, and when an operator finalizes an upgrade.
+//   - It rises only to one that every member, learners included, has said it can run.
+
+// ClusterVersion returns that of a roster, which may be nil.
+func ClusterVersion(r *wire.Roster) uint32 { return max(r.GetClusterVersion(), version.First) }
+
+// SharedVersion returns the newest cluster version that every member can run, or zero if one has not said.
+func SharedVersion(r *wire.Roster, view View) uint32 {
+	shared := view.Newest(r.Members[0].Id)
+	for _, m := range r.Members {
+		shared = min(shared, view.Newest(m.Id))
+	}
+	return shared
+}
+
+// AwaitsMembers reports whether a refusal from Decide is only for want of members that may be back soon.
+func AwaitsMembers(err error) bool {
+	if unready, ok := errors.AsType[*unreadyError](err); ok {
+		return len(unready.outdated) == 0
+	}
+	return errors.Is(err, rpctypes.ErrGRPCUnhealthy)
+}
+
+func finalize(roster *wire.Roster, atLeast uint32, view View) (Decision, error) {
+	from := ClusterVersion(roster)
+	to := max(from, atLeast)
+	for _, m := range roster.Members {
+		to = max(to, view.Newest(m.Id))
+	}
+	if to > from {
+		if err := checkReady(roster, to, view); err != nil {
+			return Decision{}, err
+		}
+	}
+	next := Next(roster)
+	next.ClusterVersion = to
+	return Decision{Roster: next, Response: encode(&api.FinalizeResponse{From: from, To: to})}, nil
+}
+
+func checkReady(roster *wire.Roster, wanted uint32, view View) error {
+	unready := &unreadyError{wanted: wanted}
+	for _, m := range roster.Members {
+		name := cmp.Or(m.Name, fmt.Sprintf("%x", m.Id))
+		switch newest := view.Newest(m.Id); {
+		case newest != 0 && newest < wanted:
+			unready.outdated = append(unready.outdated, name)
+		case newest == 0 || !view.Active(m.Id):
+			unready.absent = append(unready.absent, name)
+		}
+	}
+	if len(unready.outdated)+len(unready.absent) == 0 {
+		return nil
+	}
+	return unready
+}
+
+// An unreadyError names the members that stand in the way of a cluster version.
+type unreadyError struct {
+	wanted           uint32
+	outdated, absent []string
+}
+
+func (e *unreadyError) Error() string {
+	// Until a roll call has had its time, working members are among the absent.
+	reason := "no answer from " + strings.Join(e.absent, ", ") + "; every member must be running and caught up, or be removed"
+	if len(e.outdated) > 0 {
+		reason = "the program is too old on " + strings.Join(e.outdated, ", ")
+	}
+	return fmt.Sprintf("steadyhand: the cluster cannot move to version %d: %s", e.wanted, reason)
+}
+
+func (e *unreadyError) GRPCStatus() *status.Status {
+	return status.New(codes.FailedPrecondition, e.Error())
+}

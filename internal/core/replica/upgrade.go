@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+// An upgrade is how this run's program stands to the cluster version. Package members decides when that rises.
+//
+// No check by a leader can keep a member from being given its old program just afterwards. So each run looks after
+// itself: it takes part until it learns that a version beyond its own is committed, and then ends. Until then
+// it may store, pass on and vote by entries that it cannot read, but its store applies none of them.
+type upgrade struct {
+	newest   uint32
+	outdated error
+}
+
+// Outdated returns a version.OutdatedError once this run can go no further. Its owner must then end it.
+func (r *Replica) Outdated() error { return r.upgrade.outdated }
+
+// clusterVersion is the newest that is known to be committed. It is the gate for what a replica sends and proposes.
+func (r *Replica) clusterVersion() uint32 {
+	return max(members.ClusterVersion(r.roster), r.summary.ClusterVersion)
+}
+
+// meetVersion is shown a committed cluster version, and reports whether this run can go on.
+func (r *Replica) meetVersion(cluster uint32) bool {
+	if err := version.CheckCluster(cluster, r.upgrade.newest); err != nil {
+		r.upgrade.outdated = err
+		r.gossip.diverged = true // Its state is no longer one to answer from, to save or to give away.
+		r.again()
+	}
+	return r.upgrade.outdated == nil
+}
+
+func (r *Replica) newestVersionOf(id uint64) uint32 {
+	if p := r.peer(id); p != nil {
+		return p.report.NewestVersion
+	}
+	return r.upgrade.newest
+}
+
+// leastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
+func (r *Replica) leastNextVersion() uint32 {
+	if r.roster.Version == members.Founders {
+		return max(r.clusterVersion(), members.SharedVersion(r.roster, r.view()))
+	}
+	return r.clusterVersion()
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+func moveTo(s *Store, cluster uint32) {
+	roster := &wire.Roster{Version: 2, Members: []*wire.Member{{Id: 1}}, ClusterVersion: cluster}
+	apply(s, &wire.Entry{Change: &wire.Change{Roster: roster}})
+}
+
+func addressOf(lease int64) net.Addr {
+	return &net.TCPAddr{IP: net.IP{192, 0, 2, 1}, Port: int(uint16(lease))}
+}
+
+func grantHeld(s *Store, lease int64) {
+	grant := command(&pb.LeaseGrantRequest{ID: lease, TTL: 5})
+	grant.NameHolder(addressOf(lease))
+	apply(s, entryOf(grant))
+}
+
+func TestHoldersBeginAtOneEntryAndEndWithTheirLeases(t *testing.T) {
+	s, old, copied := newStore(t), newStore(t), newStore(t)
+	old.LimitVersion(version.First)
+	grantHeld(s, 1000)
+	transfer(t, s, old, nil, 256)
+	at := transfer(t, old, copied, nil, 256)
+
+	moveTo(s, version.LeaseHolders)
+	for lease := int64(-99); lease < 100; lease += 2 {
+		grantHeld(s, lease)
+	}
+	s.Refound() // It drops the roster, and must keep the version.
+	transfer(t, s, copied, at, 256)
+	for lease := int64(-99); lease < 100; lease += 2 {
+		if got, _ := copied.Holder(lease); got != (Holder{Client: addressOf(lease).String()}) {
+			t.Fatalf("lease %d is held by %+v", lease, got)
+		}
+	}
+	if got, found := copied.Holder(1000); found || copied.ClusterVersion() != version.LeaseHolders {
+		t.Errorf("at version %d, the older lease is held by %+v", copied.ClusterVersion(), got)
+	}
+	chunk, _ := s.Export(nil, nil)
+	if _, _, err := old.Import(chunk.Data); !errors.As(err, new(*version.FormatError)) || !old.Whole() {
+		t.Errorf("the old program's import gave %v", err)
+	}
+
+	must[*pb.LeaseRevokeResponse](t, s, &pb.LeaseRevokeRequest{ID: 1})
+	elapse(s, 10_000)
+	if s.Leases() != 0 || s.holdersBytes(1) != 0 {
+		t.Errorf("%d leases are left, and %d bytes of holders", s.Leases(), s.holdersBytes(1))
+	}
+}
+
+func TestAStoreStopsAtAVersionBeyondItsProgram(t *testing.T) {
+	s := newStore(t)
+	moveTo(s, version.Newest+1)
+	apply(s, entryOf(command(putOf([]byte("k"), 1))))
+	if s.Outdated() == nil || s.Revision() != 1 {
+		t.Errorf("it went on to revision %d", s.Revision())
+	}
+	if _, err := run(t, s, everything()); !errors.Is(err, api.ErrNotServing) {
+		t.Errorf("a read gave %v", err)
+	}
+	if _, err := s.Export(nil, nil); err == nil {
+		t.Error("it was exported")
+	}
+}
