@@ -388,6 +388,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B436](b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
 - [B438](b438-client-misses-only-member.md): a simulated client never asked the only member.
 - [B630](b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
+- [B631](machines-in-zones.md#why-commands-failed): on a small and busy disk, a base ran out of room and stopped the log.
 - [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
 - [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.

@@ -6,3 +6,32 @@ Replication, catch-up and checkpoints have been redesigned since, and [pass on o
 
 **The smallest cluster that answers it** has five replicas of 6 cores, since one used up to 4 before, and a generator of 8 cores in each zone, since 16 cores in all were 82 to 95% busy.
 The replicas are taken as they come, with default flags and capped disks, at 60,000 commands a second. They get the three faults on the leader and on a pair, the loss of the leader's zone, and a power cut of all.
+
+## Method
+
+`lab replica`, `lab load` and `lab check`, with 3,000 clients and 2 GB. The replicas were two, two and one to a zone. Each had a disk of 8 GB, capped at 125 MiB and about 3,000 synced writes a second.
+No delay was added between zones, since the machines' own round trips were already over 2 ms: a TCP echo took 4 to 8 ms at the median under load. Packets cross a tunnel that uses the machines' cores, and are up to 60,000 bytes long.
+[The raw data](data/machines-in-zones.txt) has every second of every run, with each machine's steal and echo.
+
+## At `8f1d38b1`
+
+Three runs on one set of machines. Hosts took 0.0 to 0.4 cores from a replica on average, and 0.9 at most. **No answer was wrong, and no lease was lost. The promise did not hold.**
+
+| | Run 1: `machines` | Run 3: all six faults on a pair |
+|---|---|---|
+| Healthy p50, p99; median echo, ms | 32, 97; 6.5 | 21, 62; 4.7 |
+| Recovery from disk, CPU and loss, s | leader: 0, **6.95**, 0 | pair: 0, **10.2**, **never** |
+| The same, for the next three | pair: 0, **never**, **never** | pair: **5.45**, **never**, **never** |
+| Failed commands, of 8.8 million | **786,213** | **663,867** |
+
+In run 2 the leader's zone, of two replicas, was cut off for 12 s. No command failed, and p99 was 276 ms for one second. Then all five lost power.
+They served again 29 s later, of which 26 went on reading 3.4 GB at the disk's cap. The 1.6 million commands that were due meanwhile failed, and every confirmed write was there.
+
+### Why commands failed
+
+- **B631: a base ran out of room, and its replica stopped logging.** It struck at the same fault in both runs. The cluster stood nearly still for 12 s, since two others were starved.
+  Our first guess was that a laggard never came back to the leader's appends. The metrics of run 3 showed the log standing at 1.2 GB until the base ended.
+  A base of 2.85 GB was paced to 55 MB/s beside a log of 26, and was hurried only in the last eighth of its room, which suits a disk eight times as fast as the log.
+  It is now hurried whenever its pace so far would not end it in time, and it begins as early as the last file's pace calls for.
+  In a model of that disk the log stood still for 60 s of 600, and now for none, even with a hang of 10 s. The disk was smaller than docs/disks.md asked for at this rate.
+- **A short fault cost a long copy.** A replica that was starved for 12 s missed 310 MB of log, but copied 600 to 900 MB of state, in 11 to 19 s. The next pair of faults then found three replicas out.

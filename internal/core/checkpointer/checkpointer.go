@@ -87,8 +87,9 @@ type Checkpointer struct {
 	// longestHistory is the most that the store has had while that log was kept.
 	longestHistory int64
 	disk           diskMeasure
-	discarded      bool // the chain was given up for a copy, which has yet to replace it
-	failures       int  // of files, since the last that was written
+	discarded      bool    // the chain was given up for a copy, which has yet to replace it
+	failures       int     // of files, since the last that was written
+	lastRoomRate   float64 // of the last of its own files
 
 	file    file
 	queued  []Chunk // with the disk
@@ -129,6 +130,7 @@ type file struct {
 func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 	c := &Checkpointer{cfg: cfg, latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: now}
 	c.load = load{since: now, pastReads: cfg.Store.PastReads, leanFrom: now}
+	c.lastRoomRate = mostRoomRate
 	c.startMeasuringDisk(now)
 	return c
 }
@@ -314,6 +316,9 @@ func (c *Checkpointer) Written(err error, rest, now time.Duration) {
 
 func (c *Checkpointer) ended(action Action, now time.Duration) {
 	c.file.took = now - c.file.began
+	if c.file.own {
+		c.lastRoomRate = min(c.roomRate(), mostRoomRate)
+	}
 	switch {
 	case action == Write:
 		c.committed(c.file)

@@ -15,6 +15,10 @@ const (
 	measureEvery     = 100 * time.Millisecond
 	// leastCapacity is less than any disk has, unless something else has filled it.
 	leastCapacity = 1 << 20
+	// One part in outdatingPart of the log is taken to outdate what a base has written already.
+	outdatingPart = 4
+	// mostRoomRate is planned for until a file has been timed. A file that was slower was held up by a fault.
+	mostRoomRate = 1
 )
 
 // A diskMeasure is what a replica knows of its own disk. It counts measurements and not time, so that a pause proves nothing.
@@ -101,14 +105,29 @@ func (c *Checkpointer) baseWritten() int64 {
 		}
 	}
 	if f := &c.file; f.base && f.own && !f.givenUp && (c.exporting || len(c.queued) > 0) {
-		return max(f.bytes-f.logSince/4-ChunksInFlight*int64(c.cfg.ChunkBytes), 0)
+		return max(f.bytes-f.logSince/outdatingPart-ChunksInFlight*int64(c.cfg.ChunkBytes), 0)
 	}
 	return 0
 }
 
 // logDuringBase is the room that the log should have while a base is written at leisure.
 func (c *Checkpointer) logDuringBase() int64 {
-	return min(c.wholeFileBytes()/4, 2*c.cfg.MaxLogBytes) + c.lastRoom()
+	asLastTime := int64(float64(c.wholeFileBytes()) * c.lastRoomRate)
+	return max(asLastTime, min(c.wholeFileBytes()/4, 2*c.cfg.MaxLogBytes)) + c.lastRoom()
+}
+
+// roomRate is how much room the log has taken for each byte of the file. A window is added, so that a file's first chunks prove nothing.
+func (c *Checkpointer) roomRate() float64 {
+	taken := c.file.logSince + c.file.logSince/outdatingPart
+	return float64(taken) / float64(c.file.bytes+c.cfg.WindowBytes)
+}
+
+// logUntilBaseEnds is the room that the log will yet take, if the base under way keeps its pace.
+func (c *Checkpointer) logUntilBaseEnds() int64 {
+	if !c.exporting || !c.file.base {
+		return 0
+	}
+	return int64(float64(max(c.wholeFileBytes()-c.file.bytes, 0)) * c.roomRate())
 }
 
 // lastRoom is what is left to the log when a checkpoint stops giving way to it.
@@ -124,8 +143,11 @@ func (c *Checkpointer) roomShort() bool {
 	return c.RoomBesideBase()-c.baseWritten() < c.wholeFileBytes()
 }
 
-// roomNearlyOut reports whether the log will soon have to wait for a checkpoint.
-func (c *Checkpointer) roomNearlyOut() bool { return c.RoomBesideBase() < c.lastRoom() }
+// roomNearlyOut reports whether the log will have to wait unless the file goes faster. Hurrying a base just
+// while this holds gives it the lowest even pace that ends it in time.
+func (c *Checkpointer) roomNearlyOut() bool {
+	return c.RoomBesideBase() < c.lastRoom()+c.logUntilBaseEnds()
+}
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
 // A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
