@@ -45,8 +45,8 @@ var (
 
 func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) error {
 	credential = n.resolved(credential)
-	permit, permitted := func() error { return n.replica.RequireRoot(credential) }, make(chan error, 1)
-	if err := n.await(ctx, func(time.Duration) { permitted <- permit() }, permitted); err != nil {
+	permit := func() error { return n.replica.RequireRoot(credential) }
+	if err := n.checkPermit(ctx, permit); err != nil {
 		return err
 	}
 	defer n.backups.Add(-1)
@@ -54,6 +54,11 @@ func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) err
 		return errTooManyBackups
 	}
 	return n.backUp(ctx, w, !n.isCurrent(), permit)
+}
+
+func (n *node) checkPermit(ctx context.Context, permit func() error) error {
+	permitted := make(chan error, 1)
+	return n.await(ctx, func(time.Duration) { permitted <- permit() }, permitted)
 }
 
 // isCurrent reports whether this replica has applied all that was acknowledged before the call.
@@ -110,6 +115,10 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 		return nil
 	}
 	if err := pipeline.Run(backupRuns, fill, send); err != nil {
+		return err
+	}
+	// The last runs may have waited long for their reader.
+	if err := n.checkPermit(ctx, permit); err != nil {
 		return err
 	}
 	return out.Finish(summary)
