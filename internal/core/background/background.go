@@ -35,10 +35,10 @@ const (
 	mostSpare    = 3
 	spareSetback = 10
 	// Slowing them cannot cure a delay that was there before they began. So they are allowed usualFactor times that as well,
-	// up to mostTolerable. The usual delay is an average over about usualReviews.
-	usualFactor   = 2
-	mostTolerable = 12 * time.Millisecond
-	usualReviews  = 32
+	// up to mostExcused. The usual delay is an average over about usualReviews.
+	usualFactor  = 2
+	mostExcused  = 9 * time.Millisecond
+	usualReviews = 32
 )
 
 // A Job is a kind of background work.
@@ -108,8 +108,8 @@ func (b *Budget) review(now time.Duration) {
 	switch {
 	case now-max(b.accounts[CatchUp].activeUntil, b.accounts[Backup].activeUntil) > reviewEvery:
 		b.calm = 0
-		b.usual += (min(b.delay, mostTolerable) - b.usual) / usualReviews
-	case b.delay > b.tolerableForSpare():
+		b.usual += (min(b.delay, mostExcused) - b.usual) / usualReviews
+	case b.addedDelay() > tolerableDelay:
 		b.calm = max(b.calm-spareSetback, 0)
 	default:
 		b.calm = min(b.calm+1, calmReviews+mostSpare/spareStep)
@@ -121,25 +121,23 @@ func (b *Budget) review(now time.Duration) {
 // allowed it, since until that ends the cluster has less room for a fault.
 func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
 
-// tolerableForSpare is the delay that a catch-up or a backup need not give way to.
-func (b *Budget) tolerableForSpare() time.Duration {
-	return min(tolerableDelay+usualFactor*b.usual, mostTolerable)
-}
+// addedDelay is the part of the delay that a catch-up or a backup may be to blame for.
+func (b *Budget) addedDelay() time.Duration { return b.delay - min(usualFactor*b.usual, mostExcused) }
 
 // level is the part of the full rate that a job is given.
 func (b *Budget) level(job Job) float64 {
-	takesSpare := job == CatchUp || job == Backup
+	delay := b.delay
+	if takesSpare := job == CatchUp || job == Backup; takesSpare {
+		delay = b.addedDelay()
+		if delay <= tolerableDelay {
+			return 1 + spareStep*float64(max(b.calm-calmReviews, 0))
+		}
+	}
 	tolerable := tolerableDelay
-	if takesSpare {
-		tolerable = b.tolerableForSpare()
-	}
-	if takesSpare && b.delay <= tolerable {
-		return 1 + spareStep*float64(max(b.calm-calmReviews, 0))
-	}
 	if job == CatchUp {
 		tolerable += b.leeway
 	}
-	return max(float64(tolerable)/float64(max(b.delay, tolerable)), leastLevel)
+	return max(float64(tolerable)/float64(max(delay, tolerable)), leastLevel)
 }
 
 // Wrote pays every copy for bytes that were added to the log or to the records. They keep all of one

@@ -154,7 +154,7 @@ func TestABackupGivesWayOnlyToTheDelayThatItAdds(t *testing.T) {
 		want           float64
 	}{
 		{before: 4 * ms, during: 6 * ms, want: 1 + mostSpare},
-		{before: 4 * ms, during: 22 * ms, want: 0.5},
+		{before: 4 * ms, during: 14 * ms, want: 0.5},
 		{before: 0, during: 6 * ms, want: 0.5},
 		{before: 100 * ms, during: 100 * ms, want: leastLevel},
 	} {
