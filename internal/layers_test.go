@@ -29,6 +29,7 @@ var layers = []string{
 	"relay client checker budget",
 	"feeds renewals",
 	"replica etcdapi native peer login secure",
+	"disklimit",
 	"frontend fanout direct catchup checkpointer walqueue",
 	"state replacement",
 	"h2 watch datadir health failover snapshot etcdimport",

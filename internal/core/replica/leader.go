@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
@@ -48,9 +49,8 @@ type leaderState struct {
 	rejoinsAt   time.Duration
 	changes     changes
 
-	diskLimit       diskLimit
-	warnOfDisksAt   time.Duration
-	fewerDisksSince time.Duration // since when the limit has been tighter for want of a voter, or zero
+	disks         disklimit.Limiter
+	warnOfDisksAt time.Duration
 
 	readRounds readRounds
 }
@@ -174,7 +174,8 @@ func (r *Replica) proposeBatches() {
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
-	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts
+	e.NoSpace = e.NoSpace || o.disks.Limit().NoGrowth
+	e.NoPuts = o.disks.Limit().NoPuts
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision

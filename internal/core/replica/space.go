@@ -16,12 +16,13 @@ func (r *Replica) space() []service.Queue {
 	if memory > 0 {
 		space = append(space, service.Bytes(service.MemorySpace, r.summary.Footprint, memory))
 	}
-	disk, _, _ := r.surveyDisks(false)
+	disks := r.diskView(nil)
+	disk := disks.QuorumHolds()
 	if r.putsRefused() {
-		disk = min(disk, r.baseBytes())
+		disk = min(disk, disks.BaseBytes())
 	}
 	if disk > 0 && disk < math.MaxInt64 {
-		space = append(space, service.Bytes(service.DiskSpace, r.baseBytes(), disk))
+		space = append(space, service.Bytes(service.DiskSpace, disks.BaseBytes(), disk))
 	}
 	return space
 }

@@ -55,7 +55,7 @@ func (r *Replica) nextTick() *wire.Tick {
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
 		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now), WantedLeases: r.wantedLeases(),
-		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
+		HistoryBytes: o.disks.Limit().HistoryBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {
 		tick.HistoryName = r.boot
