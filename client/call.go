@@ -217,7 +217,7 @@ func (r *router) reasonToStop(c *call) error {
 
 // abandon ends a call that has no result, and returns its error.
 func (r *router) abandon(c *call, cause error) error {
-	if c.class != write || !c.MayRun && c.route.Copies() == 0 {
+	if c.class != write || !c.InDoubt(c.route.Copies()) {
 		c.settle()
 		return cause
 	}

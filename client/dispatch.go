@@ -33,8 +33,14 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	if c.login != nil {
 		return time.Time{}
 	}
-	if c.Inconclusive != nil && !r.bearAgain(c) {
-		if c.route.Copies() == 0 && len(c.asideOn) == 0 {
+	refusal := c.Inconclusive
+	ownsIdentity := c.session != nil && !c.history.Differs(r.pool.history)
+	switch step := c.Next(c.route.Copies(), ownsIdentity); step {
+	case routing.GoOn:
+	case routing.BearAgain:
+		r.bearAgain(c, refusal)
+	case routing.AwaitCopies, routing.End:
+		if step == routing.End && len(c.asideOn) == 0 {
 			c.done, c.err = true, c.Inconclusive
 			signal(c.wake)
 		}
@@ -96,13 +102,9 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	return r.clock.timeOf(next)
 }
 
-// bearAgain gives c a later born, if its fate allows.
+// bearAgain gives c a later born.
 // If its copies were refused because the client is now another user, c gets another session too.
-func (r *router) bearAgain(c *call) bool {
-	refusal := c.Inconclusive
-	if c.session == nil || c.history.Differs(r.pool.history) || !c.BearAgain(c.route.Copies()) {
-		return false
-	}
+func (r *router) bearAgain(c *call, refusal error) {
 	if errors.Is(refusal, api.ErrNotOwner) {
 		c.settle()
 		r.sessions.retire(c.session)
@@ -110,7 +112,6 @@ func (r *router) bearAgain(c *call) bool {
 	}
 	c.command.Born = max(c.command.Born, r.pool.born)
 	c.paid = true
-	return true
 }
 
 // earlier returns the earlier of two times, of which zero means never.
@@ -152,11 +153,8 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	} else if c.class == write {
 		c.history = c.history.Or(r.pool.history) // A name says nothing of it.
 	}
-	hedge, guess := c.route.Copies() > 1, c.route.Guess()
-	r.request = api.Request{
-		Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: hedge, Repeat: c.MayRun || hedge,
-		WaitedUs: uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
-	}
+	c.route.Describe(&r.request, &c.command, &c.Fate)
+	r.request.TimeoutMs = timeoutMs(c.ctx, now)
 	if c.class == renewal {
 		r.request.Receipt = r.account.receipt
 	} else {
@@ -225,7 +223,7 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	case a.Outcome != api.Outcome_OUTCOME_FINAL:
 		r.turnedDown(c, l, a, now)
 		r.scheduler.nudge(c)
-	case inconclusive(a):
+	case routing.OutcomeOf(a) != routing.Final:
 		r.pool.hearIndex(l, a.Index, now)
 		r.retries.succeeded(now)
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
@@ -235,8 +233,6 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.finish(c, l, a, frames, now)
 	}
 }
-
-func inconclusive(a *api.Answer) bool { return a.Failure != nil && api.Inconclusive(a.Failure.Err()) }
 
 // awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
 func (r *router) awaitOthers(c *call, err error, notRun bool) {
@@ -273,19 +269,12 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 
 // reportAnswer tells the policy of an answer, and returns the call that was waiting for it, if any.
 func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
-	outcome := routing.Retry
-	switch {
-	case a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a):
-		outcome = routing.Final
-	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
-		outcome = routing.Declined
-	}
 	c := r.calls.byID[a.Id]
 	var waiting *routing.Call[*endpoint]
 	if c != nil && !c.done && c.route.Awaits(l.endpoint.route) {
 		waiting = &c.route
 	}
-	r.policy.Answered(l.endpoint.route, a.Id, waiting, outcome, r.clock.read(now))
+	r.policy.Answered(l.endpoint.route, a.Id, waiting, routing.OutcomeOf(a), r.clock.read(now))
 	r.schedulePlan(now)
 	if waiting == nil {
 		return nil
@@ -295,7 +284,7 @@ func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
 
 // turnedDown handles an answer that calls for a retry.
 func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
-	c.MayRun = c.MayRun || a.Outcome != api.Outcome_OUTCOME_REFUSED
+	c.TurnedDown(a.Outcome == api.Outcome_OUTCOME_REFUSED)
 	c.failures++
 	c.failedOn, c.notUntil = l, now.Add(jitter(backoff(firstRetryDelay, maxRetryDelay, c.failures)))
 	if refusedForLoad(a) && c.class != renewal {

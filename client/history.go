@@ -106,7 +106,7 @@ func (r *router) historyChanged() {
 	r.revision = 0
 	clear(r.sessions)
 	for _, c := range r.calls.byID {
-		if !c.done && (c.class != write || !c.MayRun && c.route.Copies() == 0) {
+		if !c.done && (c.class != write || !c.InDoubt(c.route.Copies())) {
 			c.history, c.session, c.command.Session = api.History{}, nil, 0
 		}
 	}

@@ -203,7 +203,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 		return c.err
 	}
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
-	c.MayRun = c.MayRun || c.route.Copies() > 0
+	c.MayRun = c.InDoubt(c.route.Copies())
 	r.calls.rename(c)
 	c.asideOn, c.login = nil, nil
 	r.beginRouting(c)

@@ -40,7 +40,7 @@ func TestACommandIsBornAgainOnlyIfNoCopyCanHaveRun(t *testing.T) {
 		var f Fate
 		f.Doubt(api.ErrForgotten, true)
 		f.Doubt(test.other, test.notRun)
-		if f.BearAgain(test.copiesOut) != test.want || (f.Inconclusive == nil) != test.want {
+		if (f.Next(test.copiesOut, true) == BearAgain) != test.want || (f.Inconclusive == nil) != test.want {
 			t.Errorf("%s: %+v", name, f)
 		}
 	}

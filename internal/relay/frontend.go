@@ -232,10 +232,15 @@ func (r *Relay) forward(c *call) {
 	if r.awaitsOffer(c) {
 		return
 	}
-	if c.Inconclusive != nil && !c.bearAgain() {
-		if c.lookAt = routing.Never; c.route.Copies() == 0 {
-			r.answer(c, *c.doubtful)
-		}
+	switch c.Next(c.route.Copies(), c.isWrite) {
+	case routing.GoOn:
+	case routing.BearAgain:
+		c.Command.Born = max(c.Command.Born, c.doubtful.Index)
+	case routing.AwaitCopies:
+		c.lookAt = routing.Never
+		return
+	case routing.End:
+		r.answer(c, *c.doubtful)
 		return
 	}
 	restUntil := c.restUntil
@@ -312,23 +317,12 @@ func (r *Relay) reserveResult(c *call) bool {
 
 func (c *call) wantsRoom() bool { return c.wantedBytes > c.resultBytes }
 
-// bearAgain gives a lent identity a later born, if its fate allows.
-func (c *call) bearAgain() bool {
-	if !c.isWrite || !c.BearAgain(c.route.Copies()) {
-		return false
-	}
-	c.Command.Born = max(c.Command.Born, c.doubtful.Index)
-	return true
-}
-
 func (r *Relay) send(c *call, out *link, left time.Duration) {
-	hedge, guess := c.route.Copies() > 1, c.route.Guess()
-	r.request = api.Request{
-		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.MayRun || hedge,
-		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
-		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
-	}
-	if c.MayRun || hedge {
+	c.route.Describe(&r.request, c.Command, &c.Fate)
+	further := r.request.Repeat
+	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
+	r.request.TimeoutMs = uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond)
+	if further {
 		r.request.Command = r.furtherCopy(c)
 	}
 	if c.lane == renewalLane {
@@ -363,12 +357,9 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	answer, c := answerOf(a), r.calls[a.Id]
 	// A refused credential says nothing of a write's other copies, which are about to be answered too.
 	premature := c != nil && c.route.Copies() > 1 && !c.changesNothing() && saysNotApplied(answer)
-	outcome := routing.Retry
-	switch {
-	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
-		outcome = routing.Declined
-	case answer.Outcome == service.Final && !api.Inconclusive(answer.Err) && !premature:
-		outcome = routing.Final
+	outcome := routing.OutcomeOf(a)
+	if outcome == routing.Final && premature {
+		outcome = routing.Retry
 	}
 	if c == nil || !c.route.Awaits(l.voter.route) {
 		r.policy.Answered(l.voter.route, a.Id, nil, outcome, r.clock())
@@ -421,7 +412,7 @@ func answerOf(a *api.Answer) service.Answer {
 // turnedDown handles an answer that is not final. The client of a write that may have run could retry
 // it only under a new identity, so the relay does that for it.
 func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
-	c.MayRun = c.MayRun || a.Outcome == service.Unknown && !c.isRead
+	c.TurnedDown(a.Outcome == service.Refused || c.isRead)
 	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
 	if wantsRoom && c.resultBytes > 0 {
 		c.wantedBytes = max(c.wantedBytes, min(cmp.Or(a.ResultBytes, store.DefaultMaxCost), store.DefaultMaxCost))

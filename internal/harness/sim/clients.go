@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // Load describes the clients. Its zero value is none.
@@ -75,10 +76,10 @@ type clients struct {
 
 // A session is a native client.
 type session struct {
-	id, sequence, heard uint64
-	unanswered          []uint64
-	home, standby       *Machine
-	owned               bool // a write of its user's has succeeded with authentication on
+	id, heard     uint64
+	sequence      routing.Sequence
+	home, standby *Machine
+	owned         bool // a write of its user's has succeeded with authentication on
 }
 
 // A request is one command, however many copies of it are sent.
@@ -88,6 +89,8 @@ type request struct {
 	session *session // nil for a stock client's
 	claim   *claim   // nil unless it is a user's other than root
 	copies  int
+	fate    routing.Fate
+	out     int // copies whose answers have not been taken
 	sent    bool
 	done    bool
 	answer  service.Answer
@@ -138,9 +141,7 @@ func (cs *clients) submit(r *request, s *session, m *Machine) {
 		cs.c.After(stockTimeout, func() { cs.end(r, checker.Unknown) })
 		return
 	}
-	s.sequence++
-	s.unanswered = append(s.unanswered, s.sequence)
-	r.command.Session, r.command.Sequence, r.command.Born = s.id, s.sequence, s.heard
+	r.command.Session, r.command.Sequence, r.command.Born = s.id, s.sequence.Begin(), s.heard
 	cs.attempt(r)
 	if cs.load.HedgeAfter > 0 {
 		cs.c.After(cs.load.HedgeAfter, func() {
@@ -222,9 +223,10 @@ func (cs *clients) move(r *request) {
 func (cs *clients) send(r *request, m *Machine) {
 	c, from, repeat := cs.c, r.command, r.sent
 	r.sent = true
+	r.out++
 	command := &api.Command{Op: from.Op, Body: from.Body, Session: from.Session, Sequence: from.Sequence, Born: from.Born}
 	if s := r.session; s != nil {
-		command.LowestUnanswered = s.unanswered[0]
+		command.LowestUnanswered = s.sequence.Lowest()
 	}
 	logins := 0
 	if cs.users != nil {
@@ -287,6 +289,9 @@ func (cs *clients) receive(r *request, logins int, from *Machine, kind store.Kin
 	case a.Outcome == service.Unknown:
 		c.Reached["outcome unknown"]++
 	}
+	if r.claim == nil || logins == len(r.claim.credentials) {
+		r.noteAnswer(a)
+	}
 	switch {
 	case r.claim != nil && cs.users.receive(r, logins, from, a):
 	case r.done && r.command.Op == api.Op_OP_LEASE_RENEW:
@@ -312,6 +317,15 @@ func (cs *clients) receive(r *request, logins int, from *Machine, kind store.Kin
 	}
 }
 
+func (r *request) noteAnswer(a service.Answer) {
+	r.out--
+	if a.Outcome != service.Final {
+		r.fate.TurnedDown(a.Outcome == service.Refused)
+	} else if api.Inconclusive(a.Err) {
+		r.fate.Doubt(a.Err, a.NotRun)
+	}
+}
+
 func (cs *clients) end(r *request, outcome checker.Outcome) {
 	if r.done {
 		return
@@ -319,7 +333,7 @@ func (cs *clients) end(r *request, outcome checker.Outcome) {
 	r.done, r.op.Done, r.op.Outcome = true, cs.c.now, outcome
 	cs.outstanding--
 	if s := r.session; s != nil {
-		s.unanswered = slices.DeleteFunc(s.unanswered, func(n uint64) bool { return n == r.command.Sequence })
+		s.sequence.Settle(r.command.Sequence)
 	}
 	if outcome == checker.OK && cs.c.tamper == nil {
 		r.finish(&r.op, r.answer)

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
@@ -43,7 +44,6 @@ type claim struct {
 	needs       rights
 	since       int          // the last policy acknowledged when it began
 	credentials []credential // the last is sent now
-	doubts      int          // copies that are not known to have been turned away
 	applied     bool
 	appliedAt   int // the last policy acknowledged by then
 }
@@ -119,7 +119,6 @@ func (us *users) present(r *request) (_ []byte, n int) {
 	if r.claim == nil {
 		return api.Vouch(auth.Root), 0
 	}
-	r.claim.doubts++
 	return r.claim.credential().bytes, len(r.claim.credentials)
 }
 
@@ -143,7 +142,7 @@ func (us *users) logIn(user int, m *Machine) (ok bool) {
 // receive judges the answer to a copy that was sent with the nth credential. It reports whether
 // that is the end of it, or else it is an answer like any other.
 func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (handled bool) {
-	cs, cl := &us.c.clients, r.claim
+	cl := r.claim
 	if a.Outcome == service.Final && a.Err == nil && r.done && r.op.Outcome == checker.Refused && r.op.Kind != checker.Get {
 		us.c.fail("exactly-once", "a %v was reported as not applied, and another copy succeeded", &r.op)
 	}
@@ -153,9 +152,6 @@ func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (ha
 	case n != len(cl.credentials):
 		return true
 	case a.Outcome != service.Final:
-		if a.Outcome == service.Refused {
-			cl.doubts--
-		}
 		return false
 	case a.Err == nil:
 		if us.require(r, nil); r.session != nil && r.op.Kind != checker.Get && us.policies[cl.since].enabled {
@@ -171,7 +167,7 @@ func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (ha
 		if dropped && r.op.Kind == checker.Put && !cl.applied || !dropped && !us.latest().accounts[cl.credential().user].deleted {
 			us.c.fail("exactly-once", "%s answered a %v with: %v", from.name, &r.op, a.Err)
 		}
-		cs.end(r, checker.Unknown)
+		us.followFate(r)
 	case errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied):
 		us.require(r, a.Err)
 		us.c.Reached["permission denied"]++
@@ -183,10 +179,23 @@ func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (ha
 	return true
 }
 
+// followFate follows an inconclusive answer. It awaits no other copy, since that may have been lost without a sign.
+func (us *users) followFate(r *request) {
+	if r.fate.Next(r.out, r.session != nil) != routing.BearAgain {
+		us.c.clients.end(r, checker.Unknown)
+		return
+	}
+	if r.claim.applied {
+		us.c.fail("exactly-once", "a %v was applied, and then given a later born", &r.op)
+	}
+	us.c.Reached["write given a later born"]++
+	r.command.Born = r.session.heard
+	us.c.clients.attempt(r)
+}
+
 // logInAgain follows the refusal of a token. Sometimes the client does not know the new password.
 func (us *users) logInAgain(r *request, from *Machine) {
 	cl, user := r.claim, r.claim.credential().user
-	cl.doubts--
 	switch again := us.c.chance(0.8) && us.logIn(user, from); {
 	case again && r.session != nil && len(cl.credentials) <= maxLogins:
 		if us.c.Reached["retried with a new token"]++; cl.applied {
@@ -194,7 +203,7 @@ func (us *users) logInAgain(r *request, from *Machine) {
 		}
 		cl.credentials = append(cl.credentials, us.held[user])
 		us.c.clients.attempt(r)
-	case cl.doubts > 0:
+	case r.fate.InDoubt(r.out):
 		us.c.clients.end(r, checker.Unknown)
 	default:
 		us.c.Reached["token refused"]++

@@ -1,0 +1,89 @@
+package routing
+
+import (
+	"errors"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// A Fate is what is known of a command from those of its copies that have ended without a result.
+// A command changes its identity only while none of them can have run.
+// The client, the relay and the simulator's callers all follow it.
+type Fate struct {
+	// MayRun says that one may have been applied, or may be yet.
+	MayRun bool
+	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better; see api.Inconclusive.
+	Inconclusive error
+	// Rebirths counts the times that Next has said BearAgain.
+	Rebirths int
+}
+
+// Doubt records an error that speaks for only one copy, with its answer's NotRun. It reports whether that is now Inconclusive.
+func (f *Fate) Doubt(err error, notRun bool) (kept bool) {
+	ran := errors.Is(err, api.ErrResultDropped)
+	if ran || (api.Unsettled(err) && !notRun) {
+		f.MayRun = true
+	}
+	kept = ran || f.Inconclusive == nil
+	if kept {
+		f.Inconclusive = err
+	}
+	return kept
+}
+
+// TurnedDown records an answer that is not final. Only a refusal says that its copy will never run.
+func (f *Fate) TurnedDown(refused bool) { f.MayRun = f.MayRun || !refused }
+
+// InDoubt reports whether a command that ended now could not be said to have had no effect.
+func (f *Fate) InDoubt(copiesOut int) bool { return f.MayRun || copiesOut > 0 }
+
+// A Step is what a command's fate asks of its sender.
+type Step uint8
+
+// The steps.
+const (
+	// GoOn sends copies as usual.
+	GoOn Step = iota
+	// BearAgain does so with a later born, since all copies were refused as too old and none can have run. That happens
+	// when others open sessions so fast that the cluster has forgotten some since the command's born.
+	BearAgain
+	// AwaitCopies sends no more, but one that is out may bring the result.
+	AwaitCopies
+	// End ends the call with Inconclusive.
+	End
+)
+
+// Next returns the step to take now. Only the sender that gave a command its identity may change that.
+func (f *Fate) Next(copiesOut int, ownsIdentity bool) Step {
+	switch {
+	case f.Inconclusive == nil:
+		return GoOn
+	case copiesOut > 0:
+		return AwaitCopies
+	case !ownsIdentity || f.MayRun || !api.Unsettled(f.Inconclusive) || f.Rebirths == api.MaxRebirths:
+		return End
+	}
+	f.Inconclusive = nil
+	f.Rebirths++
+	return BearAgain
+}
+
+// OutcomeOf says what an answer does for its call.
+func OutcomeOf(a *api.Answer) Outcome {
+	switch {
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
+		return Declined
+	case a.Outcome != api.Outcome_OUTCOME_FINAL, a.Failure != nil && api.Inconclusive(a.Failure.Err()):
+		return Retry
+	}
+	return Final
+}
+
+// Describe starts the request for the copy that Route has just asked for.
+func (c *Call[T]) Describe(request *api.Request, command *api.Command, f *Fate) {
+	hedge, guess := c.Copies() > 1, c.Guess()
+	*request = api.Request{
+		Id: c.id, Command: command, Hedge: hedge, Repeat: f.MayRun || hedge,
+		WaitedUs: uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
+	}
+}
