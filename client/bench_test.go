@@ -16,20 +16,24 @@ import (
 )
 
 // echo answers every request without allocating, so that a benchmark counts only the client.
-func echo(conn net.Conn) {
+func echo(conn net.Conn, congested bool) {
 	defer conn.Close()
 	io.CopyN(io.Discard, conn, int64(len(api.Preface)))
 	out := api.AppendFrame(nil, api.Kind_KIND_NOTICE, &api.Notice{Serving: true, Leader: 1})
 	request, answer := new(api.Request), &api.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1}})}
 	for frames := api.NewFrameReader(conn, api.MaxClientFrameBytes); ; {
-		conn.Write(out)
+		if !frames.Buffered() {
+			conn.Write(out)
+			out = out[:0]
+		}
 		_, message, err := frames.Next()
 		if err != nil {
 			return
 		}
 		request.UnmarshalVTUnsafe(message)
 		answer.Id = request.Id
-		out = api.AppendFrame(out[:0], api.Kind_KIND_ANSWER, answer)
+		answer.Congested = congested && request.Id%4 > 0
+		out = api.AppendFrame(out, api.Kind_KIND_ANSWER, answer)
 	}
 }
 
@@ -39,23 +43,27 @@ func BenchmarkPutRequiringALeader(b *testing.B) {
 	benchmarkPut(clientv3.WithRequireLeader(context.Background()), b)
 }
 
-func benchmarkPut(parent context.Context, b *testing.B) {
+func echoClient(b *testing.B, congested bool) *clientv3.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer listener.Close()
+	b.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go echo(conn)
+			go echo(conn, congested)
 		}
 	}()
 	cli, err := New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer cli.Close()
-	value := strings.Repeat("v", 1024)
+	b.Cleanup(func() { cli.Close() })
+	return cli
+}
+
+func benchmarkPut(parent context.Context, b *testing.B) {
+	cli, value := echoClient(b, false), strings.Repeat("v", 1024)
 	b.ReportAllocs()
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(parent, 5*time.Second)
@@ -64,4 +72,20 @@ func benchmarkPut(parent context.Context, b *testing.B) {
 		}
 		cancel()
 	}
+}
+
+// BenchmarkPutInAnOverload has far more callers than the window of writes has room for.
+func BenchmarkPutInAnOverload(b *testing.B) {
+	cli, value := echoClient(b, true), strings.Repeat("v", 1024)
+	b.ReportAllocs()
+	b.SetParallelism(100)
+	b.RunParallel(func(p *testing.PB) {
+		for p.Next() {
+			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+			if _, err := cli.Put(ctx, "/some/key", value); err != nil {
+				b.Error(err)
+			}
+			cancel()
+		}
+	})
 }

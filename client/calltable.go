@@ -7,7 +7,7 @@ import (
 )
 
 // maxIdleCalls is how many finished calls a client keeps for reuse.
-const maxIdleCalls = 8
+const maxIdleCalls = 32
 
 // A callTable holds the calls whose callers are waiting, which is what bounds it. No ID is used twice, by a call or by a watch.
 type callTable struct {

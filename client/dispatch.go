@@ -190,10 +190,18 @@ func (r *router) overdue() time.Duration {
 	return max(minOverdue, overdueFactor*max(r.floors[read].value, r.floors[write].value))
 }
 
-// answered handles an answer, which is valid only until it returns.
+// answered handles an answer, which is valid only until it returns. The calls that it lets go on are looked at by
+// the reader, once that has handled all that it has read. They then share a packet, and need no timer.
 func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.mu.Lock()
 	defer r.unlock()
+	r.scheduler.byReader = true
+	r.takeAnswer(l, a, frames)
+	r.scheduler.byReader = false
+	l.owesLook = len(r.scheduler.nudged) > 0
+}
+
+func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 	if l.closed {
 		r.answeredAside(l, a, frames) // Its calls have been, or are about to be, sent elsewhere.
 		return

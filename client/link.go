@@ -29,6 +29,8 @@ type link struct {
 	received atomic.Int64       // bytes
 	written  atomic.Int64       // of the batch that is being written
 
+	owesLook bool // the reader's own; see router.answered
+
 	// Set before the link is ready. Only whoever set flushing may write.
 	input  io.Reader
 	socket net.Conn // for writing; beneath secure, if there is that
@@ -78,16 +80,27 @@ func (l *link) run(ctx context.Context) {
 		}
 		l.eager = newEagerWriter(l.socket)
 		err = l.readFrames()
+		l.lookIfOwed()
 	}
 	l.router.broken(l, err)
 }
 
 // Read notes signs of life by bytes, so that one long frame does not pass for silence.
 func (l *link) Read(p []byte) (int, error) {
+	l.lookIfOwed()
 	n, err := l.input.Read(p)
 	l.received.Add(int64(n))
 	l.heard.Store(int64(time.Since(l.router.clock.epoch)))
 	return n, err
+}
+
+func (l *link) lookIfOwed() {
+	if l.owesLook {
+		l.owesLook = false
+		l.router.mu.Lock()
+		defer l.router.unlock()
+		l.router.lookAtNudged(time.Now())
+	}
 }
 
 func (l *link) readFrames() error {

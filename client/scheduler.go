@@ -25,6 +25,7 @@ type scheduler struct {
 	restUntil time.Time   // no appointment is kept before this
 	agenda    agenda
 	nudged    []*call // to be looked at now; some may have ended
+	byReader  bool    // whoever nudges the first will look at them all; see router.answered
 	spare     []*call // the other list, for reuse
 }
 
@@ -32,7 +33,7 @@ type scheduler struct {
 func (m *scheduler) nudge(c *call) {
 	if !c.nudged {
 		c.nudged, m.nudged = true, append(m.nudged, c)
-		if len(m.nudged) == 1 {
+		if len(m.nudged) == 1 && !m.byReader {
 			now := time.Now()
 			m.due.advanceTo(now, now)
 		}
@@ -60,24 +61,31 @@ func (m *scheduler) rest() {
 	m.nudged = m.nudged[:0]
 }
 
-// mind runs on the timer. It takes the calls oldest first, and what they send leaves together.
+// mind runs on the timer.
 func (r *router) mind() {
 	r.mu.Lock()
 	defer r.unlock()
 	m, now := &r.scheduler, time.Now()
 	m.due.passed()
-	r.pool.reportHeard()
-	due := m.nudged
-	m.nudged = m.spare
 	if m.hasDue(now) {
 		m.restIfBehind(r.pool.links, r.clock.read(now), now)
 	}
 	for m.hasDue(now) {
 		c := m.agenda[0].call
-		if m.agenda.book(c, time.Time{}); !c.nudged {
-			due = append(due, c)
+		m.agenda.book(c, time.Time{})
+		if !c.nudged {
+			m.nudged = append(m.nudged, c)
 		}
 	}
+	r.lookAtNudged(now)
+}
+
+// lookAtNudged takes the calls oldest first, and what they send leaves together.
+func (r *router) lookAtNudged(now time.Time) {
+	r.pool.reportHeard()
+	m := &r.scheduler
+	due := m.nudged
+	m.nudged = m.spare
 	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range due {
 		if c.nudged = false; r.calls.byID[c.id] == c {
