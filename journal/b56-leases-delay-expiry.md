@@ -57,3 +57,10 @@ Replicas put these IDs in their reports, and the leader in its next tick, which 
     go test ./cmd/steadyhand -run xxx -bench MassExpiry -benchtime 1x
 
 One user's million leases, with a random key each, run out within one second on three replicas. Times include the second that every lease is allowed.
+
+| 32 cores | A watched lock among them was freed, after its TTL | The last ended | A bystander's slowest put |
+|---|---|---|---|
+| Quiet, three runs | 1.00, 0.92, 1.00 s | 3.0, 3.2, 3.0 s | 32, 31, 27 ms |
+| Shared with other work | 0.93 s | 2.8 s | 19 ms |
+
+So the lock is no later than if it were alone, and at a million the whole crowd ends within the 5 s too. Expiry itself was not made cheaper: in a profile of `BenchmarkFleetExpiry` it takes 2.9 µs, of which the trees and deleting the key are about a third each.

@@ -144,3 +144,22 @@ Beside the second, reading sockets with a backlog after the others lost 193. Bes
 The runs differ more than the designs do, so [neither was kept](data/b57-rationed-reads.patch).
 
 **Test.** `client.TestWritesWaitInTheClientOnlyWhileTheirReplicaDoesNotRead`. The scenarios are unchanged.
+
+## What would close it
+
+These were tried on `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease`, with its one seed. The TTL is 8 s. None was kept.
+
+| Change | Leases that `KeepAlive` would give up, of 1,500 | Longest gap between answers |
+|---|---|---|
+| None | 1,490 | 15.0 s |
+| Probes after 100 ms, or 50, and not 200 | 1,470 and 1,430 | |
+| After 50 ms and two unanswered calls; after 20 ms and one | 850; 0 | |
+| No hedge to a connection that has four calls and has not been heard since | 1,450 | 13.4 s |
+| No dial of a spare replica | 550 | 9.9 s |
+| Both of those | 470 | 10.0 s |
+| No hedges, and so no such dials | 0 | 6.6 s |
+| [Renewals have a reader of their own](data/b57-renewals-own-reader.patch) | 0 | 5.5 s |
+
+So more than half of the wait comes from the client's own remedies, and most of that from its dials. But for the first moments a flood looks just like two frozen replicas, which those dials are for.
+The last row is the design that would hold, and was built only in the simulator. On real sockets every holder would need a second connection at all times, since one that is dialled in the flood waits behind it.
+That halves the workers that a relay can hold. Nor would it shorten the 30 s of promise 6, which is for etcd's clients, whose renewals share a TCP stream with their writes.

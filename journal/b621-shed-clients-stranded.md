@@ -26,4 +26,6 @@ A shorter wait in the lobby was not built: a starved relay would repeat thousand
 Whoever takes another's place leaves that one without, and it dials at once. So when a dial finds no place, a starved relay lets in the last eight guests that its host has sent in 5 s. They are tried again like any client.
 To let in all of them [brought a crowd back](b66-slow-replica-refuses.md). The rule was first built for slow replicas too, but `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` requires that a newcomer there brings nobody back.
 
+With 15 newcomers a second at a starved relay, beside three a second that had another endpoint, 76 of 300 timed out without this, and none with it. That is one run each.
+
 **Test.** `etcdapi.TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns`, which fails without the fix.

@@ -9,6 +9,6 @@ Once answers were half a second late, the load grew, by up to ten times. This mo
 
 To answer them from the first's result would save that one. But a renewal holds for a TTL from when it was sent, so it needs a later commit. To hold them without limit would space a lease's commits by the whole delay.
 
-**Not measured:** its gain by itself at full size. The machine's other load changed too much between runs.
+With this fix and [B683](b683-logins-repeat-bcrypt.md)'s, a run that was held to 12 cores lost 20 leases. It also had fewer threads, so this fix's own gain is **not measured.**
 
 **Test.** `etcdapi.TestRepetitionsOfAnUnansweredRenewalAddLittleLoad`, which fails without the fix.

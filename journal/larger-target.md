@@ -10,10 +10,10 @@ As of `b882d897`. Each entry has the runs and the next step.
 | Writes on a disk of 125 MB/s | p99 is 34 ms, from the run's last three seconds. The cause is unknown. | [disk-share](disk-share.md) |
 | Zones and peak | Runs in which the host took cores away failed. Random workloads, Linux 6.1 and separate machines are untried. | [two-slow-in-zones](two-slow-in-zones.md), [B435](b435-nearly-wide-enough.md) |
 | 250,000 workers reconnect | It takes 8 s, and 90,004 calls fail. The largest fleet is unmeasured. | [resting-workers](resting-workers.md) |
-| 40,000 credentials through a restart of the relays | Not shown. 8,000 failed twice on a busy machine, once losing leases. Shedding can hold a newcomer (B66), and any user can pose as a relay in `status`. | [relay-health](relay-health.md), [fleet-check](fleet-check.md) |
+| 40,000 credentials through a restart of the relays | It is clean on 32 cores. Held to 12, it loses 20 leases and 0.3% of the calls. | [relay-health](relay-health.md) |
 | 15 GB | The most that has run is 6 GB. A restart takes 6 s a GB, and a backup's time grows faster than the state. | [restart-time](restart-time.md), [memory-in-proportion](memory-in-proportion.md) |
 | Lists and mirrors | A scan takes 6.7 s. Mirrors on etcd's client lag by 8 s under a slow leader. A long history can pass a smaller budget at a start. | [past-pages](past-pages.md), [storage-and-history-check](storage-and-history-check.md) |
 | Smaller types | `Replica` has 320 methods, `Store` 204 and `client.router` 105. At `e153f93` they had 345, 184 and 103. | |
 
-B56, B57, B89, B158, B211 and B553 are narrower, but not gone. `lab attack` has not passed since the connections were rewritten, and was tried only on an overloaded machine.
+B57, B89, B158, B211 and B553 are narrower, but not gone. `lab attack` has not passed since the connections were rewritten, and was tried only on an overloaded machine.
 docs/performance.md still has the earlier design's figures.

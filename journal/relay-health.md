@@ -55,3 +55,13 @@ That the workers' lack of CPU explains the rest is likely, but not proven.
 
 In the second no call failed by a closed connection: they timed out. The workers' 256 threads had the same claim to those few cores as each replica's two loops, which fell seconds behind, and the leader changed about 20 times.
 So the last row differs both in code and in cores, and says nothing of either alone.
+
+With all three fixes:
+
+| Machine | Failed calls | Lost leases | Broken watches | Longest call | Longest gap between renewals | Longest pause of the workers |
+|---|---|---|---|---|---|---|
+| A quiet 32-core machine | 0 of 380,509 | 0 | 0 | 0.9 s | 6.2 s | 0.3 s |
+| The same, while its host took five cores away | 0 of 403,483 | 0 | 0 | 1.8 s | 7.0 s | 0.9 s |
+| Held to 12 cores of the shared one, by `taskset` | 1,646 of 533,607 | 20 | 0 | 6.5 s | 15.8 s | 3.3 s |
+
+So with half the cores that it needs, the run still fails, by timeouts. Replicas were then found slow by turns, which moves users' logins, and bcrypt took 12% of their time. Finding a token's user took 16%.
