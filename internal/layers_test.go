@@ -25,7 +25,7 @@ var layers = []string{
 	"lab sim local",
 	"node",
 	"console metrics ports heap logqueue cpuquota runrecord forward",
-	"survey salvage",
+	"survey salvage etcdexport",
 	"relay client checker budget",
 	"feeds renewals",
 	"replica etcdapi native peer login secure",

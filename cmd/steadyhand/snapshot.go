@@ -26,10 +26,10 @@ const saveStall = 10 * time.Second
 
 func init() {
 	cmd := &cobra.Command{
-		Use: "snapshot", Short: "Save, salvage, verify and restore backups, or import one of etcd's",
+		Use: "snapshot", Short: "Save, salvage, verify and restore backups, or convert them from and to etcd's",
 		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand(), salvageCommand(nil))
+	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand(), exportCommand(), salvageCommand(nil))
 	root.AddCommand(cmd)
 }
 

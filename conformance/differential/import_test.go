@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -38,8 +40,17 @@ func importEtcd(t *testing.T, path string) []string {
 	return localtest.Found(t, 3, func(int) []string { return []string{"snapshot", "import", path} }).Endpoints()
 }
 
-// An etcd is given a random history. The cluster imported from it must then pass for it: at
-// every revision, in a watch's replay, and through further requests.
+// exportToEtcd starts an etcd from a backup of a Steadyhand cluster.
+func exportToEtcd(t *testing.T, cli *clientv3.Client) []string {
+	path := filepath.Join(t.TempDir(), "exported.db")
+	if out, err := exec.Command(localtest.Binary(t), "snapshot", "export", saveEtcd(t, cli), path).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return target.Etcd(t, target.Options{Snapshot: path})
+}
+
+// An etcd is given a random history. The cluster imported from it must then pass for it: at every revision,
+// in a watch's replay, and through further requests. Then an etcd that is exported from that cluster must pass for the cluster.
 func TestAnImportedClusterPassesForItsEtcd(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, plainGRPC)
@@ -52,24 +63,29 @@ func TestAnImportedClusterPassesForItsEtcd(t *testing.T) {
 		}
 		p.compareWatches()
 	}
+	etcd := []string{strings.TrimPrefix(p.etcd.raw.conns[0].Target(), "passthrough:///")}
+	goOnWith := func(imported, etcd []string) {
+		p.steady = newSide(t, "the import", plainGRPC, imported)
+		p.etcd = newSide(t, "etcd", plainGRPC, etcd)
+		for rev := max(g.compacted-1, 0); rev <= p.revision+1; rev++ {
+			p.do(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: rev})
+		}
+		for _, lease := range p.do(&pb.LeaseLeasesRequest{}).(*pb.LeaseLeasesResponse).Leases {
+			p.do(&pb.LeaseTimeToLiveRequest{ID: lease.ID, Keys: true})
+		}
+		replay := everything()
+		replay.StartRevision = g.compacted + 1
+		p.createWatch(replay)
+		p.compareWatches()
+		run()
+	}
 	run()
 	p.do(&pb.LeaseGrantRequest{ID: 4242, TTL: 5000})
 	p.do(&pb.PutRequest{Key: []byte("leased"), Lease: 4242})
 
-	etcd := []string{strings.TrimPrefix(p.etcd.raw.conns[0].Target(), "passthrough:///")}
-	p.steady = newSide(t, "the import", plainGRPC, importEtcd(t, saveEtcd(t, target.Stock.Connect(t, etcd))))
-	p.etcd = newSide(t, "etcd", plainGRPC, etcd)
-	for rev := max(g.compacted-1, 0); rev <= p.revision+1; rev++ {
-		p.do(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: rev})
-	}
-	for _, lease := range p.do(&pb.LeaseLeasesRequest{}).(*pb.LeaseLeasesResponse).Leases {
-		p.do(&pb.LeaseTimeToLiveRequest{ID: lease.ID, Keys: true})
-	}
-	replay := everything()
-	replay.StartRevision = g.compacted + 1
-	p.createWatch(replay)
-	p.compareWatches()
-	run()
+	imported := importEtcd(t, saveEtcd(t, target.Stock.Connect(t, etcd)))
+	goOnWith(imported, etcd)
+	goOnWith(imported, exportToEtcd(t, target.Stock.Connect(t, imported)))
 }
 
 func TestAnImportKeepsUsersAndRefusesDamage(t *testing.T) {
@@ -126,6 +142,13 @@ func TestAnImportKeepsUsersAndRefusesDamage(t *testing.T) {
 		if err := try(target.Stock.Connect(t, imported)); err == nil || !strings.Contains(err.Error(), "user name is empty") {
 			t.Errorf("a stranger tried to %s: %v", what, err)
 		}
+	}
+
+	exported := exportToEtcd(t, root)
+	must(as("reader", exported).Get(ctx, "open/key"))
+	must(as("root", exported).Put(ctx, "closed", ""))
+	if _, err := as("reader", exported).Get(ctx, "closed"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("back on etcd, the reader tried to read elsewhere: %v", err)
 	}
 
 	content, err := os.ReadFile(path)

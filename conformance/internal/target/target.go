@@ -7,6 +7,7 @@ import (
 	"flag"
 	"net"
 	"net/url"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +36,8 @@ type Options struct {
 	Gateway bool
 	// CheapPasswords sets the lowest bcrypt cost.
 	CheapPasswords bool
+	// Snapshot is a file for etcdutl to restore, before etcd starts.
+	Snapshot string
 }
 
 // Steadyhand starts a new three-replica cluster and returns its endpoints.
@@ -69,6 +72,12 @@ func Etcd(t *testing.T, opts Options) []string {
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
 	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
 	cfg.EnableGRPCGateway = opts.Gateway
+	if opts.Snapshot != "" {
+		restore := exec.Command(tool(t, "go.etcd.io/etcd/etcdutl/v3"), "snapshot", "restore", opts.Snapshot, "--data-dir", cfg.Dir)
+		if out, err := restore.CombinedOutput(); err != nil {
+			t.Fatalf("etcdutl: %v\n%s", err, out)
+		}
+	}
 	server, err := startEtcd(t, cfg)
 	if err != nil {
 		t.Fatal(err)

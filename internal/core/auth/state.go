@@ -266,6 +266,20 @@ func Decode(data []byte) (*State, error) {
 	return s, nil
 }
 
+// Export is the converse of Import. What it returns must not be modified.
+func (s *State) Export() (users []*authpb.User, roles []*authpb.Role) {
+	if s == nil {
+		return nil, nil
+	}
+	for _, u := range s.users.Values() {
+		users = append(users, u.record)
+	}
+	for _, r := range s.roles.Values() {
+		roles = append(roles, r.record)
+	}
+	return users, roles
+}
+
 // Import returns a state with etcd's users and roles, which it keeps. Their passwords go on
 // working. The revision is etcd's auth revision.
 func Import(enabled bool, revision uint64, users []*authpb.User, roles []*authpb.Role) *State {

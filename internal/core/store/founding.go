@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
-// This file prepares the state from which a new cluster starts. None of it may be used on the
+// This file prepares the state from which a new cluster starts, of Steadyhand or of etcd. None of it may be used on the
 // store of a running replica.
 
 const (
@@ -38,8 +39,7 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 	}
 	if kv.ModRevision > s.rev && s.HistoryBytes() > s.historyLimit {
 		s.trim(int(s.nextSeq - s.historySeq))
-		for s.Tidy(prefetch.Window) {
-		}
+		s.TidyAll()
 	}
 	e := s.find(kv.Key)
 	if e == 0 {
@@ -62,6 +62,24 @@ func (s *Store) LoadLease(id, ttl int64) error {
 	return nil
 }
 
+// LeaseTTLs yields each lease's ID and granted seconds, in no particular order.
+func (s *Store) LeaseTTLs() iter.Seq2[int64, int64] {
+	return func(yield func(id, ttl int64) bool) {
+		leases := s.leases.Snapshot()
+		for i := range leases.Len() {
+			if l := leases.At(i); !yield(l.ID, l.TTL) {
+				return
+			}
+		}
+	}
+}
+
+// TidyAll leaves Tidy nothing to do.
+func (s *Store) TidyAll() {
+	for s.Tidy(prefetch.Window) {
+	}
+}
+
 // CompactAt makes rev the oldest revision that can be read or watched, and the present one if
 // the store has not got so far.
 func (s *Store) CompactAt(rev int64) error {
@@ -73,8 +91,7 @@ func (s *Store) CompactAt(rev int64) error {
 	}
 	s.rev = max(s.rev, rev)
 	err := s.compact(rev)
-	for s.Tidy(prefetch.Window) {
-	}
+	s.TidyAll()
 	return err
 }
 
