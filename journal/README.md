@@ -11,6 +11,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
 - [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
 - [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
+- [export-to-etcd](export-to-etcd.md): writing a backup as a snapshot of etcd.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
