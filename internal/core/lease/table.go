@@ -15,7 +15,7 @@ const (
 	leadMillis = 1500
 	// ordered is the bucket of a lease that has left the wheel for the queue.
 	ordered = -1
-	// expiring is that of one which has left the queue too, during Expiring.
+	// expiring is that of one which is in neither, while Expiring or ExpiringOf yields it.
 	expiring = -2
 )
 

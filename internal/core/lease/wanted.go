@@ -35,7 +35,13 @@ func (t *Table) Backlogged() bool { return t.wanted.backlog }
 func (t *Table) ExpiringOf(ids []int64, by int64) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
 		for _, id := range ids[:min(len(ids), MaxWanted)] {
-			if t.hadRunOut(id, by) && !yield(id) {
+			if !t.hadRunOut(id, by) {
+				continue
+			}
+			slot := t.slots.Get(id)
+			t.unfile(slot)
+			t.records.at(slot).bucket = expiring
+			if !yield(id) {
 				return
 			}
 		}

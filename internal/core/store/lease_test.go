@@ -230,3 +230,33 @@ func TestACopyKnowsHowLongALeaseHasBeenReprieved(t *testing.T) {
 		t.Errorf("it ended at %d, want %d", s.Clock(), want)
 	}
 }
+
+// A replica that replays its log, or is busy, applies ticks without sifting between them.
+func TestReprievingAWantedLeaseHarmsNoOther(t *testing.T) {
+	const bystander, lock, relay = 1, 2, 7
+	for silentTicks := 1; silentTicks < 6; silentTicks++ {
+		idle, busy := newStore(t), newStore(t)
+		both := func(e *wire.Entry) {
+			apply(idle, e)
+			idle.SiftLeases(unlimited)
+			apply(busy, e)
+			if idle.Hash() != busy.Hash() || !busy.leases.Has(bystander) {
+				t.Fatalf("after %d ticks of silence, at %d ms, one replica has %d leases and the other %d", silentTicks, busy.Clock(), idle.Leases(), busy.Leases())
+			}
+		}
+		both(entryOf(command(&pb.LeaseGrantRequest{ID: bystander, TTL: 1000})))
+		both(entryOf(command(&pb.LeaseGrantRequest{ID: lock, TTL: 2})))
+		set := &wire.Renewals{Leases: []int64{lock}, Sessions: []uint64{relay}, Sequences: []uint64{1}}
+		both(&wire.Entry{Batches: []*wire.Batch{{Renewals: []*wire.Renewals{set}}}})
+		for silentUntil := int64(2000 + lease.SlackMillis + 100*silentTicks); busy.Clock() < 10_000; {
+			tick := &wire.Tick{FromMs: busy.Clock(), ElapsedMs: 100, WantedLeases: []int64{lock}}
+			if busy.Clock() < silentUntil {
+				tick.SilentRelays = []uint64{relay}
+			}
+			both(&wire.Entry{Tick: tick})
+		}
+		if busy.Leases() != 1 {
+			t.Errorf("%d leases are left", busy.Leases())
+		}
+	}
+}
