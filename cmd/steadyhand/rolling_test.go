@@ -154,6 +154,7 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 	awaitStatus(t, c, 0, "(cluster version 1): r2, r3.", "(cluster versions 1 to 2): r1.", "at version 1.\n")
 	roll(newer, 1, 2)
 	requireFormat(false)
+	(&oldCluster{Cluster: c, t: t, cli: connect(t, c.Endpoints()...)}).fillUntilCheckpoint() // for the older program to start from
 	roll(older, 2, 1, 0)
 	roll(newer, 0, 1, 2)
 	awaitStatus(t, c, 0, "at version 1. Every member can run a newer one")

@@ -42,6 +42,8 @@ func (r *roster) finalize(ctx context.Context, _ []string) error {
 	switch {
 	case status.Code(err) == codes.FailedPrecondition:
 		return errors.New(strings.TrimPrefix(status.Convert(err).Message(), "steadyhand: "))
+	case status.Code(err) == codes.Unimplemented:
+		return errors.New("the endpoint runs a program from before cluster versions: see docs/upgrades.md")
 	case err != nil:
 		return fmt.Errorf("finalizing: %w", err)
 	case moved.From == moved.To:

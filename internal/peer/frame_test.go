@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -84,4 +85,18 @@ func FuzzConnection(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAGreetingNeedsARangeThatOverlaps(t *testing.T) {
+	for offered, accepted := range map[version.Range]bool{
+		{}: false,
+		{Oldest: version.Oldest, Newest: version.Oldest}:         true,
+		{Oldest: version.Newest, Newest: version.Newest + 1}:     true,
+		{Oldest: version.Newest + 1, Newest: version.Newest + 2}: false,
+	} {
+		greeting := appendFrame([]byte(preface), &wire.Hello{OldestVersion: offered.Oldest, NewestVersion: offered.Newest})
+		if _, err := readHello(bufio.NewReader(bytes.NewReader(greeting))); (err == nil) != accepted || IsOtherVersion(err) == accepted {
+			t.Errorf("%v: %v", offered, err)
+		}
+	}
 }
