@@ -71,7 +71,6 @@ func (r *Replica) TakeResults(results state.Results, now time.Duration) {
 
 func (r *Replica) takeResults(results state.Results) {
 	r.handoff.took(&results)
-	r.meetVersion(results.Summary.ClusterVersion)
 	r.takeApplied(results.Applied)
 	for _, job := range results.Jobs {
 		r.takeJob(job)
