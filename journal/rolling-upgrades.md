@@ -39,10 +39,13 @@ Renewals touch neither. A holder ends with its lease; a tool that names the hold
 
 `TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand` rolls three replicas and two relays, under three checked loads of 400 commands a second: this module's client
 direct and through the relays, and etcd's direct. The old program starts from the new one's checkpoints, and verifies each replica's backup before the finalize and refuses it after.
-No command failed in any of twelve runs. The lab's load still cuts short some of its own calls and resends them under their identity, which is what its `Retries` counts.
+No command failed in any of ten runs, of 10 to 20 s each once both programs were built. The lab's load still cuts short some of its own calls and resends them under their identity, which is what its `Retries` counts.
 
 CI may have no history, so the older program is this source with `-tags previous`. The newest version is then a smaller constant, and the compiler drops the code behind the gates.
 A flag or a linker variable would have left that code in, one mistake away from running.
+
+With the race detector it took 83 s on a busy machine, half of that to build. Building only the older program without the detector failed, twice: the newer one then applies
+four times as slowly, and rightly keeps a verdict.
 
 That proves the mechanism, and this one gate. **It cannot show a change that has no gate,** since both programs have it. Nor does it show an older client library, or a relay whose protocol differs,
 and version 2 has no new message between peers. Hence `-previous-program`, for a run against the last release.

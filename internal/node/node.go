@@ -274,13 +274,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
 	others.Go(func() { n.keepEndorsements(running) })
 	others.Go(func() { n.runBackups(running) })
-	others.Go(func() {
-		ports.Accept(running, peerListeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {
-			if conn := ports.Handshake(running, l, socket); conn != nil {
-				n.servePeer(running, conn)
-			}
-		})
-	})
+	others.Go(func() { n.acceptPeers(running, peerListeners) })
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
 	// A replica that is stopping takes no writes, so those who wait for locks leave first.
 	serving, stopServing := context.WithCancel(context.Background())
@@ -293,6 +287,14 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	})()
 	go n.stateRunner.run(n.replica.StateLoop(), culprit) // The loop stops it.
 	return keeper.afterLoop(n.loop(serving))
+}
+
+func (n *node) acceptPeers(ctx context.Context, listeners []net.Listener) {
+	ports.Accept(ctx, listeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {
+		if conn := ports.Handshake(ctx, l, socket); conn != nil {
+			n.servePeer(ctx, conn)
+		}
+	})
 }
 
 func freshRand() *rand.Rand {
