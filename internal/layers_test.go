@@ -35,7 +35,7 @@ var layers = []string{
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
-	"service wire vfs queue idle pace admission background",
+	"service wire vfs queue rawtcp idle pace admission background",
 	"routing idmap",
 	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
@@ -44,7 +44,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
-	"poll":    "queue",
+	"poll":    "queue rawtcp",
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2",
 	"h2":      "api service queue poll share",

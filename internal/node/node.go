@@ -154,7 +154,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
 		n.logins.Close()
 	}
-	if n.clientListeners, err = ports.Listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients); err == nil {
+	if n.clientListeners, err = ports.ListenForClients(cfg.ListenClientURLs, n.keys.clients); err == nil {
 		n.peerListeners, err = ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
 	}
 	if err != nil {

@@ -34,7 +34,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	}
 	keys.peers = upstream.TLS
 	defer keys.watch()()
-	listeners, err := ports.Listen("--listen-client-urls", cfg.ListenClientURLs, keys.clients)
+	listeners, err := ports.ListenForClients(cfg.ListenClientURLs, keys.clients)
 	defer ports.CloseAll(listeners)
 	if err != nil {
 		return err

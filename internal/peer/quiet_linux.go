@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 // quietBytes is the most that one quiet call moves, since a collection must wait for it.
@@ -36,7 +36,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 	var n int
 	var errno syscall.Errno
 	err := s.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = poll.Transfer(unix.SYS_RECVFROM, fd, p, 0)
+		n, errno = rawtcp.Transfer(unix.SYS_RECVFROM, fd, p, 0)
 		return errno != unix.EAGAIN
 	})
 	switch {
@@ -54,7 +54,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 func (s quietSocket) Write(p []byte) (n int, err error) {
 	if len(p) <= quietBytes {
 		err = s.raw.Write(func(fd uintptr) (done bool) {
-			n, _ = poll.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+			n, _ = rawtcp.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 			return true
 		})
 	}

@@ -87,7 +87,7 @@ func newConn(s *Server, socket Socket) *conn {
 	c.raw = poll.NewSocket(c.plain)
 	c.servedAt = time.Now()
 	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))
-	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
+	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr()})
 	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface
 	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable

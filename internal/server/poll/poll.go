@@ -5,10 +5,11 @@
 package poll
 
 import (
-	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 // A socket is established once it is read again so long after its first read.
@@ -26,7 +27,7 @@ func Closing() bool {
 
 // A Socket is a TCP connection that can be used without blocking.
 type Socket struct {
-	*net.TCPConn
+	rawtcp.Conn
 	control syscall.RawConn
 	fd      int32
 

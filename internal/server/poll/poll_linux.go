@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 const (
@@ -261,7 +263,7 @@ type reader struct {
 
 func newReader() *reader {
 	r := &reader{buffer: make([]byte, readBytes)}
-	r.attempt = func(fd uintptr) { r.n, r.errno = Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
+	r.attempt = func(fd uintptr) { r.n, r.errno = rawtcp.Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
 	return r
 }
 
@@ -283,12 +285,12 @@ func (r *reader) read(s *Socket) (data []byte, ok bool) {
 
 // NewSocket returns nil unless conn is plain TCP.
 func NewSocket(conn net.Conn) *Socket {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := rawtcp.As(conn)
 	if !ok {
 		return nil
 	}
 	control, err := tcp.SyscallConn()
-	s := &Socket{TCPConn: tcp, control: control}
+	s := &Socket{Conn: tcp, control: control}
 	if err != nil || control.Control(func(fd uintptr) { s.fd = int32(fd) }) != nil {
 		return nil
 	}
@@ -298,19 +300,9 @@ func NewSocket(conn net.Conn) *Socket {
 // TryWrite returns how much of p the socket took at once. Errors are left for an ordinary write to find.
 func (s *Socket) TryWrite(p []byte) (n int) {
 	if s != nil && len(p) > 0 {
-		_ = s.control.Control(func(fd uintptr) { n, _ = Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
+		_ = s.control.Control(func(fd uintptr) { n, _ = rawtcp.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
 	}
 	return n
-}
-
-// Transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
-// this thread's processor to another thread in the middle of many such calls.
-func Transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
 }
 
 // giveWay is told how many writes of a run have been made, and now and then lets other threads have

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/secure"
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 // GreetingTimeout is how long a new connection has for its handshake, and again to show which protocol it speaks.
@@ -46,9 +47,20 @@ func CheckClientURL(rawURL string) error {
 }
 
 // Listen opens the URLs that were given with flag. Even after an error, what it returns must be closed.
-func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.Listener, err error) {
+func Listen(flag string, urls []string, keys *secure.Keys) ([]net.Listener, error) {
+	return listenAll(flag, urls, keys, func(address string) (net.Listener, error) { return net.Listen("tcp", address) })
+}
+
+// ListenForClients is Listen for the ports of AcceptClients.
+func ListenForClients(urls []string, keys *secure.Keys) ([]net.Listener, error) {
+	return listenAll("--listen-client-urls", urls, keys, rawtcp.Listen)
+}
+
+type listenFunc func(address string) (net.Listener, error)
+
+func listenAll(flag string, urls []string, keys *secure.Keys, listenTCP listenFunc) (listeners []net.Listener, err error) {
 	for _, u := range urls {
-		l, err := listen(u)
+		l, err := listen(u, listenTCP)
 		if err != nil {
 			return listeners, fmt.Errorf("%s: %w", flag, err)
 		}
@@ -63,7 +75,7 @@ func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.List
 	return listeners, nil
 }
 
-func listen(rawURL string) (net.Listener, error) {
+func listen(rawURL string, listenTCP listenFunc) (net.Listener, error) {
 	if path, ok := socketPath(rawURL); ok {
 		return listenUnix(path)
 	}
@@ -71,7 +83,7 @@ func listen(rawURL string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return net.Listen("tcp", address)
+	return listenTCP(address)
 }
 
 // CloseAll closes listeners.

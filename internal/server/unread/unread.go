@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 const (
@@ -55,7 +56,7 @@ func (m mark) passed() bool {
 
 // Add has a connection watched until it is closed. A nil Gauge watches none.
 func (g *Gauge) Add(conn net.Conn) {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := rawtcp.As(conn)
 	if g == nil || !ok {
 		return
 	}
