@@ -36,7 +36,7 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue rawtcp idle pace admission background",
-	"routing idmap",
+	"routing epoll idmap",
 	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
 
@@ -44,7 +44,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
-	"poll":    "queue rawtcp",
+	"poll":    "queue rawtcp epoll",
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2",
 	"h2":      "api service queue poll share",

@@ -3,15 +3,14 @@ package poll
 import (
 	"cmp"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrystone/steadyhand/internal/server/epoll"
 	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
@@ -21,8 +20,6 @@ const (
 	// A poller that takes slowRound over one system call's sockets may read less, down to leastReadBytes.
 	slowRound      = 200 * time.Millisecond
 	leastReadBytes = 1 << 10
-	// maxReady is how many sockets one system call can report.
-	maxReady = 128
 	// othersTurn is how many sockets that are not established may be read in any round.
 	othersTurn = 8
 
@@ -38,8 +35,7 @@ const (
 //   - Those have as many reads as the established ones, if they want them.
 type Poller[C any] struct {
 	receive  func(C, Input)
-	file     *os.File // the epoll instance, on which the runtime's own poller waits
-	control  syscall.RawConn
+	sockets *epoll.Set
 	closed   atomic.Bool
 	elastic  atomic.Bool
 	epoch    time.Time
@@ -59,14 +55,11 @@ type entry[C any] struct {
 // New returns a poller that passes what it reads to receive, which must not block. It returns nil
 // if the system has no room for one.
 func New[C any](receive func(C, Input)) *Poller[C] {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	sockets, err := epoll.New()
 	if err != nil {
 		return nil
 	}
-	_ = unix.SetNonblock(fd, true)
-	p := &Poller[C]{receive: receive, epoch: time.Now(), file: os.NewFile(uintptr(fd), "epoll"), entries: map[int32]entry[C]{}}
-	p.control, _ = p.file.SyscallConn() // It fails only for a nil file.
-	return p
+	return &Poller[C]{receive: receive, epoch: time.Now(), sockets: sockets, entries: map[int32]entry[C]{}}
 }
 
 // ReadLessWhenSlow has a poller that is short of processor time take less from each socket, so that one with little
@@ -84,7 +77,7 @@ func (p *Poller[C]) Add(s *Socket, conn C) (ok bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ok = p.change(unix.EPOLL_CTL_ADD, s, readable); ok {
+	if ok = p.sockets.Add(s.fd, readable) == nil; ok {
 		p.entries[s.fd] = entry[C]{socket: s, conn: conn}
 	}
 	return ok
@@ -98,7 +91,7 @@ func (p *Poller[C]) Remove(s *Socket) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.change(unix.EPOLL_CTL_DEL, s, 0)
+	p.sockets.Remove(s.fd)
 	delete(p.entries, s.fd)
 }
 
@@ -109,7 +102,7 @@ func (p *Poller[C]) Mute(s *Socket, muted bool) {
 	}
 }
 
-// update changes a socket's entry, if it has one, and what epoll reports of it. That allocates nothing in the kernel, and cannot fail.
+// update changes a socket's entry, if it has one, and what epoll reports of it.
 func (p *Poller[C]) update(s *Socket, change func(*entry[C])) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -121,19 +114,12 @@ func (p *Poller[C]) update(s *Socket, change func(*entry[C])) {
 	p.entries[s.fd] = e
 	switch {
 	case e.deferred:
-		p.change(unix.EPOLL_CTL_MOD, s, unix.EPOLLONESHOT) // A failure is always reported, but then only once.
+		p.sockets.Change(s.fd, unix.EPOLLONESHOT) // A failure is always reported, but then only once.
 	case e.muted:
-		p.change(unix.EPOLL_CTL_MOD, s, 0)
+		p.sockets.Change(s.fd, 0)
 	default:
-		p.change(unix.EPOLL_CTL_MOD, s, readable)
+		p.sockets.Change(s.fd, readable)
 	}
-}
-
-func (p *Poller[C]) change(op int, s *Socket, events uint32) (ok bool) {
-	_ = p.control.Control(func(epoll uintptr) {
-		ok = unix.EpollCtl(int(epoll), op, int(s.fd), &unix.EpollEvent{Events: events, Fd: s.fd}) == nil
-	})
-	return ok
 }
 
 // Run reads until Close.
@@ -141,23 +127,17 @@ func (p *Poller[C]) Run() {
 	if p == nil {
 		return
 	}
-	events, r := make([]unix.EpollEvent, maxReady), newReader()
-	_ = p.control.Read(func(epoll uintptr) (done bool) {
-		for !p.closed.Load() {
-			n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-			if errno == unix.EINTR {
-				continue
-			} else if errno != 0 || int(n)+len(p.deferred) == 0 {
-				return false
-			}
-			began := time.Now()
-			if p.serve(events[:n], r); p.elastic.Load() {
-				r.resize(time.Since(began))
-			} else {
-				r.buffer = r.buffer[:readBytes]
-			}
+	r := newReader()
+	p.sockets.Run(func(events []unix.EpollEvent) (more bool) {
+		began := time.Now()
+		r.filled = false
+		p.serve(events, r)
+		if p.elastic.Load() {
+			r.resize(time.Since(began))
+		} else {
+			r.buffer = r.buffer[:readBytes]
 		}
-		return true
+		return r.filled || len(p.deferred) > 0
 	})
 	for len(p.deferred) > 0 {
 		p.takeDeferred()
@@ -165,7 +145,7 @@ func (p *Poller[C]) Run() {
 }
 
 func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
-	var ready [maxReady]entry[C]
+	var ready [epoll.MaxReady]entry[C]
 	p.mu.Lock()
 	for i, event := range events {
 		ready[i] = p.entries[event.Fd]
@@ -249,7 +229,7 @@ func (p *Poller[C]) isDeferred(s *Socket) bool {
 // Close waits until the poller has stopped reading. It may be called many times.
 func (p *Poller[C]) Close() {
 	if p != nil && !p.closed.Swap(true) {
-		_ = p.file.Close()
+		p.sockets.Close()
 	}
 }
 
@@ -259,6 +239,7 @@ type reader struct {
 	attempt         func(fd uintptr) // made once, since a closure for each read would be allocated
 	n               int
 	errno           syscall.Errno
+	filled bool // the buffer, in this round, so that a socket may have more
 }
 
 func newReader() *reader {
@@ -280,6 +261,7 @@ func (r *reader) resize(took time.Duration) {
 func (r *reader) read(s *Socket) (data []byte, ok bool) {
 	r.n, r.errno = 0, 0
 	_ = s.control.Control(r.attempt) // A closed socket reads as ended.
+	r.filled = r.filled || r.n == len(r.buffer)
 	return r.buffer[:r.n], r.errno != unix.EAGAIN && r.errno != unix.EINTR
 }
 

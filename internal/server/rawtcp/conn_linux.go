@@ -17,7 +17,7 @@ import (
 // epoch makes a deadline a number on the monotonic clock.
 var epoch = time.Now()
 
-// A conn is an accepted socket.
+// A conn is an accepted socket, or its listener's own.
 //
 // Invariants:
 //   - The descriptor is used only under a read lock, and not once it is closed, so never after another socket has its number.

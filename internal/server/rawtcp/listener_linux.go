@@ -1,12 +1,14 @@
 package rawtcp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"os"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,11 +22,20 @@ var options = []struct{ level, name, value int }{
 	{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 9},
 }
 
+// A listener that has accepted crowdConns within one gatherTime lets the next ones gather for as long, and is not woken for each.
+const (
+	crowdConns = 2
+	gatherTime = 2 * time.Millisecond
+)
+
 type listener struct {
-	file    *os.File // unlike its connections, it is the runtime's
-	control syscall.RawConn
+	socket  conn
 	address net.Addr
 	waits   *waits
+
+	// Those of the Accept that has its turn.
+	periodEnds time.Time
+	accepted   int // in that period
 }
 
 // Listen is net.Listen for TCP.
@@ -37,17 +48,24 @@ func Listen(address string) (net.Listener, error) {
 	}
 	defer bound.Close()
 	l := &listener{address: bound.Addr()}
-	l.file, err = bound.(*net.TCPListener).File()
+	l.socket.listener = l
+	l.waits, err = newWaits()
 	if err != nil {
 		return nil, err
 	}
-	l.control, _ = l.file.SyscallConn() // It fails only for a nil file.
-	l.waits, err = newWaits()
+	l.socket.fd, err = duplicate(bound.(*net.TCPListener))
 	if err != nil {
-		l.file.Close()
+		l.waits.release()
 		return nil, err
 	}
 	return l, nil
+}
+
+func duplicate(open *net.TCPListener) (_ int32, err error) {
+	var second int
+	control, _ := open.SyscallConn()
+	_ = control.Control(func(first uintptr) { second, err = unix.FcntlInt(first, unix.F_DUPFD_CLOEXEC, 0) })
+	return int32(second), os.NewSyscallError("fcntl", err)
 }
 
 func setOptions(_, _ string, socket syscall.RawConn) error {
@@ -62,28 +80,50 @@ func setOptions(_, _ string, socket syscall.RawConn) error {
 
 func (l *listener) Accept() (net.Conn, error) {
 	var accepted *conn
-	var err error
-	closed := l.control.Read(func(fd uintptr) (done bool) {
-		accepted, err = l.accept(int(fd))
-		return !errors.Is(err, unix.EAGAIN)
-	})
-	if closed != nil {
-		err = net.ErrClosed
-	}
-	if err != nil {
-		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.address, Err: err}
+	var refused error
+	for accepted == nil {
+		err := l.socket.insist(&l.socket.reads, l.waits.readers, func(fd uintptr) (done bool) {
+			accepted, refused = l.accept(int(fd))
+			return accepted != nil || refused != nil || l.endCrowd()
+		})
+		if err = cmp.Or(err, refused); err != nil {
+			return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.address, Err: err}
+		}
+		if accepted == nil {
+			time.Sleep(gatherTime)
+		}
 	}
 	return accepted, nil
 }
 
-// accept runs while the listener cannot be closed, and so still holds its waits.
+func (l *listener) count() {
+	if now := time.Now(); now.After(l.periodEnds) {
+		l.periodEnds = now.Add(gatherTime)
+		l.accepted = 0
+	}
+	l.accepted++
+}
+
+// endCrowd reports whether the connections that have just been accepted were one, and begins to count again if so.
+func (l *listener) endCrowd() bool {
+	if l.accepted < crowdConns {
+		return false
+	}
+	l.accepted = 0
+	return true
+}
+
+// accept returns nil if nobody is waiting. It runs while the listener cannot be closed, and so still holds its waits.
 func (l *listener) accept(listening int) (*conn, error) {
 	for {
 		fd, remote, err := syscall.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 		switch {
 		case err == nil:
+			l.count()
 			l.waits.hold()
 			return &conn{listener: l, fd: int32(fd), remote: addressOf(remote)}, nil
+		case errors.Is(err, unix.EAGAIN):
+			return nil, nil
 		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ECONNABORTED):
 			return nil, err
 		}
@@ -91,13 +131,7 @@ func (l *listener) accept(listening int) (*conn, error) {
 }
 
 // Close leaves the connections open.
-func (l *listener) Close() error {
-	if l.file.Close() != nil {
-		return &net.OpError{Op: "close", Net: "tcp", Addr: l.address, Err: net.ErrClosed}
-	}
-	l.waits.release()
-	return nil
-}
+func (l *listener) Close() error { return l.socket.Close() }
 
 func (l *listener) Addr() net.Addr { return l.address }
 

@@ -94,12 +94,15 @@ func TestTheLastToCloseFreesWhatTheyShared(t *testing.T) {
 	if _, err := l.Accept(); !errors.Is(err, net.ErrClosed) || !errors.Is(l.Close(), net.ErrClosed) {
 		t.Errorf("a closed listener says %v", err)
 	}
-	if _, err := l.waits.readers.file.Stat(); err != nil {
+	var pipe [2]int
+	_ = unix.Pipe(pipe[:])
+	defer func() { _, _ = unix.Close(pipe[0]), unix.Close(pipe[1]) }()
+	if err := l.waits.readers.add(int32(pipe[0]), nil); err != nil {
 		t.Fatalf("while a connection is open: %v", err)
 	}
 	accepted.Close()
 	for _, set := range []*waitSet{l.waits.readers, l.waits.writers} {
-		if _, err := set.file.Stat(); !errors.Is(err, os.ErrClosed) {
+		if err := set.add(int32(pipe[1]), nil); !errors.Is(err, unix.EBADF) {
 			t.Errorf("afterwards: %v", err)
 		}
 	}

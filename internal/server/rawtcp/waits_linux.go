@@ -1,11 +1,12 @@
 package rawtcp
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/server/epoll"
 )
 
 // waits serves the blocked calls of one listener's connections. It lasts until that and all of those are closed.
@@ -43,8 +44,7 @@ func (w *waits) release() {
 // A signal may come for no reason.
 type waitSet struct {
 	events uint32
-	epoll  int
-	file   *os.File // the same, for the runtime's poller to wait on
+	sockets *epoll.Set
 
 	mu      sync.Mutex
 	waiting map[int32]signal // by descriptor
@@ -61,13 +61,12 @@ func (s signal) raise() {
 }
 
 func newWaitSet(events uint32) (*waitSet, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	sockets, err := epoll.New()
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		return nil, err
 	}
-	_ = unix.SetNonblock(epoll, true)
-	w := &waitSet{events: events, epoll: epoll, file: os.NewFile(uintptr(epoll), "epoll"), waiting: map[int32]signal{}}
-	go w.run()
+	w := &waitSet{events: events, sockets: sockets, waiting: map[int32]signal{}}
+	go sockets.Run(w.raise)
 	return w, nil
 }
 
@@ -76,38 +75,24 @@ func (w *waitSet) add(fd int32, s signal) error {
 	w.mu.Lock()
 	w.waiting[fd] = s
 	w.mu.Unlock()
-	event := unix.EpollEvent{Events: w.events | unix.EPOLLONESHOT, Fd: fd}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, int(fd), &event))
+	return w.sockets.Add(fd, w.events|unix.EPOLLONESHOT)
 }
 
 // remove undoes add, while the socket is still open.
 func (w *waitSet) remove(fd int32) {
-	_ = unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, int(fd), nil)
+	w.sockets.Remove(fd)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.waiting, fd)
 }
 
-func (w *waitSet) run() {
-	events := make([]unix.EpollEvent, 128)
-	control, _ := w.file.SyscallConn() // It fails only for a nil file.
-	_ = control.Read(func(epoll uintptr) (done bool) {
-		for {
-			n, _ := unix.EpollWait(int(epoll), events, 0) // With no timeout it is never interrupted.
-			w.raise(events[:max(n, 0)])
-			if n < len(events) {
-				return false
-			}
-		}
-	})
-}
-
-func (w *waitSet) raise(events []unix.EpollEvent) {
+func (w *waitSet) raise(events []unix.EpollEvent) (more bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, event := range events {
 		w.waiting[event.Fd].raise()
 	}
+	return false
 }
 
-func (w *waitSet) close() { _ = w.file.Close() }
+func (w *waitSet) close() { w.sockets.Close() }
