@@ -3,12 +3,8 @@
 package peer
 
 import (
-	"io"
-	"net"
 	"syscall"
 )
-
-func quieten(conn net.Conn, _ syscall.RawConn) io.ReadWriter { return conn }
 
 func TuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/relay/feeds"
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -172,6 +173,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
 		l.socket.Store(&raw)
 	}
+	socket = rawtcp.Quieten(socket)
 	conn := socket
 	if keys := l.voter.keys; keys != nil {
 		conn, err = keys.Dial(ctx, socket, l.voter.address)
@@ -260,7 +262,7 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 
 // writeBatches writes a large batch in pieces, so that it is seen to move.
 func (l *link) writeBatches(conn net.Conn, batches net.Buffers) error {
-	if !slices.ContainsFunc(batches, func(batch []byte) bool { return len(batch) > largeBytes }) {
+	if len(batches) > 1 && !slices.ContainsFunc(batches, func(batch []byte) bool { return len(batch) > largeBytes }) {
 		n, err := batches.WriteTo(conn)
 		l.written.Add(n)
 		return err

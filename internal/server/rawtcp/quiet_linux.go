@@ -1,4 +1,4 @@
-package peer
+package rawtcp
 
 import (
 	"io"
@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
 
 // quietBytes is the most that one quiet call moves, since a collection must wait for it.
@@ -21,12 +19,14 @@ type quietSocket struct {
 	raw syscall.RawConn
 }
 
-// quieten returns the cheapest way to use conn.
-func quieten(conn net.Conn, raw syscall.RawConn) io.ReadWriter {
-	if tcp, ok := conn.(*net.TCPConn); ok && raw != nil {
-		return quietSocket{tcp, raw}
+// Quieten returns the cheapest way to use a connection of package net's.
+func Quieten(c net.Conn) net.Conn {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return c
 	}
-	return conn
+	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
+	return quietSocket{tcp, raw}
 }
 
 func (s quietSocket) Read(p []byte) (int, error) {
@@ -36,7 +36,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 	var n int
 	var errno syscall.Errno
 	err := s.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = rawtcp.Transfer(unix.SYS_RECVFROM, fd, p, 0)
+		n, errno = Transfer(unix.SYS_RECVFROM, fd, p, 0)
 		return errno != unix.EAGAIN
 	})
 	switch {
@@ -54,7 +54,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 func (s quietSocket) Write(p []byte) (n int, err error) {
 	if len(p) <= quietBytes {
 		err = s.raw.Write(func(fd uintptr) (done bool) {
-			n, _ = rawtcp.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+			n, _ = Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 			return true
 		})
 	}
