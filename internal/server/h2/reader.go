@@ -97,6 +97,9 @@ func (c *conn) receive(data []byte) (open bool) {
 			return false
 		}
 		c.preface, data = c.preface[n:], data[n:]
+		if c.preface == "" {
+			defer c.wake() // for our settings, which thus share a packet with the answer to any that have come
+		}
 	}
 	data = c.finishPartial(data)
 	owned := len(c.partial) > 0

@@ -149,7 +149,9 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 	s.mu.Unlock()
 	defer s.running.Done()
 
-	c.wake() // for our settings
+	if len(socket.Received) == 0 {
+		c.wake() // for our settings, which otherwise wait for the rest of the preface
+	}
 	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && (c.turnIsOver() || !c.park()) {
 		s.running.Go(c.resume)
 	}

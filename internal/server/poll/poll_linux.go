@@ -35,7 +35,7 @@ const (
 //   - Those have as many reads as the established ones, if they want them.
 type Poller[C any] struct {
 	receive  func(C, Input)
-	sockets *epoll.Set
+	sockets  *epoll.Set
 	closed   atomic.Bool
 	elastic  atomic.Bool
 	epoch    time.Time
@@ -239,7 +239,7 @@ type reader struct {
 	attempt         func(fd uintptr) // made once, since a closure for each read would be allocated
 	n               int
 	errno           syscall.Errno
-	filled bool // the buffer, in this round, so that a socket may have more
+	filled          bool // the buffer, in this round, so that a socket may have more
 }
 
 func newReader() *reader {

@@ -43,7 +43,7 @@ func (w *waits) release() {
 // A waitSet signals those who wait for sockets to be ready in one direction. Each socket has one waiter at most.
 // A signal may come for no reason.
 type waitSet struct {
-	events uint32
+	events  uint32
 	sockets *epoll.Set
 
 	mu      sync.Mutex
