@@ -38,7 +38,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 				}
 			}
 			cfg.Idle = new(idle.Gate)
-			go heap.Manage(cmd.Context(), cfg.Idle, relayGarbageBytes)
+			go heap.ManageLean(cmd.Context(), cfg.Idle, relayGarbageBytes)
 			return node.RunRelay(cmd.Context(), cfg, upstream)
 		},
 	}
