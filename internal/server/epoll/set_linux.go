@@ -16,12 +16,11 @@ const (
 	// A set is crowded while it has crowdSockets, and for crowdMemory afterwards, since a crowd that leaves is apt to return.
 	crowdSockets = 4096
 	crowdMemory  = 10 * time.Second
+	// gatherTime is how long a crowded set lets input gather between two rounds (journal/crowds.md).
+	gatherTime = 2 * time.Millisecond
 	// longestWait is how long a thread that waits in the kernel may be unaware of Close.
 	longestWait = 100 * time.Millisecond
 )
-
-// gatherTime is how long a crowded set lets input gather between two rounds (journal/crowds.md).
-var gatherTime, _ = time.ParseDuration(os.Getenv("GATHER"))
 
 // A Set is an epoll instance. Its methods are safe for concurrent use.
 //
@@ -94,7 +93,7 @@ func (s *Set) Run(serve ServeFunc) {
 	}
 }
 
-func (s *Set) hasCrowd() bool { return s.size.Load() >= crowdSockets && gatherTime > 0 }
+func (s *Set) hasCrowd() bool { return s.size.Load() >= crowdSockets }
 
 // runPromptly returns once there is a crowd, or at once if the process has no descriptor to spare.
 func (s *Set) runPromptly(serve ServeFunc) {

@@ -50,7 +50,7 @@ func (g *generation) offer(name string, m method) h2.Method {
 		return h2.Method{Streaming: true, Renews: true, Start: g.startRenewals}
 	}
 	if name == pb.Watch_Watch_FullMethodName {
-		return h2.Method{Streaming: true, HandlerBytes: backlogStepBytes, Start: g.startWatches}
+		return h2.Method{Streaming: true, Postponable: true, HandlerBytes: backlogStepBytes, Start: g.startWatches}
 	}
 	serve := func(s remoteStream) error {
 		if m.stream != nil {

@@ -20,6 +20,9 @@ type Handler interface {
 	Close()
 }
 
+// newcomerTime is how long a connection may be one of a crowd that is still opening its streams.
+const newcomerTime = 10 * time.Second
+
 // steps has a connection's handlers that are due to run. Its mutex guards it.
 type steps struct {
 	due     streamQueue
@@ -28,7 +31,7 @@ type steps struct {
 }
 
 func (q *steps) add(s *Stream) {
-	if s.handler == nil || s.stepDue {
+	if s.handler == nil || s.stepDue || s.postponed {
 		return
 	}
 	s.stepDue = true
@@ -46,10 +49,31 @@ func (s *Stream) Handle(h Handler) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.handler = h
+	s.postponed = s.method.Postponable && !s.over() && s.conn.postpone()
 	s.conn.steps.add(s) // The reader runs it.
 	if !s.deadline.IsZero() && !s.over() {
 		timer := time.AfterFunc(time.Until(s.deadline), func() { s.Finish(context.DeadlineExceeded) })
 		s.cancel = func() { timer.Stop() }
+	}
+}
+
+// postpone reports whether the connection is one of a crowd of newcomers, and if so has its handlers woken after that. It needs c.mu.
+func (c *conn) postpone() bool {
+	isNewcomer := time.Since(c.servedAt) < newcomerTime
+	if !isNewcomer || !c.flusher.Swamped() {
+		return false
+	}
+	c.list(poll.Postponed)
+	return true
+}
+
+// resumePostponed needs c.mu. The flusher runs them.
+func (c *conn) resumePostponed() {
+	for _, s := range c.streams {
+		if s.postponed {
+			s.postponed = false
+			c.steps.add(s)
+		}
 	}
 }
 
@@ -63,6 +87,7 @@ func (s *Stream) Wake(u poll.Urgency) {
 // wake needs the connection's mutex.
 func (s *Stream) wake(u poll.Urgency) {
 	if s.handler != nil {
+		s.postponed = false
 		s.conn.steps.add(s)
 		s.conn.list(u)
 	}

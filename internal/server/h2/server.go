@@ -37,6 +37,8 @@ type Method struct {
 	Waits bool
 	// Renews says that its calls keep leases alive.
 	Renews bool
+	// Postponable says that its Handler's first Step may wait while a crowd connects, whose other calls then come first.
+	Postponable bool
 	// Few says that the method allows so few calls, each with small responses, that none need give way when it is unread.
 	Few bool
 	// ResponseBytes is the room that Stream.Promise sets aside.

@@ -54,6 +54,7 @@ type Stream struct {
 	handler     Handler // nil unless it has one that is yet to be closed
 	links       [linkCount]*Stream
 	stepDue     bool // it is in conn.steps
+	postponed   bool // its first step waits until it is woken
 	awaitsDrain bool // see Drained
 
 	unread      []byte

@@ -50,6 +50,9 @@ func newFlush() poll.FlushFunc[*conn] {
 func (c *conn) flush(b *batch, u poll.Urgency) {
 	c.mu.Lock()
 	c.listed.Remove(u)
+	if u == poll.Postponed {
+		c.resumePostponed()
+	}
 	draining := c.writing
 	c.writing = true
 	c.mu.Unlock()

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
@@ -11,8 +12,10 @@ import (
 type Urgency uint8
 
 const (
+	// Postponed is for work that a swamped shard puts off. No flush of another urgency stands in for it.
+	Postponed Urgency = iota
 	// Paced is for watch events, which may go to thousands of clients at once. It is Background unless they do.
-	Paced Urgency = iota
+	Paced
 	// Background is for whatever else can wait for answers.
 	Background
 	// Prompt is for answers.
@@ -33,10 +36,13 @@ type Flusher[C any] struct {
 	stop    <-chan struct{}
 	queues  [Prompt + 1]*queue.Queue[task[C]]
 	unpaced eventBudget
+	poller  atomic.Pointer[Poller[C]] // of its shard, once there is one
+	behind  atomic.Bool               // see swampedSockets
 
 	// Its goroutine's.
-	rounds [Prompt + 1]round[C]
-	pacer  pacer
+	rounds       [Prompt + 1]round[C]
+	pacer        pacer
+	postponement postponement
 }
 
 // A round is all that was in a queue at one time.
@@ -67,7 +73,15 @@ type Listing [Prompt + 1]bool
 func (l *Listing) Remove(u Urgency) { l[u] = false }
 
 // covers reports whether the connection will be flushed at least as soon as u asks.
-func (l *Listing) covers(u Urgency) bool { return slices.Contains(l[u:], true) }
+func (l *Listing) covers(u Urgency) bool {
+	if u == Postponed {
+		return l[u]
+	}
+	return slices.Contains(l[u:], true)
+}
+
+// Swamped reports whether the shard is behind with a crowd, so that newcomers' work that can wait should be Postponed.
+func (f *Flusher[C]) Swamped() bool { return f.behind.Load() || f.poller.Load().isBehind() }
 
 // Schedule has conn flushed.
 func (f *Flusher[C]) Schedule(conn C, listed *Listing, u Urgency) {
@@ -91,13 +105,17 @@ func (f *Flusher[C]) barrier(u Urgency) <-chan struct{} {
 func (f *Flusher[C]) run() {
 	rested := time.NewTimer(0)
 	defer rested.Stop()
+	review := time.NewTimer(0)
+	defer review.Stop()
 	for {
 		answers := f.waiting(Prompt)
 		f.turn(Prompt, answers)
 		share := max(answers, backgroundTurn)
 		others := f.waiting(Background)
 		f.turn(Background, share)
-		if f.pacedTurn(share, rested) || answers+others > 0 {
+		f.behind.Store(answers+others >= swampedSockets)
+		postponed := f.postponedTurn(review)
+		if f.pacedTurn(share, rested) || postponed || answers+others > 0 {
 			continue
 		}
 		select {
@@ -106,7 +124,9 @@ func (f *Flusher[C]) run() {
 		case <-f.queues[Prompt].Ready():
 		case <-f.queues[Background].Ready():
 		case <-f.queues[Paced].Ready():
+		case <-f.queues[Postponed].Ready():
 		case <-rested.C:
+		case <-review.C:
 		}
 	}
 }
@@ -147,6 +167,20 @@ func (f *Flusher[C]) pacedTurn(most int, rested *time.Timer) bool {
 	}
 	f.turn(Paced, most)
 	f.pacer.wrote(now, time.Now(), r.done)
+	return true
+}
+
+// postponedTurn is like pacedTurn.
+func (f *Flusher[C]) postponedTurn(review *time.Timer) bool {
+	if f.waiting(Postponed) == 0 {
+		f.postponement.done()
+		return false
+	}
+	if f.postponement.holds(time.Now(), f.Swamped()) {
+		review.Reset(postponementReview)
+		return false
+	}
+	f.turn(Postponed, backgroundTurn)
 	return true
 }
 

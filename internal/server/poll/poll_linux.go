@@ -37,6 +37,7 @@ type Poller[C any] struct {
 	receive  func(C, Input)
 	sockets  *epoll.Set
 	closed   atomic.Bool
+	behind   atomic.Bool // see swampedSockets
 	elastic  atomic.Bool
 	epoch    time.Time
 	deferred []entry[C] // its goroutine's; oldest first
@@ -137,12 +138,15 @@ func (p *Poller[C]) Run() {
 		} else {
 			r.buffer = r.buffer[:readBytes]
 		}
+		p.behind.Store(len(events)+len(p.deferred) >= swampedSockets)
 		return r.filled || len(p.deferred) > 0
 	})
 	for len(p.deferred) > 0 {
 		p.takeDeferred()
 	}
 }
+
+func (p *Poller[C]) isBehind() bool { return p != nil && p.behind.Load() }
 
 func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
 	var ready [epoll.MaxReady]entry[C]
@@ -282,7 +286,7 @@ func NewSocket(conn net.Conn) *Socket {
 // TryWrite returns how much of p the socket took at once. Errors are left for an ordinary write to find.
 func (s *Socket) TryWrite(p []byte) (n int) {
 	if s != nil && len(p) > 0 {
-		_ = s.control.Control(func(fd uintptr) { n, _ = rawtcp.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
+		n = rawtcp.TryWrite(s.control, p)
 	}
 	return n
 }

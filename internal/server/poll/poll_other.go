@@ -12,6 +12,7 @@ func (*Poller[C]) Add(*Socket, C) bool     { return false }
 func (*Poller[C]) Remove(*Socket)          {}
 func (*Poller[C]) Mute(*Socket, bool)      {}
 func (*Poller[C]) ReadLessWhenSlow(bool)   {}
+func (*Poller[C]) isBehind() bool          { return false }
 func (*Poller[C]) Run()                    {}
 func (*Poller[C]) Close()                  {}
 

@@ -69,6 +69,7 @@ func (s *Shards[C]) Assign(socket *Socket) (*Poller[C], *Flusher[C]) {
 	if needsPoller && !s.stoppedReading {
 		next.poller = New(s.receive)
 		next.poller.ReadLessWhenSlow(s.elastic)
+		next.flusher.poller.Store(next.poller)
 		s.reading.Go(next.poller.Run)
 	}
 	return next.poller, next.flusher

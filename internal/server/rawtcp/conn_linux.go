@@ -71,6 +71,27 @@ func Transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
 	return int(n), 0
 }
 
+// TryWrite returns how much of p a socket took at once. Errors are left for an ordinary write to find.
+func TryWrite(socket syscall.RawConn, p []byte) int {
+	if own, ok := socket.(rawConn); ok { // A call through the interface would allocate.
+		send := sending{data: p}
+		_ = own.Control(send.attempt)
+		return send.taken
+	}
+	send := sending{data: p}
+	_ = socket.Control(send.attempt)
+	return send.taken
+}
+
+type sending struct {
+	data  []byte
+	taken int
+}
+
+func (s *sending) attempt(fd uintptr) {
+	s.taken, _ = Transfer(unix.SYS_SENDTO, fd, s.data, unix.MSG_NOSIGNAL)
+}
+
 // transferBytes is the most that one Transfer is given, since a collection cannot begin or end meanwhile.
 const transferBytes = 256 << 10
 
