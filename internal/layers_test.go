@@ -44,7 +44,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
-	"poll":    "queue rawtcp epoll",
+	"poll":    "api queue rawtcp epoll",
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2",
 	"h2":      "api service queue poll share",

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/server/epoll"
 	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 )
@@ -248,7 +249,7 @@ type reader struct {
 
 func newReader() *reader {
 	r := &reader{buffer: make([]byte, readBytes)}
-	r.attempt = func(fd uintptr) { r.n, r.errno = rawtcp.Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
+	r.attempt = func(fd uintptr) { r.n, r.errno = dial.Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
 	return r
 }
 

@@ -9,9 +9,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/api/dial"
 )
 
 // epoch makes a deadline a number on the monotonic clock.
@@ -61,16 +62,6 @@ func (d *direction) timeLeft() (left time.Duration, limited bool) {
 	return deadline - time.Since(epoch), true
 }
 
-// Transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
-// this thread's processor to another thread in the middle of many such calls.
-func Transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
-}
-
 // TryWrite returns how much of p a socket took at once. Errors are left for an ordinary write to find.
 func TryWrite(socket syscall.RawConn, p []byte) int {
 	if own, ok := socket.(rawConn); ok { // A call through the interface would allocate.
@@ -89,7 +80,7 @@ type sending struct {
 }
 
 func (s *sending) attempt(fd uintptr) {
-	s.taken, _ = Transfer(unix.SYS_SENDTO, fd, s.data, unix.MSG_NOSIGNAL)
+	s.taken, _ = dial.Transfer(unix.SYS_SENDTO, fd, s.data, unix.MSG_NOSIGNAL)
 }
 
 // transferBytes is the most that one Transfer is given, since a collection cannot begin or end meanwhile.
@@ -101,7 +92,7 @@ func (c *conn) Read(p []byte) (n int, err error) {
 	}
 	var errno syscall.Errno
 	err = c.insist(&c.reads, c.listener.waits.readers, func(fd uintptr) (done bool) {
-		n, errno = Transfer(unix.SYS_RECVFROM, fd, p[:min(len(p), transferBytes)], 0)
+		n, errno = dial.Transfer(unix.SYS_RECVFROM, fd, p[:min(len(p), transferBytes)], 0)
 		return errno != unix.EAGAIN
 	})
 	if err == nil && errno == 0 && n == 0 {
@@ -115,7 +106,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	err = c.insist(&c.writes, c.listener.waits.writers, func(fd uintptr) (done bool) {
 		for errno = 0; errno == 0 && written < len(p); {
 			var n int
-			n, errno = Transfer(unix.SYS_SENDTO, fd, p[written:min(len(p), written+transferBytes)], unix.MSG_NOSIGNAL)
+			n, errno = dial.Transfer(unix.SYS_SENDTO, fd, p[written:min(len(p), written+transferBytes)], unix.MSG_NOSIGNAL)
 			written += n
 		}
 		return errno != unix.EAGAIN
