@@ -1,0 +1,54 @@
+package epoll
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// rounds returns how long a set takes over so many rounds of a socket that is always ready, once it has been idle.
+func rounds(t *testing.T, others int64, n int, more bool) time.Duration {
+	s, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var pipe [2]int
+	_ = unix.Pipe(pipe[:])
+	defer func() { _, _ = unix.Close(pipe[0]), unix.Close(pipe[1]) }()
+	if err := s.Add(int32(pipe[0]), unix.EPOLLIN); err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan struct{})
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer s.Close()
+	running.Go(func() {
+		s.Run(func(ready []unix.EpollEvent) bool {
+			if n -= len(ready); n == 0 {
+				close(done)
+			}
+			return more
+		})
+	})
+	time.Sleep(10 * time.Millisecond)
+	s.size.Add(others)
+	began := time.Now()
+	_, _ = unix.Write(pipe[1], []byte("a"))
+	<-done
+	return time.Since(began)
+}
+
+func TestOnlyACrowdWithoutABacklogIsLeftToGather(t *testing.T) {
+	const few, many = 20, 5000
+	if took := rounds(t, crowdSockets, few+1, false); took < few*gatherTime {
+		t.Errorf("a crowd had %d rounds in %v", few, took)
+	}
+	if took := rounds(t, crowdSockets, many+1, true); took >= many*gatherTime {
+		t.Errorf("a backlog took %v", took)
+	}
+	if took := rounds(t, 0, many+1, false); took >= many*gatherTime {
+		t.Errorf("a lone socket took %v", took)
+	}
+}
