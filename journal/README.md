@@ -53,6 +53,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
 - [connection-shards](connection-shards.md): a poller and a flusher for every four cores; waking by the batch showed no gain.
 - [resting-workers](resting-workers.md): streams without goroutines, a paced broadcast, and crowds that connect or leave.
+- [crowds](crowds.md): a fleet that reconnects: sockets outside the runtime, input that gathers, and renewals before watches.
 - [client-cost](client-cost.md): where a client spends its time, and attempts to spend less.
 - [cheaper-client](cheaper-client.md): packets that calls share in a busy process, bare clients in the lab, and B650.
 - [client-storms](client-storms.md): fewer hedges in an overload, and fewer dials after a stall (B570, B571, B572).

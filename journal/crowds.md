@@ -1,0 +1,49 @@
+# A fleet that reconnects
+
+## The problem
+
+When 250,000 workers hung up and dialled again within two seconds, that took 8.3 s, and 90,004 calls were over 5 s late ([resting-workers](resting-workers.md)).
+
+We ran `perf` on every process of a smaller copy, on a busy machine: 45,000 workers, three relays on two cores, and one core for the generators.
+
+| Seconds | The generators' core | The relays' cores |
+|---|---|---|
+| 0 to 5 | full, and reads next to nothing: 35 µs to close each socket, 46 to connect, and about 12 to greet | 85% busy or more, closing and accepting |
+| 5 to 9 | opens the streams, and reads the answers | full: streams, renewals and watches, in the order of their arrival |
+
+- A relay spent about 400 µs on each worker in those ten seconds, with its ordinary work, and 45% of that in system calls. No function of ours had 1% to itself.
+- On loopback a sender does the receiver's work in the kernel. About a sixth of the generators' first five seconds was *caused* by the relays: waking their threads, and Multipath TCP,
+  which Go turns on for listeners.
+- So no server could be clean by being faster at what it did. It had to cost its clients less, and do first what has a deadline.
+
+## What was built
+
+1. **Sockets that the runtime does not know** (`rawtcp`). Options are inherited from the listener, and a socket is registered for a blocking call only while that waits.
+   Two simpler ways were rejected unbuilt. Giving a socket to the runtime at its first wait would leave every TLS connection there for life. Waiting on a duplicate needs twice the descriptors just when they are scarce.
+2. **A crowd's input gathers** (`epoll`). With 4,096 sockets a poller leaves the runtime's, and looks every 2 ms unless it has a backlog. A listener does likewise after two connections in 2 ms.
+   An earlier trial only slept, so each packet still woke a thread. This adds about 1 ms to a call's median, which is why smaller servers are left as they were.
+3. **A relay's links make raw calls**, as peers' do. Each ordinary one woke the runtime's monitor, which was 9% of a resting relay.
+4. **The settings wait for the end of the preface**, and share a packet with their acknowledgement. At first they waited even when no byte had come, and tests whose clients only listen hung, as they had once before.
+5. **Garbage follows the rate of allocation** at a relay: two seconds' worth, between 32 and 256 MiB.
+6. **Watches wait for a crowd.** A newcomer's Watch stream is not started while its shard has 128 sockets to read or write. Nothing waits unless the shard is behind, and then for 3 s at most.
+   [The earlier patch](data/watches-wait-for-a-crowd.patch) was rejected because a client that merely kept connecting could hold them.
+
+## Measurements
+
+One relay with 15,000 workers, on a busy machine, one run each. These are µs of its processor for each worker, and differences under 15% are noise. The first row ran without `perf`, which flatters it.
+
+| | Close | Connect, and join a pool | A renewal, at 3,750 a second |
+|---|--:|--:|--:|
+| `8f1d38b1` | 61 | 240 | 111 |
+| 1 | 68 | 215 | 131 |
+| 1, 3 and 4 | 59 | 229 | 117 |
+| and 2, with 1 ms | 57 | 245 | 112 |
+| and 2, with 2 ms | 54 | 250 | 99 |
+
+We had expected 1 to save a relay much, and it does not: the time goes on missed caches, in the kernel and in our maps alike. The gain of 1 and 2 is the clients'.
+5 and 6 were not timed by themselves. With all six, the smaller copy gave this, in one run each. The second has the full fleet's 41,667 workers for a generator's core, and the machine was less busy.
+
+| | Generators closing and connecting | Watches resumed, p99 | Late calls | Relays at rest, µs a second for each worker | Relays' peak, KB for each |
+|---|--:|--:|--:|--:|--:|
+| `8f1d38b1`, 45,000 | 5 s | 7.3 s | 21,780 | 31 | 26 |
+| New, 41,667 | about 3 s | 5.6 s | 0 | 24 | 16 |
