@@ -1,4 +1,4 @@
-# A cheaper client, and a far cheaper generator
+# A cheaper client, and a cheaper generator
 
 **Problem.** At 180,000 writes a second from 300 clients, the referee's process used 10.3 of its 12 cores: 57 µs a command. Its own pings waited 4 ms for a core.
 
@@ -24,7 +24,7 @@ A profiler had been attached to the run that collapsed, and to those with 37 and
 A fixed 4 ms is cheaper, but would make a read of 0.5 ms nine times as long. With the bound that was kept, a call takes twice its best at most.
 
 **When to pace.** We wanted no delay in a process that has cores to spare. Yielding before a write, as gRPC does, gathers only calls that are already runnable, and so none here; it was not built.
-So each client reads the process's CPU time, at most ten times a second, and paces from 70% of its processors down to 50%. The experiments had 60% and 35%.
+So each client reads the process's CPU time, at most ten times a second, and paces from 70% of its processors down to 50%. The experiments had 60% and 35%, and the final code has not been timed on the quiet machine.
 
 **Cost.** A few callers in a closed loop, in a process that is busy for other reasons, can lose up to half their rate. That is reasoned, not measured. A lone caller never waits, and sixteen leave at once.
 A process that is kept from its cores by others does not look busy. It still gathers behind an overdue answer.
@@ -52,12 +52,23 @@ Shares of the 8.8 cores, from one profile of the last row:
 So the referee's own work is about a quarter, or 12 µs a command. The client's code has no part above 5%. Its steps take many times what they do in a benchmark, probably because 300 clients' state is never in cache.
 
 **The replica's side was left alone.** With one replica, 200 clients and 30,000 mixed commands a second, `sendto` was 20% of its time and `recvfrom` 6%, at one call for each packet. All of package `native`'s reading and writing beside them was about 6%.
-At 180,000 writes on five replicas those three were 1.7%, 1.7% and 2%. Only fewer packets would gain much, and the client decides that.
+With five replicas, and starved clients that gathered their 150,000 writes a second, those three were 1.7%, 1.7% and 2%. Only fewer packets would gain much, and the client decides that.
 
 ## Bare clients
 
 For higher rates the lab has clients that are one connection each, written once a millisecond. They run the lab's usual commands as coroutines, so the record and its check are the same code.
 Callbacks would have needed each command written twice. They neither hedge nor retry, so they say nothing of faults or overload.
+
+These are single runs of 5 s, with 30 clients and one replica, on a busy machine. No answer was wrong. The full rates are untried.
+
+| Offered | Answered a second | Generator's cores | µs a command |
+|---|--:|--:|--:|
+| 60,000 writes, through the library | 42,500 | 1.46 | 34 |
+| 60,000 writes, bare | 60,700 | 1.01 | 17 |
+| 150,000 writes, bare; the replica was the limit | 97,100 | 1.24 | 13 |
+| 150,000 mixed, bare | 148,400 | 3.02 | 20 |
+
+The profile is flat: 16% is system calls, 13% allocation and 12% decoding.
 
 ## B650: an overloaded client stayed with a frozen replica
 

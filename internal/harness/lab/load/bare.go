@@ -26,7 +26,7 @@ const (
 
 var errUnanswered = errors.New("no answer had come when the run ended")
 
-// A bareClient offers far more load for a core than the client library can. It has one connection, writes all that has fallen due
+// A bareClient offers more load for a core than the client library can. It has one connection, writes all that has fallen due
 // at once, and runs each command as a coroutine, with no timer and no wake-up. Its commands, and their record, are any client's.
 //
 // Invariants:
