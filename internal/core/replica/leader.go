@@ -22,6 +22,8 @@ const (
 
 	// batchesAnEntry is how many full batches one entry may hold.
 	batchesAnEntry = 4
+	// An entry waits for the last one's sync for at most spacingsASync times BatchSpacing.
+	spacingsASync = 5
 	// Beyond a full window, renewals have room of one part in renewalPart of it.
 	renewalPart = 8
 )
@@ -30,6 +32,7 @@ const (
 type leaderState struct {
 	proposals  proposals
 	proposedAt time.Duration
+	readAt     time.Duration // when the latest round of reads started
 
 	beyondBytes int // taken since the window last had room
 
@@ -56,7 +59,7 @@ type leaderState struct {
 }
 
 func (r *Replica) resetLeaderState() {
-	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: fanout.NewElider()}
+	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, readAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: fanout.NewElider()}
 }
 
 // takeBatch queues a front door's batch for the log. It drops what there is no room for, and
@@ -135,17 +138,27 @@ func (r *Replica) stepLeader() {
 		return
 	}
 
-	// Reads and writes leave together, so that they share system calls.
+	// A round of reads goes with an entry if there is one, to share its system calls.
+	proposing := o.proposals.waiting() && r.due(r.nextEntryAt())
 	canRead := o.readRounds.canStart() && r.committedInTerm()
-	if (o.proposals.waiting() || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
-		o.proposedAt = r.now
-		if canRead {
-			r.raft.ReadIndex(o.readRounds.start())
-		}
-		for o.proposals.waiting() {
-			r.proposeBatches()
-		}
+	if canRead && (proposing || r.due(o.readAt+r.limits.BatchSpacing)) {
+		o.readAt = r.now
+		r.raft.ReadIndex(o.readRounds.start())
 	}
+	for proposing && o.proposals.waiting() {
+		o.proposedAt = r.now
+		r.proposeBatches()
+	}
+}
+
+// nextEntryAt is later while the last entry is being synced. Another would only wait at every disk, and have
+// cost its own messages. The leader's disk stands for them all, unless a quorum's are quicker.
+func (r *Replica) nextEntryAt() time.Duration {
+	syncing := !r.walQueue.Idle() && r.commit < r.memLog.last().Index
+	if syncing {
+		return r.leaderState.proposedAt + spacingsASync*r.limits.BatchSpacing
+	}
+	return r.leaderState.proposedAt + r.limits.BatchSpacing
 }
 
 // heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
