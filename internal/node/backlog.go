@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -34,10 +35,14 @@ func (t *task) chargeWait(now time.Duration) {
 	}
 }
 
+// joinsBatch reports whether the task will wait for the frontend's next batch, or round of reads.
+func (t *task) joinsBatch() bool { return t.call != nil && !t.call.Repeat && t.kind != store.StaleRead }
+
 // A backlog holds clients' tasks for the loop, which takes them in turn and only as many as it has
 // time for. It is apart from the inbox, so peers' messages wait neither behind them nor for their room.
 type backlog struct {
-	ready chan struct{} // yields a value when the backlog is no longer empty
+	ready  queue.Signal // the backlog is no longer empty
+	urgent queue.Signal // it has a task that would not just wait for a batch, or a whole lot
 
 	// Only the goroutine that calls next uses these.
 	lot  [lotCalls]task
@@ -52,7 +57,8 @@ type backlog struct {
 
 func newBacklog(ordinaryBytes, renewalBytes int) *backlog {
 	return &backlog{
-		ready:    make(chan struct{}, 1),
+		ready:    queue.NewSignal(),
+		urgent:   queue.NewSignal(),
 		ordinary: share.NewLedger(int64(ordinaryBytes)),
 		renewals: share.NewLedger(int64(renewalBytes)),
 	}
@@ -85,10 +91,10 @@ func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 	}
 	b.tasks.Push(h, t)
 	if b.tasks.Len() == 1 {
-		select {
-		case b.ready <- struct{}{}:
-		default:
-		}
+		b.ready.Raise()
+	}
+	if !t.joinsBatch() || b.tasks.Len() >= lotCalls || b.ordinary.Total() >= lotBytes {
+		b.urgent.Raise()
 	}
 	return true
 }
@@ -111,6 +117,10 @@ func (b *backlog) next() (t task, ok bool) {
 func (b *backlog) takeLot() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.tasks.Len() == 0 {
+		b.ready.Clear()
+		b.urgent.Clear()
+	}
 	b.left = b.lot[:0]
 	var bytes int64
 	for b.tasks.Len() > 0 && len(b.left) < lotCalls && bytes < lotBytes {

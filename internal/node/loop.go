@@ -95,8 +95,8 @@ func (n *node) loop(ctx context.Context) error {
 		}
 		timer.Reset(next - n.now())
 		select {
-		case <-n.backlog.ready:
-		case <-n.inbox.Ready():
+		case <-n.wantedTasks():
+		case <-n.wantedEvents():
 		case <-n.stateRunner.results.Ready():
 		case <-timer.C:
 		case err := <-n.writer.failed:
@@ -108,6 +108,32 @@ func (n *node) loop(ctx context.Context) error {
 			n.replica.Stop()
 			stop, stopBy = nil, n.now()+handOverTime
 		}
+	}
+}
+
+// Waking the loop costs as much as ten calls do. So it sleeps through whatever could only wait for a step that is already planned.
+
+func (n *node) wantedTasks() <-chan struct{} {
+	if n.replica.CallsCanWait() {
+		return n.backlog.urgent
+	}
+	return n.backlog.ready
+}
+
+func (n *node) wantedEvents() <-chan struct{} {
+	if n.replica.BatchesCanWait() {
+		return n.inbox.Urgent()
+	}
+	return n.inbox.Ready()
+}
+
+// queueMessage gives the loop a peer's message, once there is room.
+func (n *node) queueMessage(from uint64, m *wire.Message, bytes int) {
+	e := event{from: from, message: m}
+	if m.Forward != nil || m.Copy != nil {
+		n.inbox.PutLazily(e, bytes+eventOverhead)
+	} else {
+		n.inbox.Put(e, bytes+eventOverhead)
 	}
 }
 

@@ -211,7 +211,7 @@ func (n *node) connect() {
 			if m.Report.Suspects(n.cluster.self) { // The loop may be what is slow.
 				n.cfg.Idle.Stir()
 			}
-			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
+			n.queueMessage(from, m, bytes)
 		},
 	})
 }

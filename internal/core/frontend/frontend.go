@@ -83,6 +83,8 @@ type Frontend struct {
 	sentAt  time.Duration
 	awaited uint64 // unless zero, only empty batches go until this one or a later is applied
 
+	crowdedAt time.Duration // when a batch or round last had crowdedCalls
+
 	paused   []*call // changes of membership, until resumeAt
 	resumeAt time.Duration
 
@@ -177,7 +179,7 @@ func (f *Frontend) Step(v View) {
 	switch {
 	case !f.view.HasLeader || f.view.Importing:
 	case f.canForward():
-		if f.due(f.sentAt + f.cfg.BatchSpacing) {
+		if f.due(f.nextBatchAt()) {
 			for f.canForward() {
 				f.forward()
 			}

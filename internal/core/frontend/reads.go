@@ -62,7 +62,7 @@ func (f *Frontend) StepReadRounds(v View) {
 		return
 	case len(q.waiting) > 0:
 		// A round goes with a batch if there is one, to share its system call.
-		if f.sentAt != f.view.Now && !f.due(max(q.askedAt, f.sentAt)+f.cfg.BatchSpacing) {
+		if f.sentAt != f.view.Now && !f.due(f.nextRoundAt()) {
 			return
 		}
 	case !slices.ContainsFunc(q.rounds, unconfirmed):
@@ -73,6 +73,7 @@ func (f *Frontend) StepReadRounds(v View) {
 	q.number++
 	q.askedAt = f.view.Now
 	q.askNow = false
+	f.noteSent(len(q.waiting))
 	q.startRounds()
 	f.cfg.Effects.AskIndex(q.number, slices.ContainsFunc(q.rounds, awaitsClock))
 }

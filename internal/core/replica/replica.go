@@ -87,6 +87,7 @@ type Replica struct {
 	maintenance maintenance
 	tally       tally
 	upgrade     upgrade
+	rest        rest
 
 	leaderChanges    uint64
 	hugeReadsResting bool
@@ -250,6 +251,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.measureStateDelay()
 	r.stepGossip()
 	r.stepTally()
+	r.planRest()
 	if invariant.Enabled {
 		r.assertStepped()
 	}

@@ -1,0 +1,23 @@
+package replica
+
+import "go.etcd.io/raft/v3"
+
+// A rest says what need not be reported before the next Step that the replica has asked for, or any other event.
+type rest struct{ calls, batches bool }
+
+// CallsCanWait reports whether writes and linearizable reads would only wait, if they were submitted before the next Step.
+func (r *Replica) CallsCanWait() bool { return r.rest.calls }
+
+// BatchesCanWait is the same for peers' messages with a batch, or a copy of one.
+func (r *Replica) BatchesCanWait() bool { return r.rest.batches }
+
+// planRest ends a Step. It asks for another by the time that whatever waits is of use.
+func (r *Replica) planRest() {
+	r.rest.calls = !r.due(r.frontend.GathersUntil())
+	if r.role == raft.StateLeader {
+		r.rest.batches = !r.due(r.nextEntryAt())
+		return
+	}
+	_, needsCopy := r.filler.WaitingSince()
+	r.rest.batches = !needsCopy
+}
