@@ -60,8 +60,10 @@ func (n *node) loop(ctx context.Context) error {
 				e.do(now)
 			}
 		}
+		n.transport.Flush() // so that no acknowledgement waits for clients' tasks
 		more := n.runTasks(n.now)
 		next := n.replica.Step(n.now())
+		n.transport.Flush()
 		n.publishAuth()
 		changed := n.replica.StatusChanged()
 		if changed || !n.replica.AtRest() {

@@ -364,3 +364,6 @@ type effects struct {
 	*writer
 	node *node
 }
+
+// Send leaves it to the loop to flush the transport.
+func (e effects) Send(to uint64, lane wire.Lane, m *wire.Message) { e.Gather(to, lane, m) }

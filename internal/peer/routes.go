@@ -27,6 +27,7 @@ type route struct {
 	id        uint64
 	addresses []string
 	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
+	senders   [wire.Lanes]atomic.Pointer[sender]
 	packets   [wire.Lanes]packetCount
 	ended     atomic.Bool
 
@@ -53,6 +54,7 @@ func (t *Transport) SetPeers(addresses map[uint64][]string, roster *wire.Roster)
 		}
 		next.routes[id] = r
 	}
+	t.Flush() // which would not find a route that has ended
 	t.peers.Store(next)
 	select {
 	case t.changed <- struct{}{}:

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,12 +21,14 @@ const (
 
 // A sender writes one lane's messages to one connection. They keep their order, except that some may pass a long one.
 type sender struct {
-	link    *link
-	outbox  *queue.Queue[*wire.Message]
-	limit   int // of outbox, and of held
-	packets packetCounter
+	link   *link
+	outbox *queue.Queue[*wire.Message]
+	limit  int // of outbox, and of held
 
-	buffer []byte // frames that have yet to be written
+	working sync.Mutex // Its goroutine holds this, except while it has nothing to send.
+	packets packetCounter
+	taken   []*wire.Message // by tryWrite, for its memory
+	buffer  []byte          // frames that have yet to be written
 	// held are the messages that came during a long one, and may not pass it.
 	held      []*wire.Message
 	heldBytes int
@@ -33,7 +36,7 @@ type sender struct {
 
 // send writes a lane's messages to l, until it fails or ctx ends. It stops between frames unless it fails.
 func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane) error {
-	s := sender{link: l, outbox: to.lanes[lane], limit: laneBytes[lane]}
+	s := &sender{link: l, outbox: to.lanes[lane], limit: laneBytes[lane]}
 	s.packets = packetCounter{total: &to.packets[lane], socket: l.raw}
 	if l.raw != nil {
 		s.packets.last, _ = readCounts(l.raw)
@@ -41,11 +44,14 @@ func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane
 	if lane != wire.Control {
 		defer t.uplink.watch(l, to.id, lane)()
 	}
+	s.working.Lock()
+	to.senders[lane].Store(s)
+	defer to.senders[lane].Store(nil)
 	var messages []*wire.Message
 	for ctx.Err() == nil {
 		if len(s.held) > 0 {
 			messages, s.held, s.heldBytes = s.held, nil, 0
-		} else if err := s.await(ctx, nil); err != nil {
+		} else if err := s.rest(ctx); err != nil {
 			return err
 		} else {
 			messages = s.outbox.Take(messages)
@@ -58,13 +64,20 @@ func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane
 	return nil
 }
 
+// rest awaits messages, and meanwhile lets tryWrite send them.
+func (s *sender) rest(ctx context.Context) error {
+	s.working.Unlock()
+	defer s.working.Lock()
+	return s.await(ctx, nil)
+}
+
 // await returns once there may be messages, or opened has a value, or ctx has ended.
 func (s *sender) await(ctx context.Context, opened <-chan struct{}) error {
 	select {
 	case <-s.link.ended:
 		return net.ErrClosed
 	case <-ctx.Done():
-	case <-s.outbox.Ready():
+	case <-s.outbox.Urgent():
 	case <-opened:
 	}
 	return nil

@@ -94,13 +94,18 @@ func New(cfg Config) *Transport {
 
 // Send queues a message, or drops it if the lane is full or leads to no peer. It never blocks.
 func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
+	if r := t.route(to); r != nil {
+		r.lanes[lane].Offer(m, t.weigh(m))
+	}
+}
+
+// weigh is queuedBytes, for a message that is about to be queued.
+func (t *Transport) weigh(m *wire.Message) int {
 	bytes := queuedBytes(m)
 	if bytes > idleMessageBytes {
 		t.cfg.Idle.Stir()
 	}
-	if r := t.route(to); r != nil {
-		r.lanes[lane].Offer(m, bytes)
-	}
+	return bytes
 }
 
 func queuedBytes(m *wire.Message) int {
