@@ -13,17 +13,13 @@ import (
 // Heartbeats, reports and their answers share a connection with entries, and one entry can take seconds
 // on a modest link. They pass it unless the link was once wide (package peer). Either way its bytes count as signs of life.
 
-const (
-	// One write of longWriteBytes fills a modest link by itself, however light the load.
-	longWriteBytes = 64 << 10
-	// longWriteLingers outlasts the accusations that it draws.
-	longWriteLingers = time.Second
-)
+// longWriteLingers outlasts the accusations that a long write draws.
+const longWriteLingers = time.Second
 
 // noteLongWrite is called when the leader is about to propose batches. The followers must hear of a long write
 // before they judge the delay that it causes, so the news leaves ahead of it.
 func (r *Replica) noteLongWrite() {
-	if !r.leaderState.proposals.hasLongWrite() {
+	if !r.leaderState.proposer.HasLongWrite() {
 		return
 	}
 	r.drainRaft()

@@ -114,7 +114,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
 	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
-	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.leaderState.readRounds.hasStarted(m.Context):
+	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.leaderState.readRounds.HasStarted(m.Context):
 	default:
 		r.stepRaft(r.skipCommitted(r.fromWire(p.ID, m)))
 		if fromLeader {
@@ -201,9 +201,9 @@ func (r *Replica) drainRaft() {
 			r.holdUntilSynced(m)
 		}
 		for _, s := range ready.ReadStates {
-			r.leaderState.readRounds.confirm(s)
+			r.leaderState.readRounds.Confirm(s)
 		}
-		r.leaderState.readRounds.finish(r.commit, r.answerReadRequest)
+		r.leaderState.readRounds.Finish(r.commit, r.answerReadRequest)
 		if role != r.role || leader != r.leader || term != r.term {
 			r.leadershipChanged()
 		}

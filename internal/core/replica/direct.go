@@ -33,7 +33,7 @@ func (r *Replica) vouch(round uint64) *wire.Durable {
 	}
 	if r.rosterIsSettled() {
 		d.Released = d.Index
-		r.leaderState.readRounds.release(d.Index)
+		r.leaderState.readRounds.Release(d.Index)
 	}
 	return d
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 )
@@ -44,14 +45,14 @@ func (r *Replica) queues() []service.Queue {
 	queues := []service.Queue{
 		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.DoorBytes),
 		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
-		service.Bytes("proposals", r.leaderState.proposals.takenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
+		service.Bytes("proposals", r.leaderState.proposer.TakenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
 		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
 		service.Bytes("held_appends", r.filler.Bytes(), l.WindowBytes/2),
 		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
-		service.Items("read_rounds", r.leaderState.readRounds.inProgress(), maxReadRounds),
+		service.Items("read_rounds", r.leaderState.readRounds.InProgress(), readindex.MaxRounds),
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,
 	}

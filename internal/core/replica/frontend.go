@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -71,7 +72,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 	encoded := batch.Encode()
 	leader := r.peer(r.leader)
 	if leader == nil {
-		r.takeBatch(encoded, r.applied(), nil)
+		r.takeBatch(proposer.Forwarded{Batch: encoded, Applied: r.applied()})
 		return
 	}
 	m := &wire.Message{Forward: encoded, Applied: r.applied()}

@@ -4,43 +4,27 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/readindex"
 )
 
-const (
-	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
-	// have skipped the last, by copying state.
-	rejoinEvery = 100 * time.Millisecond
-
-	// batchesAnEntry is how many full batches one entry may hold.
-	batchesAnEntry = 4
-	// An entry waits for the last one's sync for at most spacingsASync times BatchSpacing.
-	spacingsASync = 5
-	// Beyond a full window, renewals have room of one part in renewalPart of it.
-	renewalPart = 8
-)
+// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
+// have skipped the last, by copying state.
+const rejoinEvery = 100 * time.Millisecond
 
 // A leaderState is what a replica does while it leads. It starts afresh with each term.
 type leaderState struct {
-	proposals  proposals
-	proposedAt time.Duration
-	readAt     time.Duration // when the latest round of reads started
-
-	beyondBytes int // taken since the window last had room
+	proposer *proposer.Proposer
+	elider   *fanout.Elider
 
 	longWriteIndex uint64 // of the latest entry with one
 	longWriteUntil time.Duration
-
-	duplicates *duplicateFilter // nil until the first batch
-	elider     *fanout.Elider
 
 	electedAt   time.Duration
 	heartbeatAt time.Duration
@@ -55,61 +39,36 @@ type leaderState struct {
 	disks         disklimit.Limiter
 	warnOfDisksAt time.Duration
 
-	readRounds readRounds
+	readRounds readindex.Rounds
+	readAt     time.Duration // when the latest started
 }
 
 func (r *Replica) resetLeaderState() {
-	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, readAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: fanout.NewElider()}
+	elider := fanout.NewElider()
+	r.leaderState = leaderState{
+		electedAt: r.now, readAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: elider,
+		proposer: proposer.New(proposer.Config{
+			WindowBytes: r.limits.WindowBytes, BatchBytes: r.limits.BatchBytes, Spacing: r.limits.BatchSpacing,
+			Seed: r.boot, IsChange: r.isChange, Elider: elider,
+		}),
+	}
 }
 
-// takeBatch queues a front door's batch for the log. It drops what there is no room for, and
-// the door sends those commands again.
-func (r *Replica) takeBatch(whole wire.EncodedBatch, appliedThere uint64, holders []uint64) {
-	o := &r.leaderState
+// takeBatch queues a frontend's batch for the log, or drops it.
+func (r *Replica) takeBatch(f proposer.Forwarded) {
 	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
 		return
 	}
-	full := o.proposals.takenBytes()+r.memLog.bytesAfter(r.applied()) >= r.limits.WindowBytes
-	if full && o.beyondBytes >= r.limits.WindowBytes/renewalPart {
-		return
-	}
-	id, next := whole.ID(), r.memLog.last().Index+1
-	duplicates := r.duplicateFilter()
-	var changes []*api.Command
-	hasLongWrite := false
-	omitted, err := whole.Refused(func(c *api.Command) bool {
-		switch {
-		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
-			return false
-		case r.isChange(c):
-			changes = append(changes, proto.CloneOf(c))
-			return false
-		case !duplicates.take(c, id.Boot, appliedThere, next):
-			return false
-		}
-		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
-		return true
-	})
-	if err != nil {
-		return
-	}
-	r.takeChanges(id.Boot, changes)
-	rest := whole.Without(omitted)
-	if full {
-		o.beyondBytes += len(rest) + entryOverhead
-	} else {
-		o.beyondBytes = 0
-	}
-	o.elider.Note(id, len(rest), omitted, holders)
-	o.proposals.push(rest, hasLongWrite) // Even an empty batch shows its frontend what was lost.
+	changes := r.leaderState.proposer.Take(f, r.memLog.last().Index+1, r.memLog.bytesAfter(r.applied()))
+	r.takeChanges(f.Batch.ID().Boot, changes)
 }
 
-func (r *Replica) takeReadRequest(request readRequest) {
+func (r *Replica) takeReadRequest(request readindex.Request) {
 	if r.role != raft.StateLeader {
 		return
 	}
 	r.gossip.busyAt = r.now
-	r.leaderState.readRounds.request(request)
+	r.leaderState.readRounds.Ask(request)
 }
 
 func (r *Replica) stepLeader() {
@@ -139,26 +98,22 @@ func (r *Replica) stepLeader() {
 	}
 
 	// A round of reads goes with an entry if there is one, to share its system calls.
-	proposing := o.proposals.waiting() && r.due(r.nextEntryAt())
-	canRead := o.readRounds.canStart() && r.committedInTerm()
+	proposing := o.proposer.Waiting() && r.due(r.nextEntryAt())
+	canRead := o.readRounds.CanStart() && r.committedInTerm()
 	if canRead && (proposing || r.due(o.readAt+r.limits.BatchSpacing)) {
 		o.readAt = r.now
-		r.raft.ReadIndex(o.readRounds.start())
+		r.raft.ReadIndex(o.readRounds.Start())
 	}
-	for proposing && o.proposals.waiting() {
-		o.proposedAt = r.now
-		r.proposeBatches()
+	for proposing && o.proposer.Waiting() {
+		r.noteLongWrite()
+		r.propose(new(wire.Entry), o.proposer.Pop(r.now)...)
 	}
 }
 
-// nextEntryAt is later while the last entry is being synced. Another would only wait at every disk, and have
-// cost its own messages. The leader's disk stands for them all, unless a quorum's are quicker.
+// nextEntryAt lets the leader's disk stand for them all, unless a quorum's are quicker.
 func (r *Replica) nextEntryAt() time.Duration {
 	syncing := !r.walQueue.Idle() && r.commit < r.memLog.last().Index
-	if syncing {
-		return r.leaderState.proposedAt + spacingsASync*r.limits.BatchSpacing
-	}
-	return r.leaderState.proposedAt + r.limits.BatchSpacing
+	return r.leaderState.proposer.DueAt(syncing)
 }
 
 // heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
@@ -176,14 +131,6 @@ func (r *Replica) committedInTerm() bool {
 	return term == r.term
 }
 
-func (r *Replica) proposeBatches() {
-	waiting := &r.leaderState.proposals
-	batches := waiting.peek(batchesAnEntry * r.limits.BatchBytes)
-	r.noteLongWrite()
-	r.propose(new(wire.Entry), batches...)
-	waiting.drop(len(batches))
-}
-
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
@@ -199,7 +146,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	if e.Rejoins != nil || e.Change != nil {
 		e.Floors = r.record.floors.known
 	}
-	_ = r.raft.Propose(o.proposals.encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
+	_ = r.raft.Propose(o.proposer.Encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
 }
 
 // proposeUpkeep logs the passing of time, and the return of restarted replicas.
@@ -234,11 +181,11 @@ func (r *Replica) proposeUpkeep() {
 	}
 }
 
-func (r *Replica) answerReadRequest(to readRequest, index uint64) {
-	reply := &wire.ReadRound{Number: to.number, Index: index, ClockMs: r.leaderState.ceiling.At(r.commit, r.now)}
-	if p := r.peer(to.from); p != nil {
-		r.send(p, wire.Log, &wire.Message{ToBoot: to.boot, ReadReply: reply})
-	} else if to.from == r.cfg.ID {
+func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
+	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.leaderState.ceiling.At(r.commit, r.now)}
+	if p := r.peer(to.From); p != nil {
+		r.send(p, wire.Log, &wire.Message{ToBoot: to.Boot, ReadReply: reply})
+	} else if to.From == r.cfg.ID {
 		r.takeReadReply(reply)
 	}
 }

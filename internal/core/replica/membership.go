@@ -115,7 +115,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	r.cfg.Effects.SetRoster(next)
 	r.health.SetVoters(r.voters, r.now)
 	if !slices.Equal(voters, r.voters) {
-		r.leaderState.readRounds.abandon() // they may await answers that no longer come
+		r.leaderState.readRounds.Abandon() // they may await answers that no longer come
 	}
 	r.configureRaft(before)
 	if r.leader != raft.None && (r.self == nil || !slices.Contains(r.voters, r.leader)) {

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
+	"github.com/quarrystone/steadyhand/internal/core/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -25,7 +26,7 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
 	} else {
-		r.takeReadRequest(readRequest{from: r.cfg.ID, boot: r.boot, number: round})
+		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Boot: r.boot, Number: round})
 	}
 }
 

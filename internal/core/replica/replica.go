@@ -29,6 +29,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/replacement"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -128,8 +130,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.startReplacement()
 	r.startCatchUp()
 	r.startStateLoop(st)
-	// A donor earns by whole entries, of up to batchesAnEntry.
-	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
+	// A donor earns by whole entries, of up to proposer.BatchesAnEntry.
+	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
 	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
 	r.resetLeaderState()
@@ -186,7 +188,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveReport(p, m)
 	case m.Forward != nil:
 		if !r.mayHaveHad(p, m) {
-			r.takeBatch(m.Forward, m.Applied, m.Holders)
+			r.takeBatch(proposer.Forwarded{Batch: m.Forward, Applied: m.Applied, Holders: m.Holders})
 		}
 	case m.Poll != nil:
 		r.answerPoll(p, m)
@@ -197,7 +199,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
-		r.takeReadRequest(readRequest{from: from, boot: m.Boot, number: m.ReadRequest.Number})
+		r.takeReadRequest(readindex.Request{From: from, Boot: m.Boot, Number: m.ReadRequest.Number})
 	case m.Fetch != nil:
 		r.receiveFetch(p, m.Boot, m.Fetch)
 	case m.ReadReply != nil && forMe:

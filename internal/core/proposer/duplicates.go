@@ -1,4 +1,4 @@
-package replica
+package proposer
 
 import (
 	"hash/crc32"
@@ -8,10 +8,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 )
 
-// When the leader's link has a queue, clients hedge, and a second door forwards the same write. Logging it
+// When the leader's link has a queue, clients hedge, and a second frontend forwards the same write. Logging it
 // again would lengthen the queue, and so bring more hedges: a link that is 70% full would stay full.
-// So the leader leaves out a write whose first copy that door has yet to apply. That copy answers both
-// doors. If it does not, the second sends its own again, as it does whatever was lost.
+// So the leader leaves out a write whose first copy that frontend has yet to apply. That copy answers both
+// frontends. If it does not, the second sends its own again, as it does whatever was lost.
 
 // A leader remembers one write for so many bytes of its window.
 const windowBytesAWrite = 512
@@ -60,13 +60,4 @@ func (f *duplicateFilter) note(c *api.Command, applied, next uint64) bool {
 	}
 	*oldest = takenWrite{fingerprint, next}
 	return true
-}
-
-// duplicateFilter returns this term's.
-func (r *Replica) duplicateFilter() *duplicateFilter {
-	o := &r.leaderState
-	if o.duplicates == nil {
-		o.duplicates = newDuplicateFilter(r.limits.WindowBytes/windowBytesAWrite, r.boot)
-	}
-	return o.duplicates
 }
