@@ -5,7 +5,13 @@ import "time"
 // A batch or round with crowdedCalls shows that more will come before the next can go.
 const crowdedCalls = 2
 
-func (f *Frontend) nextBatchAt() time.Duration { return f.sentAt + f.cfg.BatchSpacing }
+// nextBatchAt is later after a crowded batch. Each goes to every peer, and most would only wait at the leader for a sync.
+func (f *Frontend) nextBatchAt() time.Duration {
+	if f.crowdedAt >= f.sentAt {
+		return f.sentAt + 2*f.cfg.BatchSpacing
+	}
+	return f.sentAt + f.cfg.BatchSpacing
+}
 
 func (f *Frontend) nextRoundAt() time.Duration {
 	return max(f.reads.askedAt, f.sentAt) + f.cfg.BatchSpacing
