@@ -15,6 +15,10 @@ const (
 	extraTrimPerApply = 256
 	// wideRevision is how many records of one revision trim visits before it searches for the last.
 	wideRevision = 256
+	// settledAtOnce is few enough that what is prefetched for them stays in the cache.
+	settledAtOnce = 2 * prefetch.Window
+	// leastTidyBytes is what TidyAfter may free when nothing has been written.
+	leastTidyBytes = 128 << 10
 	// markerOverhead is the memory of a deleted key, beside the key itself.
 	markerOverhead = index.RecordBytes + index.EntryBytes + 80
 	// maxMarkerBytes is the most that markers may take after their history has gone.
@@ -163,7 +167,23 @@ func (s *Store) Tidy(budget int) (more bool) {
 		s.writeMarkers(budget)
 		return true
 	}
-	limit := s.tidyLimit()
+	return s.tidy(budget, math.MaxInt64)
+}
+
+// tidy leaves the rest of the history for later, once it has freed enough bytes of it.
+func (s *Store) tidy(budget int, enough int64) (more bool) {
+	limit, freedBefore := s.tidyLimit(), s.arena.Freed()
+	more = true
+	for left := budget; more && left > 0 && s.arena.Freed()-freedBefore < enough; left -= settledAtOnce {
+		more = s.settleUpTo(limit, min(left, settledAtOnce))
+	}
+	s.turnover.Forget(s.tidiedSeq)
+	more = s.forgetMarkers(budget) || more
+	return s.defragment(budget) || more
+}
+
+// settleUpTo settles at most so many records, as far as a revision, and reports whether there are more.
+func (s *Store) settleUpTo(limit int64, most int) (more bool) {
 	s.batch = s.batch[:0]
 	if s.tidiedSeq < s.historySeq || !s.Whole() {
 		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
@@ -171,7 +191,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 			if r.Rev > limit || r.Rev == limit && r.PrevRev == limit || r.Seq == s.heldSeq {
 				return false
 			}
-			if more = len(s.batch) == budget; !more {
+			if more = len(s.batch) == most; !more {
 				s.batch = append(s.batch, at)
 			}
 			return !more
@@ -181,17 +201,16 @@ func (s *Store) Tidy(budget int) (more bool) {
 	for _, at := range s.batch {
 		s.settle(at)
 	}
-	s.turnover.Forget(s.tidiedSeq)
-	more = s.forgetMarkers(budget) || more
-	return s.defragment(budget) || more
+	return more
 }
 
 // TidyAfter is Tidy, with enough more budget to free as much memory as some entries have just taken,
-// even from the smallest records. The bytes are the growth of Added.
+// even from the smallest records. The bytes are the growth of Added. It frees little more than that,
+// since one tick trims as much as hundreds of entries wrote, and the next entry is waiting.
 func (s *Store) TidyAfter(bytes int64, budget int) (more bool) {
 	owed := bytes / index.RecordBytes
 	if !s.Deleting() {
-		return s.Tidy(budget + int(owed))
+		return s.tidy(max(budget+int(owed), 1), bytes+bytes/4+leastTidyBytes)
 	}
 	for left := int64(budget) + owed; s.Deleting() && left > 0; {
 		slice := min(left, s.writing[0].slice)
