@@ -24,6 +24,7 @@ const (
 type Elider struct {
 	batches  recent[*copied]
 	supplies map[route]supply // only those that have had misses
+	last     cutEntry
 }
 
 type copied struct {
@@ -56,24 +57,49 @@ func (l *Elider) Note(id wire.BatchID, size int, omitted []uint32, holders []uin
 
 // Elide makes gaps in an entry that is about to go to a follower. It does not alter the bytes that e refers to.
 func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
-	var rest []byte
-	from := 0
+	elided := 0
 	for at, batch := range wire.BatchesIn(e.Data) {
 		id := batch.ID()
 		if !l.useCopy(id, len(batch), follower) || !l.useRoute(route{id.Boot, follower}, now) {
 			continue
 		}
-		rest = append(rest, e.Data[from:at]...)
-		from = at + len(batch)
 		c, _ := l.batches.get(id)
 		e.Gaps = append(e.Gaps, &wire.Gap{
-			At: uint32(len(rest)), Boot: id.Boot, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
+			At: uint32(at - elided), Boot: id.Boot, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
 		})
+		elided += len(batch)
 	}
-	if HasGaps(e) {
-		e.Checksum = crc32.Checksum(e.Data, castagnoli)
-		e.Data = append(rest, e.Data[from:]...)
+	if !HasGaps(e) {
+		return
 	}
+	l.last.cut(e.Data, e.Gaps, len(e.Data)-elided)
+	e.Checksum = l.last.checksum
+	e.Data = l.last.rest
+}
+
+// A cutEntry is the last that had gaps. The next follower's is most often the same.
+type cutEntry struct {
+	whole, rest []byte
+	gaps        []*wire.Gap
+	checksum    uint32
+}
+
+func (c *cutEntry) cut(whole []byte, gaps []*wire.Gap, restBytes int) {
+	if sameBytes := len(whole) == len(c.whole) && &whole[0] == &c.whole[0]; !sameBytes {
+		*c = cutEntry{whole: whole, checksum: crc32.Checksum(whole, castagnoli)}
+	}
+	samePlace := func(a, b *wire.Gap) bool { return a.At == b.At && a.Size == b.Size }
+	if slices.EqualFunc(gaps, c.gaps, samePlace) {
+		return
+	}
+	rest := make([]byte, 0, restBytes)
+	for _, g := range gaps {
+		kept := int(g.At) - len(rest)
+		rest = append(rest, whole[:kept]...)
+		whole = whole[kept+int(g.Size):]
+	}
+	c.gaps = gaps
+	c.rest = append(rest, whole...)
 }
 
 // useCopy reports whether a follower has an unused copy of a batch, and counts it as used.
