@@ -10,6 +10,9 @@ import (
 // Waking a sender costs more than a short write does. So one goroutine may gather its messages, and then write them
 // itself, as far as that takes no waiting. A lane keeps its order, since whoever writes takes all of its queue.
 
+// From shortBytes, writing is worth another core: the caller of Flush is busy by then.
+const shortBytes = longBytes / 2
+
 // Gather is like Send, but the message may wait for Flush.
 func (t *Transport) Gather(to uint64, lane wire.Lane, m *wire.Message) {
 	r := t.route(to)
@@ -29,7 +32,7 @@ func (t *Transport) Flush() {
 			continue
 		}
 		s := r.senders[wire.Log].Load()
-		if queued >= longBytes || s == nil || !s.tryWrite() {
+		if queued >= shortBytes || s == nil || !s.tryWrite() {
 			outbox.Urge()
 		}
 	}
