@@ -93,7 +93,7 @@ func (f *Frontend) sendBatch(batch *wire.Batch, calls []*call, bytes admission.B
 	if len(calls) > 0 {
 		f.sent = append(f.sent, sentBatch{number: batch.Number, flight: f.admission.Sent(bytes, f.view.Now), calls: calls})
 	}
-	f.noteSent(len(calls))
+	f.spacing.sentBatch(len(calls), f.view.Now)
 	f.cfg.Effects.Forward(batch)
 }
 

@@ -82,8 +82,7 @@ type Frontend struct {
 	number  uint64      // of the latest batch
 	sentAt  time.Duration
 	awaited uint64 // unless zero, only empty batches go until this one or a later is applied
-
-	crowdedAt time.Duration // when a batch or round last had crowdedCalls
+	spacing spacing
 
 	paused   []*call // changes of membership, until resumeAt
 	resumeAt time.Duration
@@ -106,6 +105,7 @@ func New(cfg Config) *Frontend {
 		cfg:       cfg,
 		admission: admission.New(cfg.Room, cfg.BatchBytes),
 		calls:     map[identity]*call{},
+		spacing:   spacing{least: cfg.BatchSpacing},
 		costly:    pace.New[*call](cfg.CostUnit),
 	}
 }
@@ -179,7 +179,7 @@ func (f *Frontend) Step(v View) {
 	switch {
 	case !f.view.HasLeader || f.view.Importing:
 	case f.canForward():
-		if f.due(f.nextBatchAt()) {
+		if f.due(f.spacing.batchAt) {
 			for f.canForward() {
 				f.forward()
 			}

@@ -62,7 +62,7 @@ func (f *Frontend) StepReadRounds(v View) {
 		return
 	case len(q.waiting) > 0:
 		// A round goes with a batch if there is one, to share its system call.
-		if f.sentAt != f.view.Now && !f.due(f.nextRoundAt()) {
+		if f.sentAt != f.view.Now && !f.due(f.spacing.roundAt) {
 			return
 		}
 	case !slices.ContainsFunc(q.rounds, unconfirmed):
@@ -73,7 +73,7 @@ func (f *Frontend) StepReadRounds(v View) {
 	q.number++
 	q.askedAt = f.view.Now
 	q.askNow = false
-	f.noteSent(len(q.waiting))
+	f.spacing.askedRound(len(q.waiting), f.view.Now)
 	q.startRounds()
 	f.cfg.Effects.AskIndex(q.number, slices.ContainsFunc(q.rounds, awaitsClock))
 }

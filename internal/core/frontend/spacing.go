@@ -5,34 +5,32 @@ import "time"
 // A batch or round with crowdedCalls shows that more will come before the next can go.
 const crowdedCalls = 2
 
-// nextBatchAt is later after a crowded batch. Each goes to every peer, and most would only wait at the leader for a sync.
-func (f *Frontend) nextBatchAt() time.Duration {
-	if f.crowdedAt >= f.sentAt {
-		return f.sentAt + 2*f.cfg.BatchSpacing
-	}
-	return f.sentAt + f.cfg.BatchSpacing
+// A spacing says when the next batch of writes, and the next round of reads, may go.
+//
+//   - A call that comes alone waits for nothing.
+//   - After a crowded batch the spacing is double. Each goes to every peer, and most would only wait at the leader for a sync.
+//   - A round waits for the next batch's time, to share its packet.
+type spacing struct {
+	least            time.Duration
+	batchAt, roundAt time.Duration
+	crowdedUntil     time.Duration
 }
 
-func (f *Frontend) nextRoundAt() time.Duration {
-	return max(f.reads.askedAt, f.sentAt) + f.cfg.BatchSpacing
+func (s *spacing) sentBatch(calls int, now time.Duration) {
+	s.batchAt = now + s.least
+	if calls >= crowdedCalls {
+		s.batchAt += s.least
+		s.crowdedUntil = s.batchAt
+	}
+	s.roundAt = s.batchAt
+}
+
+func (s *spacing) askedRound(calls int, now time.Duration) {
+	s.roundAt = max(s.roundAt, now+s.least)
+	if calls >= crowdedCalls {
+		s.crowdedUntil = s.roundAt
+	}
 }
 
 // GathersUntil returns when the next batch or round can go, if calls are coming faster than that. Otherwise the time has passed.
-func (f *Frontend) GathersUntil() time.Duration {
-	switch {
-	case f.crowdedAt < max(f.sentAt, f.reads.askedAt):
-		return f.view.Now
-	case f.reads.askedAt < f.sentAt:
-		return f.nextBatchAt()
-	case f.nextBatchAt() > f.view.Now:
-		return min(f.nextBatchAt(), f.nextRoundAt())
-	}
-	return f.nextRoundAt()
-}
-
-// noteSent is told of each batch and round.
-func (f *Frontend) noteSent(calls int) {
-	if calls >= crowdedCalls {
-		f.crowdedAt = f.view.Now
-	}
-}
+func (f *Frontend) GathersUntil() time.Duration { return f.spacing.crowdedUntil }
