@@ -1264,10 +1264,11 @@ type Report struct {
 	CpuUsed       uint32 `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
 	CpuCores      uint32 `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
 	Cost          int64  `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
-	LinkRecent    int64  `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these four are its uplink.Figures
+	LinkRecent    int64  `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these five are its uplink.Figures
 	LinkBest      int64  `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
 	LinkLimit     int64  `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
 	LinkFull      int64  `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
+	LinkQueues    bool   `protobuf:"varint,450,opt,name=link_queues,json=linkQueues,proto3" json:"link_queues,omitempty"`
 	DiskHolds     int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
 	MemoryHolds   int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
 	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
@@ -1643,6 +1644,13 @@ func (x *Report) GetLinkFull() int64 {
 		return x.LinkFull
 	}
 	return 0
+}
+
+func (x *Report) GetLinkQueues() bool {
+	if x != nil {
+		return x.LinkQueues
+	}
+	return false
 }
 
 func (x *Report) GetDiskHolds() int64 {
@@ -2419,7 +2427,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa5\x11\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xc7\x11\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2477,7 +2485,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tlink_best\x18[ \x01(\x03R\blinkBest\x12\x1d\n" +
 	"\n" +
 	"link_limit\x18\\ \x01(\x03R\tlinkLimit\x12\x1b\n" +
-	"\tlink_full\x18] \x01(\x03R\blinkFull\x12\x1d\n" +
+	"\tlink_full\x18] \x01(\x03R\blinkFull\x12 \n" +
+	"\vlink_queues\x18\xc2\x03 \x01(\bR\n" +
+	"linkQueues\x12\x1d\n" +
 	"\n" +
 	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12\"\n" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +

@@ -1144,6 +1144,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	if m.LinkQueues {
+		i--
+		if m.LinkQueues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LinksLosing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinksLosing))
 		i--
@@ -2771,6 +2783,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.LinksLosing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinksLosing))
+	}
+	if m.LinkQueues {
+		n += 3
 	}
 	if len(m.WantedLeases) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WantedLeases)*8)) + len(m.WantedLeases)*8
@@ -7074,6 +7089,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkQueues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkQueues = bool(v != 0)
 		case 475:
 			if wireType == 1 {
 				var v int64

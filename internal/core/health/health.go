@@ -175,6 +175,7 @@ type member struct {
 	replies, cost        standingDelay
 	distance             distanceGauge
 	narrowing, stalls    gauge
+	queue                gauge
 	saturatedUntil       time.Duration // it counts towards a saturated quorum
 	fullUntil            time.Duration // its link counts as lately full
 	replyTail            tail
@@ -401,7 +402,8 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		longest: noise,
 	}
 	usualDisk := norm{now: d.UsualDisk(now)}
-	harmful := harmfulRise(d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) }), usualDisk.now)
+	usualReplyTail := d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })
+	harmful := harmfulRise(usualReplyTail, usualDisk.now)
 	usualLag := norm{
 		now:     d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
 		tail:    max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
@@ -433,6 +435,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		if m.testimony.Link.Full > 0 && m.fresh(now) {
 			m.fullUntil = now + fullLasts
 		}
+		d.observeQueue(m, reply, norm{now: usualReply, tail: usualReplyTail}, elapsed, now)
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)

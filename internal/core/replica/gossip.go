@@ -123,6 +123,7 @@ func (r *Replica) report() *wire.Report {
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
+		LinkQueues:  capacity.Link.Queues,
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
@@ -251,7 +252,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
 			},
 			Cost: time.Duration(report.Cost),
-			Link: uplink.Figures{Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull},
+			Link: uplink.Figures{
+				Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull, Queues: report.LinkQueues,
+			},
 		},
 	}
 	for _, a := range report.Accusations {

@@ -40,16 +40,19 @@ type Figures struct {
 	// Full is what it delivers now, if it is full. Limit is the most that it ever has while full, since
 	// at times clients take much of the link.
 	Full, Limit int64
+	// Queues says that data has lately waited for the link, if only for a moment.
+	Queues bool
 }
 
 // A Meter turns samples into Figures. The zero value is ready for use.
 type Meter struct {
-	figures  Figures
-	last     Sample
-	rateFrom Sample
-	fullFrom Sample
-	rates    [rateWindows]int64 // a ring of the most in each window
-	next     int
+	figures     Figures
+	last        Sample
+	rateFrom    Sample
+	fullFrom    Sample
+	rates       [rateWindows]int64 // a ring of the most in each window
+	next        int
+	queuesUntil time.Duration
 }
 
 func rate(from, to Sample) int64 {
@@ -85,6 +88,10 @@ func (m *Meter) Observe(s Sample) {
 		m.rates[m.next] = max(m.rates[m.next], f.Full)
 		m.fullFrom = s
 	}
+	if m.fullFrom != s || f.Full > 0 {
+		m.queuesUntil = s.At + rateWindows*rateWindow
+	}
+	f.Queues = s.At < m.queuesUntil
 	m.last = s
 	f.Recent = slices.Max(m.rates[:])
 }
