@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
@@ -82,6 +83,33 @@ func TestTimeInTheBacklogCountsAgainstACall(t *testing.T) {
 		waiting := task{call: &service.Call{Timeout: timeout}, at: time.Minute}
 		if waiting.chargeWait(time.Minute + waited); waiting.call.Timeout != want {
 			t.Errorf("of %v, %v was left", timeout, waiting.call.Timeout)
+		}
+	}
+}
+
+func TestOnlyCallsThatWouldWaitForABatchLeaveTheLoopAsleep(t *testing.T) {
+	call := func(kind store.Kind, repeat bool) task {
+		return task{call: &service.Call{Command: new(api.Command), Repeat: repeat}, kind: kind}
+	}
+	for name, c := range map[string]struct {
+		task         task
+		count, bytes int
+		urgent       bool
+	}{
+		"writes":       {call(store.Write, false), lotCalls - 1, 0, false},
+		"a read":       {call(store.Read, false), 1, 0, false},
+		"a whole lot":  {call(store.Write, false), lotCalls, 0, true},
+		"a long write": {call(store.Write, false), 1, lotBytes, true},
+		"a hedge":      {call(store.Write, true), 1, 0, true},
+		"a stale read": {call(store.StaleRead, false), 1, 0, true},
+		"no call":      {task{}, 1, 0, true},
+	} {
+		b := newBacklog(1<<30, 1<<20)
+		for range c.count {
+			b.offer(share.Holder{}, c.task, c.bytes)
+		}
+		if urgent := len(b.urgent) == 1; urgent != c.urgent || len(b.ready) != 1 {
+			t.Errorf("%s: urgent is %v, and ready %d", name, urgent, len(b.ready))
 		}
 	}
 }

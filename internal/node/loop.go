@@ -116,7 +116,10 @@ func (n *node) loop(ctx context.Context) error {
 // Waking the loop costs as much as ten calls do. So it sleeps through whatever could only wait for a step that is already planned.
 
 func (n *node) wantedTasks() <-chan struct{} {
-	if n.replica.CallsCanWait() {
+	switch {
+	case n.stateLoopFull:
+		return nil // Its next results will wake this one.
+	case n.replica.CallsCanWait():
 		return n.backlog.urgent
 	}
 	return n.backlog.ready

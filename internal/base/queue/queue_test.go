@@ -91,3 +91,23 @@ func TestTakeLetsGoOfThePreviousItems(t *testing.T) {
 		t.Error("the reused slice still holds its item")
 	}
 }
+
+func TestLazyItemsAreUrgentOnlyOnceTheQueueIsFilling(t *testing.T) {
+	q := New[int](80)
+	q.PutLazily(1, 1)
+	if len(q.Ready()) != 1 || len(q.Urgent()) != 0 {
+		t.Error("a lazy item must be ready, and not urgent")
+	}
+	q.Put(2, 1)
+	if len(q.Urgent()) != 1 {
+		t.Error("an item behind a lazy one is not urgent")
+	}
+	q.Take(nil)
+	if len(q.Ready())+len(q.Urgent()) != 0 {
+		t.Error("an empty queue would wake its consumer")
+	}
+	q.OfferLazily(3, 10)
+	if len(q.Urgent()) != 1 {
+		t.Error("lazy items could fill the queue unseen")
+	}
+}

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +113,32 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 		}
 		if _, err := f.Pop(); err != nil || !bytes.Equal(e.Data, entryOf(cut)) {
 			t.Errorf("with the %s's copy, the entry is not the leader's: %v", source, err)
+		}
+	}
+}
+
+func TestFollowersWithDifferentCopiesEachRebuildTheEntry(t *testing.T) {
+	batches := []*wire.Batch{batchOf(1, 2), batchOf(2, 2), batchOf(3, 2)}
+	holders := [][]uint64{{2, 3}, {4}, {2, 3, 4, 5}}
+	l, entry := NewElider(), entryOf(batches...)
+	for i, b := range batches {
+		l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), nil, slices.Clone(holders[i]))
+	}
+	for id := uint64(2); id <= 5; id++ {
+		f := NewFiller(1 << 20)
+		for i, b := range batches {
+			if slices.Contains(holders[i], id) {
+				f.Keep(copyOf(b))
+			}
+		}
+		e := &wire.LogEntry{Term: 1, Data: entry}
+		l.Elide(e, id, 0)
+		f.Hold(Append{From: 1, Message: &wire.Message{Raft: &wire.Raft{Entries: []*wire.LogEntry{e}}}}, 0)
+		if !HasGaps(e) || !f.Ready() {
+			t.Fatalf("follower %d was sent the gaps %v", id, e.Gaps)
+		}
+		if _, err := f.Pop(); err != nil || !bytes.Equal(e.Data, entry) {
+			t.Errorf("follower %d has another entry: %v", id, err)
 		}
 	}
 }

@@ -207,3 +207,17 @@ func TestTidyingKeepsPaceWithTransactionsOfManyPuts(t *testing.T) {
 		t.Errorf("%d bytes are held, and the history's limit is %d", heldBytes(s), limit)
 	}
 }
+
+func TestALargeTrimIsFreedAtThePaceOfTheWrites(t *testing.T) {
+	const added = 256 << 10
+	s := newStore(t)
+	for range 5000 {
+		must[proto.Message](t, s, putOf([]byte("hot"), 1024))
+	}
+	s.raiseCompacted(s.rev)
+	before := s.arena.Freed()
+	more := s.TidyAfter(added, 1024)
+	if freed := s.arena.Freed() - before; !more || freed < added || freed > 3*added {
+		t.Errorf("%d bytes were freed after %d were added, and more is %v", freed, added, more)
+	}
+}

@@ -1,0 +1,47 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// Nothing is delivered until all has been flushed, so the socket fills, and one write is left unfinished.
+func TestFlushingNeverBlocksAndKeepsTheOrder(t *testing.T) {
+	const count = 3000
+	r := newReceiver(t)
+	sender := runSender(t, map[uint64]string{2: r.address})
+	r.repeatUntilDelivered(t, sender, wire.Log, new(wire.Message))
+	padding := make([]byte, 2*longBytes)
+	for n := uint64(1); n <= count; n++ {
+		m := &wire.Message{Boot: n, Padding: &wire.Padding{Data: padding[:shortBytes/3]}}
+		if n > count/2 && n%100 == 0 {
+			m.Padding.Data = padding
+		}
+		sender.Gather(2, wire.Log, m)
+		sender.Flush()
+	}
+	for want := uint64(1); want <= count; {
+		select {
+		case m := <-r.delivered:
+			if m.Boot == want {
+				want++
+			} else if m.Boot != 0 {
+				t.Fatalf("message %d came in place of %d", m.Boot, want)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("message %d never arrived", want)
+		}
+	}
+}
+
+func TestWhatIsGatheredForARemovedPeerStillGoes(t *testing.T) {
+	r := newReceiver(t)
+	sender := runSender(t, map[uint64]string{2: r.address})
+	r.repeatUntilDelivered(t, sender, wire.Log, new(wire.Message))
+	farewell := &wire.Message{Boot: 1}
+	sender.Gather(2, wire.Log, farewell)
+	sender.SetPeers(nil, nil)
+	r.repeatUntilDelivered(t, sender, wire.Log, farewell) // Its repeats lead nowhere.
+}
