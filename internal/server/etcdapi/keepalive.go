@@ -30,8 +30,9 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 		defer g.contain(func(err error) { readErr = err })
 		readErr = readRenewals(ctx, stream, leases)
 	}()
-	p := pipeline{submit: func(c *api.Command, done func(service.Answer)) {
-		g.start(ctx, c, func(a service.Answer) { go handOver(ctx, answers, func() { done(a) }) })
+	post := func(change func()) { handOver(ctx, answers, change) }
+	p := pipeline{post: post, submit: func(c *api.Command, done func(service.Answer)) {
+		g.start(ctx, c, func(a service.Answer) { go post(func() { done(a) }) })
 	}}
 
 	for open := true; open || p.bytes() > 0; {

@@ -13,7 +13,7 @@ const (
 	// promptCalls is how many calls a pipeline makes before it gathers renewals for the next.
 	promptCalls = 64
 	// etcd's Go client repeats an unanswered renewal twice a second, which would multiply a fleet's load whenever answers are late.
-	// So a repetition waits for the answer, or for the first renewal that comes repeatSpacing after the original.
+	// So a repetition waits for the answer, but only until repeatSpacing after the last call, which no lease's TTL is below.
 	repeatSpacing = 2 * time.Second
 )
 
@@ -23,16 +23,19 @@ const (
 type pipeline struct {
 	// submit must not block. It has done called later, under the same guard.
 	submit func(c *api.Command, done func(service.Answer))
+	// post has a change made under that guard. It is called on a timer's goroutine.
+	post func(change func())
 
 	queue  []*renewal // oldest first
 	unsent int        // at the end of the queue
 	calls  int        // unanswered
+	sentAt time.Time  // of the newest renewal that has been sent
+	timed  bool       // a timer will send the rest
 }
 
 type renewal struct {
 	lease    int64
-	repeats  bool      // the one before it
-	cameAt   time.Time // or when its original did
+	repeats  bool // the one before it
 	response []byte
 	failure  *service.Answer
 }
@@ -41,12 +44,9 @@ func (p *pipeline) bytes() int { return len(p.queue) * renewalBytes }
 
 // add takes a renewal, which waits for flush.
 func (p *pipeline) add(lease int64) {
-	r := &renewal{lease: lease, cameAt: time.Now()}
-	if last := p.last(); last.lease == lease && last.response == nil && r.cameAt.Sub(last.cameAt) < repeatSpacing {
-		r.repeats = true
-		r.cameAt = last.cameAt
-	}
-	p.queue = append(p.queue, r)
+	last := p.last()
+	repeats := p.calls > 0 && last.lease == lease && last.response == nil
+	p.queue = append(p.queue, &renewal{lease: lease, repeats: repeats})
 	p.unsent++
 }
 
@@ -61,15 +61,33 @@ func (p *pipeline) last() renewal {
 // flush submits the renewals that wait, if they are worth a call. Otherwise the next answer does.
 func (p *pipeline) flush() {
 	enough := p.calls < promptCalls || p.unsent >= min(p.calls, api.MaxRenewed)
-	canWait := p.last().repeats && p.unsent < promptCalls
-	if enough && !canWait {
+	canWait := p.last().repeats && p.unsent < promptCalls && time.Since(p.sentAt) < repeatSpacing
+	switch {
+	case canWait:
+		p.limitWait()
+	case enough:
 		p.sendUnsent()
 	}
+}
+
+// limitWait sees that repetitions are sent in time. The last call may have been committed at once, and only its answer be late.
+func (p *pipeline) limitWait() {
+	if p.timed {
+		return
+	}
+	p.timed = true
+	time.AfterFunc(repeatSpacing-time.Since(p.sentAt), func() {
+		p.post(func() {
+			p.timed = false
+			p.sendUnsent()
+		})
+	})
 }
 
 func (p *pipeline) sendUnsent() {
 	if n := p.unsent; n > 0 {
 		p.unsent = 0
+		p.sentAt = time.Now()
 		p.send(append([]*renewal(nil), p.queue[len(p.queue)-n:]...)...)
 	}
 }

@@ -65,7 +65,7 @@ func TestAStreamOfRenewalsIsReadWhileNoneIsAnswered(t *testing.T) {
 func TestRepetitionsOfAnUnansweredRenewalAddLittleLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var answers []func()
-		p := pipeline{submit: func(c *api.Command, done func(service.Answer)) {
+		p := pipeline{post: func(func()) {}, submit: func(c *api.Command, done func(service.Answer)) {
 			leases := service.AppendRenewed(nil, c.Body)
 			answers = append(answers, func() { done(service.Answer{Body: service.RenewalResponse(9, leases[0], leases)}) })
 		}}
@@ -85,6 +85,32 @@ func TestRepetitionsOfAnUnansweredRenewalAddLittleLoad(t *testing.T) {
 			if p.next() == nil {
 				t.Fatalf("renewal %d has no answer", i)
 			}
+		}
+	})
+}
+
+func TestARepetitionIsSentBeforeTheShortestLeaseEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shortestTTL, period, rounds = 2 * time.Second, 1800 * time.Millisecond, 10
+		changes, sentAt := make(chan func(), rounds), time.Now()
+		p := pipeline{
+			post:   func(change func()) { changes <- change },
+			submit: func(*api.Command, func(service.Answer)) { sentAt = time.Now() },
+		}
+		for round := range time.Duration(rounds) {
+			time.AfterFunc(round*period, func() {
+				p.post(func() {
+					p.add(7)
+					p.flush()
+				})
+			})
+		}
+		for len(p.queue) < rounds {
+			change := <-changes
+			if gap := time.Since(sentAt); gap > shortestTTL {
+				t.Fatalf("no renewal was sent for %v", gap)
+			}
+			change()
 		}
 	})
 }

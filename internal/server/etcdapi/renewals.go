@@ -50,6 +50,7 @@ func (g *generation) startRenewals(s *h2.Stream) {
 	ctx := g.pinStream(s.Values(), s, true)
 	r := &renewals{generation: g, stream: s, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), ushered: !s.EtcdClient()}
 	r.pipeline.submit = r.submitRenewals
+	r.pipeline.post = r.post
 	s.MarkRepeatable()
 	if err := g.admitBy(ctx, g.streamLeader); err != nil {
 		s.Finish(err)
