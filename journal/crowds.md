@@ -47,3 +47,44 @@ We had expected 1 to save a relay much, and it does not: the time goes on missed
 |---|--:|--:|--:|--:|--:|
 | `8f1d38b1`, 45,000 | 5 s | 7.3 s | 21,780 | 31 | 26 |
 | New, 41,667 | about 3 s | 5.6 s | 0 | 24 | 16 |
+
+Waking the relays fell from 13% to 3% of what a generator spends on a close.
+
+Then a quiet 32-core machine, with three cores for each replica, eleven for the relays and six for the generators. `8f1d38b1` and the new build ran alternately, but **only once for each fleet**.
+Times are in ms. No run lost a lease or an event, or had a wrong answer.
+
+| | `8f1d38b1` | New |
+|---|--:|--:|
+| **250,000 on 16 relays, 15 s leases.** The first 7 s: renewals' p50, p99 | 5.0, 57 | 5.5, 19 |
+| A change reaches 99% | 1,288 | 1,038 |
+| Relays' µs a second for each worker | 36 | 23 |
+| Relays' peak KB for each, over all the faults | 26 | 13 |
+| All reconnect: late calls; p99 until the watches resume | 85,034; 8,300 | **24,601**; 10,307 |
+| Two starved replicas, 10 s later: late calls; renewals' p99 | 0; 34 | 0; 238 |
+| A relay is killed | 0; 367 | 0; 308 |
+| Half of the workers die | 0; 34 | 0; 12 |
+| **500,000 on 32 relays, 30 s leases**, for 12 s: late calls; renewals' p99 | 0; 77 | 0; 71 |
+| A change reaches 99% | 2,363 | 1,822 |
+| Relays' cores, of 11; MiB | 10.2; 11,117 | 7.3; 5,198 |
+| **100,000 on 7 relays and 22 cores**, with two starved replicas: late calls; renewals' p99 | 0; 37 | 0; 29 |
+
+The host took 25 s of processor time from the first old run, and 9 s from the first new one.
+
+## What was missed
+
+**The reconnection is still not clean at full size.** The generators' six cores were 95% busy or more for six seconds, which is about 140 µs for each worker, and a call is late after five.
+In the smaller copy, waking the relays is now about 4% of their time, so a server has little more to take from it. The relays had a sixth to spare for the first three seconds, and nothing from the fifth.
+Next: give the generators nine cores and each replica two.
+
+**Watches resume 2 s later than they did.** That is the price of 6, and perhaps of 5: collections were about 7% of the servers' time in the smaller copy's storm, against 3% of the relays' before.
+The last were still resuming when the replicas were starved, which may explain that p99 of 238. Next: let a resumed watch join a pool at once. It now gets a stream of its own at a replica first, and is then asked for again.
+
+**8 KB and 15 µs.** The live heap is about 5.5 KB for each worker, and the rest is garbage and the program. Half of a resting relay's time is in system calls, and a quarter in Go's scheduler, since a renewal passes five goroutines.
+
+**A million** was not run. At 500,000 the replicas use two of their three cores at most, and the relays two thirds of theirs, so we expect the relays' cores to stop it near 750,000 on this machine.
+
+## Hostile clients
+
+All 23 trials of `lab attack` ran with these connections, on a machine with a load of about 75. None caused a failed command or a wrong answer, and no replica passed 921 MiB of its 2,048.
+The command still **failed**: 13 trials had a p99 of 25 to 91 ms, and four had an election. The trial with no attacker had 31 ms and two elections, so this says nothing about latency either way.
+The first to repeat on a quiet machine are `anon-health-watches`, `anon-repeated-fields` and `anon-wide-txns`, at 86 to 91 ms.

@@ -46,8 +46,9 @@ func TestANewcomersPostponableCallWaitsForACrowd(t *testing.T) {
 		if open := f.handlers.Load(); open != 2 {
 			t.Errorf("%d handlers are open, although one of three calls was cancelled", open)
 		}
-		if second := next[*http2.DataFrame](t, c).StreamID; second != 1 || time.Since(began) > 4*time.Second {
-			t.Errorf("stream %d was answered next, after %v", second, time.Since(began))
+		second := next[*http2.DataFrame](t, c).StreamID
+		if took := time.Since(began); second != 1 || took < 2*time.Second || took > 4*time.Second {
+			t.Errorf("stream %d was answered next, after %v", second, took)
 		}
 	})
 }
