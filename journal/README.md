@@ -116,6 +116,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [machines-with-spreading](machines-with-spreading.md): separate machines with and without spreading, three zones, and 40,000 clients.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
+- [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
@@ -392,6 +393,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B436](b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
 - [B438](b438-client-misses-only-member.md): a simulated client never asked the only member.
 - [B630](b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
+- [B640](b640-wandering-queue.md): a leader whose link was only just wide enough kept its place.
 - [B631](machines-in-zones.md#why-commands-failed): on a small and busy disk, a base ran out of room and stopped the log.
 - [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
 - [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
