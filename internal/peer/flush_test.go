@@ -36,12 +36,13 @@ func TestFlushingNeverBlocksAndKeepsTheOrder(t *testing.T) {
 	}
 }
 
-func TestWhatIsGatheredForARemovedPeerStillGoes(t *testing.T) {
-	r := newReceiver(t)
-	sender := runSender(t, map[uint64]string{2: r.address})
-	r.repeatUntilDelivered(t, sender, wire.Log, new(wire.Message))
-	farewell := &wire.Message{Boot: 1}
-	sender.Gather(2, wire.Log, farewell)
+func TestWhatIsGatheredForARemovedPeerIsLeftToItsSender(t *testing.T) {
+	sender := New(Config{Peers: map[uint64]string{2: ""}})
+	outbox := sender.route(2).lanes[wire.Log]
+	sender.Gather(2, wire.Log, new(wire.Message))
 	sender.SetPeers(nil, nil)
-	r.repeatUntilDelivered(t, sender, wire.Log, farewell) // Its repeats lead nowhere.
+	sender.Flush()
+	if len(outbox.Urgent()) == 0 {
+		t.Error("nothing would wake the sender")
+	}
 }
