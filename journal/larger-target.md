@@ -4,8 +4,8 @@ As of `b882d897`. Each entry has the runs and the next step.
 
 | Goal | What is missing | Entry |
 |---|---|---|
-| 180,000 writes a second within 25 ms | p99 is about 80 ms, and the clients use 10 of their 12 cores. The frontend still has a map entry for each command, and checkpoints are copied on the state loop. Twice the load, and eight cores against four, are unmeasured. | [client-storms](client-storms.md), [opaque-batches](opaque-batches.md) |
-| No worse at 60,000 writes a second | Replicas use 27% more processor time than at `e153f93`, and p99 rose from 7.6 to 9.1 ms. Spreading every batch is the first suspect, and nothing has been profiled. | [zones-and-peak-measured](zones-and-peak-measured.md) |
+| 180,000 writes a second within 25 ms | p99 was 26 ms in one run, and another collapsed while the host took cores away. Eight cores do no more than four. Each call is still admitted and answered on the consensus loop. | [wake-ups](wake-ups.md), [client-storms](client-storms.md) |
+| No worse at 60,000 writes a second | Replicas use up to 13% less processor time than at `e153f93`, but in the calmest pair p99 was 9.1 ms against 8.2. | [wake-ups](wake-ups.md) |
 | An idle replica as cheap as etcd's | 0.054 cores against 0.022. Large values and JSON are under twice as cheap. | [idle-and-width](idle-and-width.md) |
 | Writes on a disk of 125 MB/s | p99 is 34 ms, from the run's last three seconds. The cause is unknown. | [disk-share](disk-share.md) |
 | Zones and peak | Runs in which the host took cores away failed. Random workloads, Linux 6.1 and separate machines are untried. | [two-slow-in-zones](two-slow-in-zones.md), [B435](b435-nearly-wide-enough.md) |
