@@ -45,6 +45,7 @@ type link struct {
 	laggard              bool // it is to fetch its entries, and is sent none
 	acked                uint64
 	ackedAt              time.Duration
+	heartbeatAt          time.Duration
 }
 
 func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
@@ -292,6 +293,10 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
+	case raftpb.MsgHeartbeat:
+		if r.sparesHeartbeat(p) {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		if answersOwnHeartbeat(m) {
 			return

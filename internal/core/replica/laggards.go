@@ -95,3 +95,17 @@ func (r *Replica) skipKnownEntries(p *peer, m *raftpb.Message) *raftpb.Message {
 	}
 	return &raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: last.Index, LogTerm: last.Term, Commit: m.Commit}
 }
+
+// sparedHeartbeatInterval is the least time between the heartbeats of a follower that is spared them.
+const sparedHeartbeatInterval = heartbeatEvery / 5
+
+// sparesHeartbeat reports whether to drop a heartbeat for a slow follower that a quorum has left behind. Every round of reads is
+// one, and to answer them all would take most of a starved follower's time.
+func (r *Replica) sparesHeartbeat(p *peer) bool {
+	isSoon := r.now-p.link.heartbeatAt < sparedHeartbeatInterval
+	if isSoon && r.lagOf(p.report.LastIndex) > laggardAfter+2*p.path.Distance() && r.slowToReach(p.ID) {
+		return true
+	}
+	p.link.heartbeatAt = r.now
+	return false
+}

@@ -56,3 +56,29 @@ func TestAFollowerWithAHungDiskKeepsUpUnderLightLoad(t *testing.T) {
 	c.Run(5 * time.Second)
 	keepsUp()
 }
+
+func TestAStarvedFollowerIsSparedMostRoundsOfReadsAndStillCountsWhenNeeded(t *testing.T) {
+	t.Parallel()
+	c := founded(t, Config{})
+	leader, others := c.Leader(), followers(c)
+	heartbeatsFor := func(reads int) int {
+		before := c.Reached["heartbeat"]
+		for range reads {
+			if _, answered := c.Get(leader, 1); !answered {
+				t.Fatalf("a read is not answered%s", c.describe())
+			}
+		}
+		return c.Reached["heartbeat"] - before
+	}
+	whenWell := heartbeatsFor(200)
+	others[0].Pause(2 * time.Second)
+	mustPut(t, c, leader, 1)
+	c.Run(500 * ms)
+	if got := heartbeatsFor(200); got > whenWell*7/8 {
+		t.Errorf("reads took %d heartbeats, and %d when all four followers were well", got, whenWell)
+	}
+	others[1].Kill()
+	others[2].Kill()
+	c.Run(3 * time.Second)
+	heartbeatsFor(10)
+}

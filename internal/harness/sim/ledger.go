@@ -305,6 +305,9 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 	case m.Reject:
 	case kind == raftpb.MsgApp, kind == raftpb.MsgHeartbeat:
 		l.leads(p, m.Term)
+		if kind == raftpb.MsgHeartbeat {
+			l.c.Reached["heartbeat"]++
+		}
 		if slices.ContainsFunc(m.Entries, func(e *wire.LogEntry) bool { return len(e.Gaps) > 0 }) {
 			l.c.Reached["append with gaps"]++
 		}
