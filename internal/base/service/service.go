@@ -246,6 +246,8 @@ type Status struct {
 	Shedding bool
 	// TokenLife is how long a simple token lasts after a use, at least.
 	TokenLife time.Duration
+	// Lagging says that it has lately lacked, for a shorter time than Behind needs, what a quorum had applied.
+	Lagging bool
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 

@@ -5,21 +5,24 @@ import "time"
 const (
 	// A replica is behind once it has lacked for behindAfter an entry that a quorum has applied.
 	behindAfter = time.Second
-	// It then stays so for behindAtLeast after it has caught up, since moving its watches is not free.
+	// It is lagging after laggingAfter. A write that it takes then waits for all that it lacks, which may come at a tenth of the speed.
+	laggingAfter = 200 * time.Millisecond
+	// It stays either for behindAtLeast after it has caught up, since moving its watches is not free.
 	behindAtLeast = time.Second
 	// sampleQuorumEvery is how often a replica that keeps up takes a new target.
 	sampleQuorumEvery = 50 * time.Millisecond
 )
 
-// A staleness decides service.Status's Behind. It goes by the effect, so one rule covers a stalled disk, a stuck state loop and
+// A staleness decides service.Status's Behind and Lagging. It goes by the effect, so one rule covers a stalled disk, a stuck state loop and
 // any other cause. What delays a quorum too does not count, so the replicas are never all behind each other.
 // A run that has yet to serve is never behind, since its first answer tells an operator that the next replica may go.
 type staleness struct {
-	behind   bool
-	served   bool
-	until    time.Duration
-	target   uint64 // a quorum had applied this entry
-	targetAt time.Duration
+	behind    bool
+	lagsUntil time.Duration
+	served    bool
+	until     time.Duration
+	target    uint64 // a quorum had applied this entry
+	targetAt  time.Duration
 }
 
 // update reports whether behind has changed.
@@ -35,6 +38,9 @@ func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func()
 	if overdue && quorumApplied() <= applied { // That quorum has gone, or its history has.
 		s.target, overdue = 0, false
 	}
+	if applied < s.target && now-s.targetAt >= laggingAfter {
+		s.lagsUntil = now + behindAtLeast
+	}
 	endingACopy := s.behind && stage == lifeUnconfirmed
 	switch {
 	case stage.catchingUp(), endingACopy, stage == lifeServing && overdue:
@@ -46,3 +52,5 @@ func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func()
 	s.behind = now < s.until
 	return s.behind != was
 }
+
+func (s *staleness) lags(now time.Duration) bool { return now < s.lagsUntil }

@@ -121,6 +121,7 @@ func (r *Replica) Status() *service.Status {
 		Commit: r.commit, Applied: r.applied(), Revision: r.summary.Revision,
 		StateBytes: r.summary.Bytes, QuotaBytes: r.summary.Quota, Space: r.space(), Alarms: r.summary.Alarms,
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, Behind: r.staleness.behind,
+		Lagging: r.staleness.lags(r.now),
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay

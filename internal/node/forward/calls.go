@@ -15,9 +15,11 @@ import (
 func (s *Switch) Submit(call *service.Call) {
 	status, _ := s.cfg.Replica.Status()
 	c := s.newLocalCall(call)
-	switch to := s.ready.Load(); {
+	switch to, diverted := s.ready.Load(), s.diverted.Load(); {
 	case to != nil:
 		c.forward(to)
+	case diverted != nil && c.isEverydayWrite():
+		c.divert(diverted)
 	case status.Serving && !status.Forwarding:
 		s.calls.add(c)
 		call.Done = c.done
@@ -109,6 +111,28 @@ func (c *localCall) forward(to Source) {
 	call := c.clone()
 	call.Done = c.answer
 	to.Submit(call)
+}
+
+// divert gives a write to the replica after all if the relay refuses it, which says that it went no further.
+func (c *localCall) divert(to Source) {
+	call := c.clone()
+	call.Done = func(a service.Answer) {
+		if a.Outcome == service.Refused {
+			c.owner.await(func(*runningRelay) { c.forward(c.owner.cfg.Replica) })
+		} else {
+			c.answer(a)
+		}
+	}
+	to.Submit(call)
+}
+
+func (c *localCall) isEverydayWrite() bool {
+	switch c.command.Op {
+	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN, api.Op_OP_LEASE_GRANT, api.Op_OP_LEASE_REVOKE:
+		return !relay.OnlyReads(&c.command)
+	default:
+		return false
+	}
 }
 
 // clone returns the call with the time that it has left.

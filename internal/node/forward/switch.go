@@ -1,5 +1,6 @@
 // Package forward lets a replica that is behind answer its clients from its peers. A Switch stands between the server of
 // etcd's API and the replica. While the replica is behind it runs a relay, and sends calls and watches there.
+// Writes go there sooner, while it only lags, since they alone cannot be taken back.
 //
 // Invariants:
 //   - A write goes to one side only, unless the replica has refused it, which says that it went no further.
@@ -64,9 +65,12 @@ type Config struct {
 
 // A Switch chooses the source for each call and stream. Its methods are safe for concurrent use.
 type Switch struct {
-	cfg      Config
-	ready    atomic.Pointer[runningRelay] // nil unless the replica is behind, and the relay can serve
-	stranded atomic.Bool
+	cfg        Config
+	ready      atomic.Pointer[runningRelay] // nil unless the replica is behind, and the relay can serve
+	stranded   atomic.Bool
+	lagging    atomic.Bool
+	diverted   atomic.Pointer[runningRelay] // nil unless the replica lags, and the relay can serve
+	lagChanged chan struct{}
 	// undecided has the calls and streams that wait for a source. The servers limit those.
 	undecided *queue.Queue[waiter]
 
@@ -92,11 +96,24 @@ type runningRelay struct {
 
 // New returns a Switch, which must be Run.
 func New(cfg Config) *Switch {
-	return &Switch{cfg: cfg, undecided: queue.New[waiter](1), requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes))}
+	return &Switch{
+		cfg: cfg, lagChanged: make(chan struct{}, 1), undecided: queue.New[waiter](1),
+		requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes)),
+	}
 }
 
 // Stranded reports whether the replica is behind, and its peers have proved of no use.
 func (s *Switch) Stranded() bool { return s.stranded.Load() }
+
+// DivertWrites says whether the replica lags. New writes then go to the peers, unless those cannot serve yet. It does not block.
+func (s *Switch) DivertWrites(lagging bool) {
+	if s.lagging.Swap(lagging) != lagging {
+		select {
+		case s.lagChanged <- struct{}{}:
+		default:
+		}
+	}
+}
 
 // Run follows the replica's status until ctx ends.
 func (s *Switch) Run(ctx context.Context) {
@@ -116,6 +133,7 @@ func (s *Switch) Run(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-again:
+		case <-s.lagChanged:
 		case <-s.undecided.Ready():
 		case <-ctx.Done():
 		}
@@ -124,6 +142,7 @@ func (s *Switch) Run(ctx context.Context) {
 		}
 	}
 	s.ready.Store(nil)
+	s.diverted.Store(nil)
 	s.undecided.Close()
 	for _, decide := range append(waiters, s.undecided.Take(nil)...) {
 		decide(nil)
@@ -132,7 +151,13 @@ func (s *Switch) Run(ctx context.Context) {
 
 // review puts calls and streams where they belong, and returns those that must go on waiting.
 func (s *Switch) review(ctx context.Context, status *service.Status, waiters []waiter) []waiter {
-	s.tendRelay(ctx, status.Behind)
+	lagging := s.lagging.Load() && status.Serving
+	s.tendRelay(ctx, status.Behind || lagging)
+	if lagging && s.relay != nil && s.relay.canServe() {
+		s.diverted.Store(s.relay)
+	} else {
+		s.diverted.Store(nil)
+	}
 	var to *runningRelay
 	if status.Behind && s.relay != nil && s.relay.canServe() {
 		to, s.usableAt = s.relay, time.Now()

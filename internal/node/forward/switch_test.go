@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -55,4 +56,32 @@ func TestACallIsForwardedThoughItIsRefusedBeforeTheReasonIsPublished(t *testing.
 		stop()
 	}})
 	r.Run(ctx)
+}
+
+func TestALaggingReplicaTakesNoWriteThatThePeersWill(t *testing.T) {
+	r := newRig(t)
+	r.DivertWrites(true)
+	r.setBehind(false)
+	var answers []service.Answer
+	for _, op := range []api.Op{api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE} {
+		r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(a service.Answer) { answers = append(answers, a) }})
+	}
+	if len(r.replica.calls) != 1 || len(r.peers.calls) != 2 {
+		t.Fatalf("of a read and two writes, the replica got %d and its peers %d", len(r.replica.calls), len(r.peers.calls))
+	}
+	r.peers.calls[0].Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	r.peers.calls[1].Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Unknown})
+	r.DivertWrites(false)
+	r.setBehind(false)
+	r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_LEASE_GRANT}})
+	var ops []api.Op
+	for _, c := range r.replica.calls {
+		ops = append(ops, c.Command.Op)
+	}
+	if want := []api.Op{api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_LEASE_GRANT}; !slices.Equal(ops, want) {
+		t.Errorf("the replica got %v, want %v", ops, want)
+	}
+	if len(answers) != 1 || answers[0].Outcome != service.Unknown {
+		t.Errorf("got %v, and want only the write that may have run answered", answers)
+	}
 }
