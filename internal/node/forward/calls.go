@@ -21,6 +21,10 @@ func (s *Switch) Submit(call *service.Call) {
 	case diverted != nil && c.isEverydayWrite():
 		c.divert(diverted)
 	case status.Serving && !status.Forwarding:
+		if c.mayBeLent(status) {
+			c.lent = s.lender.lend(status.Applied)
+			c.lent.stamp(call.Command)
+		}
 		s.calls.add(c)
 		call.Done = c.done
 		s.cfg.Replica.Submit(call)
@@ -38,10 +42,12 @@ type localCall struct {
 	command api.Command
 	began   time.Time // if it has a timeout
 	floor   int64     // the Switch's, when it began
+	lent    identity  // zero unless the Switch has named it
 
 	// Its shard's mutex guards these.
 	slot      int // or unlisted
 	takenBack bool
+	race      *race // nil unless it is hedged, and set only while it is listed
 }
 
 const unlisted = -1
@@ -61,8 +67,18 @@ func (s *Switch) newLocalCall(call *service.Call) *localCall {
 
 // done takes the replica's answer.
 func (c *localCall) done(a service.Answer) {
-	switch takenBack := c.owner.calls.remove(c); {
+	takenBack := c.owner.calls.remove(c)
+	if c.race != nil {
+		c.finishRace(a)
+		return
+	}
+	if c.isLent() {
+		c.owner.lender.settle(c.lent)
+	}
+	switch {
 	case takenBack:
+	case c.isLent() && a.NotRun && api.Unsettled(a.Err): // The replica's own session is not forgotten so easily.
+		c.submitLocally()
 	case a.Outcome == service.Refused && errors.Is(a.Err, api.ErrNotServing):
 		c.forwardOr(func() { c.call.Done(a) })
 	default:
@@ -118,12 +134,17 @@ func (c *localCall) divert(to Source) {
 	call := c.clone()
 	call.Done = func(a service.Answer) {
 		if a.Outcome == service.Refused {
-			c.owner.await(func(*runningRelay) { c.forward(c.owner.cfg.Replica) })
+			c.submitLocally()
 		} else {
 			c.answer(a)
 		}
 	}
 	to.Submit(call)
+}
+
+// submitLocally is for a call that has not run. It does not block.
+func (c *localCall) submitLocally() {
+	c.owner.await(func(*runningRelay) { c.forward(c.owner.cfg.Replica) })
 }
 
 func (c *localCall) isEverydayWrite() bool {
@@ -182,7 +203,7 @@ func (l *localCalls) remove(c *localCall) (takenBack bool) {
 	return c.takenBack
 }
 
-// takeBack forwards the calls that may run twice. The others are left to the replica, which alone can tell their outcome.
+// takeBack forwards the calls that may run twice. The others are left to the replica, and to their hedges.
 func (l *localCalls) takeBack(to Source) {
 	for i := range l {
 		for _, c := range l[i].takeRepeatable() {

@@ -261,6 +261,7 @@ func TestRequestsThatAStuckLoopDoesNotAnswerAreLimited(t *testing.T) {
 
 func TestOnlyAWriteThatWasRefusedIsForwardedAfterTheReplicaHadIt(t *testing.T) {
 	r := newRig(t)
+	r.replica.status.AuthEnabled = true // so that no write has an identity under which to be hedged
 	answers := map[api.Op]int{}
 	for _, op := range []api.Op{api.Op_OP_DELETE_RANGE, api.Op_OP_PUT, api.Op_OP_RANGE, api.Op_OP_LEASE_RENEW} {
 		r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(service.Answer) { answers[op]++ }})

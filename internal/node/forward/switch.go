@@ -1,9 +1,9 @@
 // Package forward lets a replica that is behind answer its clients from its peers. A Switch stands between the server of
 // etcd's API and the replica. While the replica is behind it runs a relay, and sends calls and watches there.
-// Writes go there sooner, while it only lags, since they alone cannot be taken back.
+// Writes go there sooner, while it only lags.
 //
 // Invariants:
-//   - A write goes to one side only, unless the replica has refused it, which says that it went no further.
+//   - A write goes to one side only, unless that has refused it, which says that it went no further, or both copies have one identity.
 //   - Each call is answered once. Only reads and renewals are taken back from a replica that has not answered.
 //   - A watch stream has one source at a time, and each goes on from where the last had got to, in the same history.
 //   - A serializable read is no older than any answer or event given before it began, unless the replica is cut off.
@@ -76,6 +76,7 @@ type Switch struct {
 
 	floor            floor
 	calls            localCalls
+	lender           *lender
 	local, forwarded streamSet
 	requestRoom      *share.Limit
 
@@ -98,7 +99,7 @@ type runningRelay struct {
 func New(cfg Config) *Switch {
 	return &Switch{
 		cfg: cfg, lagChanged: make(chan struct{}, 1), undecided: queue.New[waiter](1),
-		requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes)),
+		lender: newLender(), requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes)),
 	}
 }
 
@@ -155,6 +156,7 @@ func (s *Switch) review(ctx context.Context, status *service.Status, waiters []w
 	s.tendRelay(ctx, status.Behind || lagging)
 	if lagging && s.relay != nil && s.relay.canServe() {
 		s.diverted.Store(s.relay)
+		s.calls.hedge(s.relay)
 	} else {
 		s.diverted.Store(nil)
 	}
@@ -173,6 +175,7 @@ func (s *Switch) review(ctx context.Context, status *service.Status, waiters []w
 	}
 	switch {
 	case to != nil:
+		s.calls.hedge(to)
 		s.calls.takeBack(to)
 		for _, st := range s.local.some(everyStream) {
 			st.moveTo(to, &s.forwarded)

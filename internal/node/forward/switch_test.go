@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -83,5 +85,51 @@ func TestALaggingReplicaTakesNoWriteThatThePeersWill(t *testing.T) {
 	}
 	if len(answers) != 1 || answers[0].Outcome != service.Unknown {
 		t.Errorf("got %v, and want only the write that may have run answered", answers)
+	}
+}
+
+func TestAWriteThatALaggingReplicaHasTakenIsHedgedUnderOneIdentity(t *testing.T) {
+	ran := service.Answer{}
+	refused := service.Answer{Err: api.ErrNotServing, Outcome: service.Refused}
+	failed := service.Answer{Err: rpctypes.ErrGRPCLeaseNotFound}
+	forgotten := service.Answer{Err: api.ErrForgotten, NotRun: true}
+	unknown := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
+	for _, c := range []struct{ first, second, want service.Answer }{
+		{ran, ran, ran}, {ran, forgotten, ran}, {refused, ran, ran}, {forgotten, ran, ran}, {failed, ran, ran},
+		{failed, failed, failed}, {unknown, refused, unknown}, {unknown, forgotten, unknown},
+	} {
+		for winner := range 2 {
+			r := newRig(t)
+			var got []service.Answer
+			r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(a service.Answer) { got = append(got, a) }})
+			r.DivertWrites(true)
+			r.setBehind(false)
+			r.setBehind(true)
+			copies := slices.Concat(r.replica.calls, r.peers.calls)
+			if len(copies) != 2 || copies[0].Command.Session == 0 || !proto.Equal(copies[0].Command, copies[1].Command) {
+				t.Fatalf("the write has the copies %v", copies)
+			}
+			copies[winner].Done(c.first)
+			if (len(got) > 0) != (c.first.Err == nil) {
+				t.Errorf("%+v: after the first answer, got %v", c, got)
+			}
+			copies[1-winner].Done(c.second)
+			r.setBehind(true)
+			if len(got) != 1 || got[0].Err != c.want.Err || got[0].Outcome != c.want.Outcome || len(r.replica.calls)+len(r.peers.calls) != 2 {
+				t.Errorf("%+v: got %v, from %d and %d copies", c, got, len(r.replica.calls), len(r.peers.calls))
+			}
+		}
+	}
+}
+
+func TestAWriteWhoseLentSessionIsForgottenIsSubmittedWithoutIt(t *testing.T) {
+	r := newRig(t)
+	put := func() { r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}}) }
+	put()
+	r.replica.calls[0].Done(service.Answer{Err: api.ErrForgotten, NotRun: true})
+	r.setBehind(false)
+	put()
+	if calls := r.replica.calls; len(calls) != 3 || calls[1].Command.Session != 0 || calls[2].Command.LowestUnanswered != 2 {
+		t.Errorf("the replica got %v", calls)
 	}
 }
