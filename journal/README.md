@@ -487,5 +487,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B500](b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.
 - [Forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
 - [B530](b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
+- [Lists and mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
+- [B700](b700-writes-at-a-slow-replica.md): writes timed out at a replica that had become slow.
+- [Width](width.md): every kind of call beside etcd, and JSON without decoding.
 - [Idle and width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
 - [B437](b437-slow-donor.md): a copy never ended if a piece was slow to make.
