@@ -411,6 +411,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B683](b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
 - [B720](b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
 - [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.
+- [B722](b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.
 - [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

@@ -70,10 +70,7 @@ func fill(ctx context.Context, db *bbolt.DB, st *store.Store, progress func(byte
 	})
 	st.TidyAll()
 	writeChanges(w, st)
-	ttls := maps.Collect(st.LeaseTTLs())
-	for _, id := range slices.Sorted(maps.Keys(ttls)) {
-		w.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(id)), &leasepb.Lease{ID: id, TTL: ttls[id]})
-	}
+	writeLeases(w, maps.Collect(st.LeaseTTLs()))
 	writeAuth(w, st.Auth())
 	w.commit()
 	return w.err
@@ -123,6 +120,14 @@ func writeChanges(w *writer, st *store.Store) {
 	// etcd goes on from its last change or compaction. An empty change tells it of revisions that were used up since.
 	if st.Revision() > max(revision, st.Compacted()) {
 		w.put("key", revisionKey(st.Revision(), 0), nil)
+	}
+}
+
+// writeLeases goes in the database's order, where negative IDs come last. In any other, each insertion moves all that follow it.
+func writeLeases(w *writer, ttls map[int64]int64) {
+	unsigned := func(a, b int64) int { return cmp.Compare(uint64(a), uint64(b)) }
+	for _, id := range slices.SortedFunc(maps.Keys(ttls), unsigned) {
+		w.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(id)), &leasepb.Lease{ID: id, TTL: ttls[id]})
 	}
 }
 
