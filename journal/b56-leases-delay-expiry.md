@@ -50,7 +50,7 @@ Replicas put these IDs in their reports, and the leader in its next tick, which 
 `store.TestALockAmidLeasesWithKeysEndsInTime` keeps its crowds and its limit, and now passes. It used to look at the lock behind the store's back, and now also asks as a client does, in four ways.
 `sim.TestAWatchedLockEndsAheadOfItsCrowd` has a watch at a follower. Without the look at watched keys, that lock ends last of 40,000.
 
-**Left.** A key that is seen only through a watch of a range goes with its crowd, and so may a lock while clients ask about more of the crowd than 64 a tick.
+**Left.** A key that is seen only through a watch of a range goes with its crowd, and so may a lock while clients ask about more of the crowd than 64 a tick. So the test in its old form stays too, as the expected failure `store.TestALeaseThatNobodyAsksAboutEndsInTime`. The fix also caused [B720](b720-wanted-lease-filed-twice.md).
 
 ## A million on real replicas
 

@@ -10,4 +10,4 @@ When that was sifted, the queue got a lease that no longer existed, and ending i
 
 **Fix.** `ExpiringOf` takes each lease out before it yields it, as `Expiring` does.
 
-**Test.** `store.TestReprievingAWantedLeaseHarmsNoOther`, which fails without the fix.
+**Test.** `store.TestReprievingAWantedLeaseHarmsNoOther` and `lease.TestHowWantedAndReprievedLeasesAreFiledChangesNoOutcome`, which fail without the fix.

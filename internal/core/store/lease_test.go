@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -68,12 +70,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 		},
 	} {
 		ticksAmid := func(crowd int) (ticks int) {
-			s := newStore(t)
-			for i := range crowd {
-				apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
-				apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
-			}
-			for elapse(s, 2000+lease.SlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+			for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
 				must[proto.Message](t, s, ask(crowd/2))
 				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.WantedLeases()}})
 			}
@@ -83,6 +80,31 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 			t.Errorf("%s: the lock's delay grows with the crowd, from %d ticks to %d", name, few, many)
 		}
 	}
+}
+
+// A watch of a range sees this one end, but does not count as asking about it.
+func TestALeaseThatNobodyAsksAboutEndsInTime(t *testing.T) {
+	ticksAmid := func(crowd int) (ticks int) {
+		for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+			apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.WantedLeases()}})
+		}
+		return ticks
+	}
+	var err error
+	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+		err = fmt.Errorf("its delay grows with the crowd, from %d ticks to %d", few, many)
+	}
+	knownbug.Expect(t, "B56", "grows with the crowd", err)
+}
+
+func storeWithExpiredCrowd(t *testing.T, crowd int) *Store {
+	s := newStore(t)
+	for i := range crowd {
+		apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
+		apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
+	}
+	elapse(s, 2000+lease.SlackMillis)
+	return s
 }
 
 func TestATickEndsNoWantedLeaseThatHasNotRunOut(t *testing.T) {
