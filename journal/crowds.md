@@ -88,3 +88,6 @@ The last were still resuming when the replicas were starved, which may explain t
 All 23 trials of `lab attack` ran with these connections, on a machine with a load of about 75. None caused a failed command or a wrong answer, and no replica passed 921 MiB of its 2,048.
 The command still **failed**: 13 trials had a p99 of 25 to 91 ms, and four had an election. The trial with no attacker had 31 ms and two elections, so this says nothing about latency either way.
 The first to repeat on a quiet machine are `anon-health-watches`, `anon-repeated-fields` and `anon-wide-txns`, at 86 to 91 ms.
+
+Those 13 ran once more, at a load of about 80 and beside another large benchmark. Four passed, and the three above had 42, 33 and 19 ms. But `crowded-lease`, which had had 30 ms, had **460 ms and 835 failed commands**,
+and `copies-under-limit` just before it had 127 ms. The latency rose and fell over six trials in a row, which points to the machine, but that is not shown. Repeat those two as well.
