@@ -35,3 +35,8 @@ They served again 29 s later, of which 26 went on reading 3.4 GB at the disk's c
   It is now hurried whenever its pace so far would not end it in time, and it begins as early as the last file's pace calls for.
   In a model of that disk the log stood still for 60 s of 600, and now for none, even with a hang of 10 s. The disk was smaller than docs/disks.md asked for at this rate.
 - **A short fault cost a long copy.** A replica that was starved for 12 s missed 310 MB of log, but copied 600 to 900 MB of state, in 11 to 19 s. The next pair of faults then found three replicas out.
+
+## Again, after those two were mended
+
+**The question.** Do the same runs now pass? B631's fix has been tried only in a model, and catching up from a peer's log on disk only on one machine, whose replicas share a disk.
+The cluster, its caps and the scenarios are as before.
