@@ -74,3 +74,26 @@ The tests that tokens in use changed are as strict, with JWTs where a token must
 
 Users known by a certificate, JSON, and locks through a replica that forwards. A stranger or a removed member on the peer port, of which only the code was read.
 Broadcasts to much over 1,000 connections, where pacing begins. Whether each watch that ended as compacted had to.
+
+## A second check: wanted leases, stops, logins, crowds and the export
+
+An independent test of what changed after 8f1d38b1, mostly on three real replicas, with a load average of 30 to 220. Each row is one run unless it says otherwise.
+
+| Promise | Check | Result |
+|---|---|---|
+| 6, and replicas agree | Stores that sift and do not, given ticks that both want and reprieve a lease | **[B720](b720-wanted-lease-filed-twice.md)**, fixed |
+| | About 150,000 leases run out beside 500 live ones and 300 watched locks of 4 s, 200 of those behind a frozen relay. Two replicas are then killed and replay. In a second run one is also wiped amid the expiry | No lock ended early, and the keys' hashes agreed. Locks lasted up to 5.1 s, or 10.1 behind the relay. The first run had B720, and did not show it |
+| 6, and every renewal's answer is true | Seven streams renew leases of 2 and 3 s on timers, while answers take 1.2 or 3.5 s | **[B721](b721-held-renewal-too-late.md)**, fixed. A held renewal gets its own commit, and the expired leases were reported so |
+| A stop costs no call, lease or watch | 150 of etcd's clients, a fifth of which hear 1.3 s late, through five stops of relays and five of replicas. Once all replicas were frozen for 3 s meanwhile | 111,505 puts, each applied once. No error, lost lease or gap |
+| | 4,500 clients through three stops of relays, beside connections that break off in the preface | No lost lease, gap or leaked descriptor in three runs. In one, at low priority and a load of 130 to 220, **150 of 49,802 puts timed out** after 10 s. In two at normal priority none did, as on 8f1d38b1. The slowest took 2.1 and 0.3 s, against 0.4 twice; the medians were 6.3 and 4.0 ms, against 2.6 and 2.2 |
+| 9 | A relay runs out of descriptors | It served its client meanwhile, and a new one afterwards |
+| Logins survive their home | 12 users through a relay, while each replica is frozen, and one killed and wiped. 400 wrong passwords at a time from another address | None failed. They took up to 0.7 s in a fault, and 4.7 s beside the guesses (8f1d38b1: 0.7 and 4.4) |
+| | The guesses have no deadline, and come from the users' own address | **Logins timed out**, and went on doing so after the guesser had hung up. So on 8f1d38b1. Not followed up |
+| Only named relays are listed | Authentication is switched on under two unnamed ones | Both left the list, and the one that was called still served |
+| 8 at a starved relay | It runs for 10 ms in 200 under 300 clients. 100 newcomers on their host know no other endpoint | **[B66](b66-slow-replica-refuses.md) is smaller, and still open:** 3, 1 and 1 timed out, against 24 and 20. The crowd's p99 was 857, 188 and 186 ms, against 341 and 119 |
+| An export is the same state | 20 backups: empty; amid writes, compactions, trimming, a delete of 150,000 keys and that expiry; with users; compacted at a delete; after a restore; and eight in old formats. etcd was compared with the source and with an import, at three revisions and in history, users and (with a source at rest) leases. It then rewrote keys, compacted, restarted, and was imported again | No difference. **[B722](b722-export-of-negative-leases.md)**, fixed |
+| It appears only when whole | Three sizes of full disk, eight interrupts, seven bad inputs | An error each, and nothing left. SIGHUP and SIGKILL leave `*.part` files |
+
+**The changed test.** `store.TestALockAmidLeasesWithKeysEndsInTime` had become less strict, since it now asks about the lock. Its old form still fails, and a watch of a range would see that. So that is back as an expected failure, with a narrower row for B56.
+
+**Not tried.** TLS, other languages' clients, a starved replica, `-race` on real processes, a client that fills the wanted list on purpose, 4,096 sockets on one poller (where input gathers), and an export of over 200 MB.
