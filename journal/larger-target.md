@@ -8,7 +8,7 @@ As of `b882d897`. Each entry has the runs and the next step.
 | No worse at 60,000 writes a second | Replicas use up to 13% less processor time than at `e153f93`, but in the calmest pair p99 was 9.1 ms against 8.2. | [wake-ups](wake-ups.md) |
 | An idle replica as cheap as etcd's | 0.054 cores against 0.022. Large values and JSON are under twice as cheap. | [idle-and-width](idle-and-width.md) |
 | Writes on a disk of 125 MB/s | p99 is 34 ms, from the run's last three seconds. The cause is unknown. | [disk-share](disk-share.md) |
-| Zones and peak | Runs in which the host took cores away failed. Random workloads, Linux 6.1 and separate machines are untried. | [two-slow-in-zones](two-slow-in-zones.md), [B435](b435-nearly-wide-enough.md) |
+| Zones and peak | Runs in which the host took cores away failed. Three of five random workloads missed on a busy machine, and none has run on a quiet one. Linux 6.1 itself is untried. | [two-slow-in-zones](two-slow-in-zones.md), [random-in-zones](random-in-zones.md), [machines-in-zones](machines-in-zones.md), [B435](b435-nearly-wide-enough.md) |
 | 250,000 workers reconnect | 24,601 calls are over 5 s late, with the generators full. 500,000 are clean at rest, and no more were tried. | [crowds](crowds.md) |
 | 40,000 credentials through a restart of the relays | It is clean on 32 cores. Held to 12, it loses 20 leases and 0.3% of the calls. | [relay-health](relay-health.md) |
 | 15 GB | The most that has run is 6 GB. A restart takes 6 s a GB, and a backup's time grows faster than the state. | [restart-time](restart-time.md), [memory-in-proportion](memory-in-proportion.md) |
