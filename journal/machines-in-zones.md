@@ -40,3 +40,14 @@ They served again 29 s later, of which 26 went on reading 3.4 GB at the disk's c
 
 **The question.** Do the same runs now pass? B631's fix has been tried only in a model, and catching up from a peer's log on disk only on one machine, whose replicas share a disk.
 The cluster, its caps and the scenarios are as before.
+
+At `f7ea0b2f`, on a second set, no log stood still, and two starved replicas cost no command. **But 559,685 commands failed in `machines`, and 1,914,522 with every fault on a pair.**
+Neither record was checked. The first was lost in copying. The second needed `--clock-error`, and the machines were given back too soon for that.
+
+- **B632: a fault of 12 s cost a copy of the whole state.** The donors' disks had no room to keep log for a laggard, and their memory kept only 128 MB of it, out of a budget of 18 GB.
+  The laggard, amid a base on a tight disk, then copied all 3 GB, in 46 to 101 s. B631's earlier bases made that likelier. Commands failed only in faults that began while a third replica was still copying.
+  Where the disk has no room, that log now stays in memory, within the share that a copy already had.
+
+## A third time
+
+**The question.** With B632 mended, does a replica return before the next fault, and does the promise then hold? The power cut is repeated too, since a start has been rewritten.

@@ -68,14 +68,19 @@ func (a *Archive) markAfter(index uint64) int {
 	return sort.Search(len(a.marks), func(i int) bool { return a.marks[i].Index > index })
 }
 
+// CheaperThanACopy is the most log that a peer had better fetch than the state.
+func (a *Archive) CheaperThanACopy() int64 {
+	refetched := min(a.store.Bytes/2, a.limits.MaxLogBytes) // A copy goes on from the peer's last checkpoint.
+	return a.store.ExportBytes/absenceShare + refetched
+}
+
 // find is markAfter, if the entries are here and are not too many.
 func (a *Archive) find(w Want) (place int, offered bool) {
 	place = a.markAfter(w.After)
 	if place == 0 || place == len(a.marks) {
 		return 0, false
 	}
-	refetched := min(a.store.Bytes/2, a.limits.MaxLogBytes) // A copy goes on from the peer's last checkpoint.
-	most := a.store.ExportBytes/absenceShare + refetched
+	most := a.CheaperThanACopy()
 	if w.EndsCopy {
 		most += a.limits.MaxLogBytes + bytesALease*int64(a.store.Leases)
 	}

@@ -142,10 +142,17 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 
 // tailBytes is how much applied log to keep. A peer's copy is of no use unless the entries that follow it are still here.
 // Such a peer need not be present, since it is silent while it rebuilds the small state.
+// Where the disk has no room for what a laggard lacks, that is kept here too.
 func (r *Replica) tailBytes() int {
 	keep := r.limits.TailBytes
+	onDisk := donorSource{r}.diskKeepsLog()
 	for _, p := range r.peers {
-		if after := p.report.KeepAfter; after != 0 && after >= r.memLog.base.Index && r.now-p.heardAt < copyAwaited {
+		after := p.report.KeepAfter
+		lacks := r.memLog.total(r.applied()) - r.memLog.total(p.report.Applied)
+		if after == 0 && !onDisk && int64(lacks) <= r.archive.CheaperThanACopy() {
+			after = p.report.Applied
+		}
+		if after != 0 && after >= r.memLog.base.Index && r.now-p.heardAt < copyAwaited {
 			keep = max(keep, min(r.memLog.total(r.applied())-r.memLog.total(after), r.limits.CatchUpTailBytes))
 		}
 	}

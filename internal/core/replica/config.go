@@ -110,7 +110,7 @@ type Limits struct {
 	BacklogBytes int
 	// TailBytes is how much applied log is kept in memory for those who lag.
 	TailBytes int
-	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state.
+	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state, or to avoid one.
 	CatchUpTailBytes int
 	// FetchBytes, twice over, bounds the pieces of a catch-up that are on their way, or waiting for the log or the disk.
 	FetchBytes int

@@ -160,7 +160,7 @@ func (r *Replica) proposeUpkeep() {
 		for _, p := range r.peers {
 			if p.present(r.now) && !p.report.Importing && (!r.wantsEntries(p) || p.report.Resumed) {
 				r.readmit(p, &e)
-				o.rejoinsAt = r.now + rejoinEvery
+				o.rejoinsAt = r.now + max(rejoinEvery, r.handoff.delay(r.now)) // A stalled state loop frees none.
 			}
 		}
 	}

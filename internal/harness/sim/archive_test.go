@@ -74,3 +74,28 @@ func TestTheLogIsKeptForAnAbsentPeerInProportionToTheState(t *testing.T) {
 		t.Errorf("%d bytes of log are kept for a peer that is long gone", logBytes)
 	}
 }
+
+// B632. The disks have no room to keep log beyond their checkpoints.
+func TestAShortAbsenceCostsNoCopyOnSmallDisks(t *testing.T) {
+	t.Parallel()
+	const keys, valueBytes = 2000, 4 << 10
+	cfg := tight()
+	cfg.Replicas, cfg.Load = 3, Load{}
+	cfg.Limits.CatchUpTailBytes = keys * valueBytes / 8
+	c := founded(t, cfg)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(keys * valueBytes * 5 / 2)
+	}
+	for i := range keys {
+		if err := settle(t, c, c.Leader(), putOf(i, valueBytes)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m := followers(c)[0]
+	copies := c.Reached["state copied"]
+	m.Pause(1500 * ms)
+	overwriteFor(c, 5*time.Second, never)
+	if !c.RunUntil(time.Minute, c.Whole) || c.Reached["state copied"] != copies {
+		t.Fatalf("after missing a tenth of the state, it made %d copies%s", c.Reached["state copied"]-copies, c.describe())
+	}
+}
