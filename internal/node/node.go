@@ -314,7 +314,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		machine.grown = shed
 		files, recovered, err := datadir.Open(folder, identity, datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
 		machine.close()
-		if err == nil && st.Shedder().Misread() {
+		if err == nil && shed != nil && st.Shedder().Misread() {
 			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping all of that")
 			_ = files.Close() // Opening it again reports any error.
 			st.Reset()
@@ -322,7 +322,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 			continue
 		}
 		if rev := st.Shedder().TrimTo(); rev != 0 {
-			n.log.Warn("the history does not fit --memory-budget; this replica serves once the leader has trimmed it", "to_revision", rev)
+			n.log.Warn("the oldest history does not fit --memory-budget, or is not in the folder; this replica serves once the leader has trimmed it", "to_revision", rev)
 		}
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)

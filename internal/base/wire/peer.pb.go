@@ -1281,6 +1281,7 @@ type Report struct {
 	TickAge       int64   `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
 	WantedLeases  []int64 `protobuf:"fixed64,475,rep,packed,name=wanted_leases,json=wantedLeases,proto3" json:"wanted_leases,omitempty"` // as in Tick
 	HistoryBytes  int64   `protobuf:"varint,371,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`         // the size of its history
+	LacksHistory  bool    `protobuf:"varint,515,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`         // some values in that are hollow, and would be so in a copy
 	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
 	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
@@ -1728,6 +1729,13 @@ func (x *Report) GetHistoryBytes() int64 {
 		return x.HistoryBytes
 	}
 	return 0
+}
+
+func (x *Report) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
 }
 
 func (x *Report) GetOldestRead() int64 {
@@ -2427,7 +2435,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xc7\x11\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xed\x11\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2501,7 +2509,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04tick\x18\xac\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x04tick\x12\x1a\n" +
 	"\btick_age\x18\xad\x02 \x01(\x03R\atickAge\x12$\n" +
 	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12$\n" +
-	"\rhistory_bytes\x18\xf3\x02 \x01(\x03R\fhistoryBytes\x12 \n" +
+	"\rhistory_bytes\x18\xf3\x02 \x01(\x03R\fhistoryBytes\x12$\n" +
+	"\rlacks_history\x18\x83\x04 \x01(\bR\flacksHistory\x12 \n" +
 	"\voldest_read\x18\xf2\x02 \x01(\x03R\n" +
 	"oldestRead\x12\x1e\n" +
 	"\n" +

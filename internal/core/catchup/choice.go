@@ -49,17 +49,19 @@ func (f *Fetcher) suitable(v *View, p *Peer) bool {
 			needed = max(needed, v.Commit+1) // likewise, while the leader withholds entries that it still has
 		}
 	}
-	healthy := !p.Report.Unfit && !p.Slow && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
+	healthy := !p.Report.Unfit && !p.Slow && !p.Report.LacksHistory && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
 	return healthy && !p.Report.Leading && p.Report.Applied >= needed && f.ofUse(v, p)
 }
 
-// ofUse is false if p could offer only state while the leader has the entries, or only state that would start the copy again.
+// ofUse is false if p could offer only state while the leader has the entries, only state that would start
+// the copy again, or only a hollow history while the leader has a whole one.
 func (f *Fetcher) ofUse(v *View, p *Peer) bool {
 	switch {
 	case !f.Copying():
 		return p.Report.FirstIndex <= v.Commit+1 || !v.leaderCanSend()
 	case v.Leader != nil:
-		return !f.host.Outdated(p.Lineage)
+		lacksMore := p.Report.LacksHistory && !v.Leader.Report.LacksHistory
+		return !f.host.Outdated(p.Lineage) && !lacksMore
 	}
 	// Nobody says which era is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
 	return !f.copy.ofAnotherEra(p) || v.Now-f.copy.importedAt > orphanedAfter

@@ -113,10 +113,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	for _, e := range entries {
 		r.applier.pending--
 		r.summary = e.After
-		if r.summary.Misread && !r.gossip.diverged {
-			r.log.Error(misreadAdvice)
-			r.diverge()
-		}
+		r.divergeIfMisread()
 		if !r.gossip.diverged {
 			r.answerEntry(e)
 			commands += r.noteEntryApplied(e)

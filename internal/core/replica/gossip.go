@@ -127,7 +127,7 @@ func (r *Replica) report() *wire.Report {
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
-		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)),
+		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)), LacksHistory: r.summary.LacksHistory,
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term

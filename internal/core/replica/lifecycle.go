@@ -78,5 +78,8 @@ func (r *Replica) whyNotServing() string {
 	if stage == lifeAbandoned {
 		return r.describeConflict()
 	}
+	if stage == lifeUnconfirmed && r.summary.LacksHistory && r.recovery.current() {
+		return "restarted: it lacks the oldest history, and waits for the leader to trim that, or for a compaction"
+	}
 	return lifecycleReasons[stage]
 }

@@ -144,6 +144,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r.startMembership()
 	r.startRecovery(from)
+	r.divergeIfMisread()
 	return r, nil
 }
 

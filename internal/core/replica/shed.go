@@ -2,7 +2,14 @@ package replica
 
 import "github.com/quarrystone/steadyhand/internal/core/store"
 
-const misreadAdvice = "a command has read history that did not fit --memory-budget: the data folder is sound, so first try a restart"
+const misreadAdvice = "a command has read history that this replica lacks, as after a start with less memory: first try one restart"
+
+func (r *Replica) divergeIfMisread() {
+	if r.summary.Misread && !r.gossip.diverged {
+		r.log.Error(misreadAdvice)
+		r.diverge()
+	}
+}
 
 // ShedHistory keeps a store that is being loaded within its memory and spareBytes more, as far as its history is to blame.
 // The replica then serves only once a leader has trimmed what was shed, as it does itself at once.

@@ -87,6 +87,9 @@ func (c *cluster) restart(chain [][]byte, omittedUntil int64) {
 		if s.LacksHistory() {
 			c.t.Fatal("it lacks history at the end of the log")
 		}
+		if s.Shedder().Misread() {
+			c.t.Fatal("an entry counts as having read a hollow record")
+		}
 		sameHistory(c.t, s, c.replicas[0])
 		audit(c.t, s)
 	}

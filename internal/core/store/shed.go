@@ -7,13 +7,13 @@ import "github.com/quarrystone/steadyhand/internal/core/store/index"
 //
 // Invariants:
 //   - It sheds only what trimming to the same limit would compact, so a leader with that limit ends the lack.
-//   - If an entry reads a revision that it has made hollow, Misread says so for good.
+//   - If an entry reads a hollow revision, Misread says so for good.
+//   - Misread and TrimTo go by every hollow record, since checkpoints and copies pass on what was shed.
 type Shedder struct {
 	from *Store
 
 	edge    uint64 // the first record with no more than the limit after it
 	next    uint64 // the records before this one have hollow predecessors
-	until   int64  // the last revision among those, or zero
 	misread bool
 }
 
@@ -58,19 +58,20 @@ func (d *Shedder) hollowPredecessor(r *record) {
 	s.bySeq.Replace(s.record(r.Prev), hollow)
 	s.arena.Free(r.Prev)
 	r.Prev = hollow
-	d.until = r.Rev
 	s.hollowUntil = max(s.hollowUntil, r.Rev)
 }
 
-// TrimTo is the revision at which compaction would leave nothing that has been shed, or zero if nothing is left.
+// TrimTo is the revision at which compaction would leave nothing hollow, or zero if nothing is.
 func (d *Shedder) TrimTo() int64 {
-	if d.until == 0 || d.until < d.from.compacted {
+	if !d.from.LacksHistory() {
 		return 0
 	}
-	return d.until + 1
+	return d.from.hollowUntil + 1
 }
 
 // Misread reports whether an entry may have had another result than it should. The state is then of no use.
 func (d *Shedder) Misread() bool { return d.misread }
 
-func (d *Shedder) noteRead(rev int64) { d.misread = d.misread || (rev > 0 && rev < d.until) }
+func (d *Shedder) noteRead(rev int64) {
+	d.misread = d.misread || (rev > 0 && rev < d.from.hollowUntil)
+}

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 )
 
@@ -44,5 +46,32 @@ func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
 	})
 	if shed == 0 || misread == 0 {
 		t.Errorf("%d stores shed, and %d misread; the test needs both", shed, misread)
+	}
+}
+
+// B730. Hollow records also reach a store by way of a checkpoint or a copy.
+func TestACopyOfAShedStoreKnowsWhatItLacks(t *testing.T) {
+	shed := newStore(t)
+	for range 10 {
+		must[proto.Message](t, shed, putOf(keyName(0), 1000))
+	}
+	shed.Shedder().Shed(3000, 0)
+	copied := transferred(t, shed)
+	trimTo := copied.Shedder().TrimTo()
+	if want := shed.Shedder().TrimTo(); trimTo != want || want == 0 {
+		t.Errorf("as leader the copy would trim to %d, and the original to %d", trimTo, want)
+	}
+	misreads := func(rev int64) bool {
+		must[proto.Message](t, copied, &pb.TxnRequest{Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(keyName(1), 1)}},
+			{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: keyName(0), Revision: rev}}},
+		}})
+		return copied.Shedder().Misread()
+	}
+	if misreads(shed.hollowUntil) {
+		t.Error("a read of the oldest whole value counts as a misreading")
+	}
+	if !misreads(shed.hollowUntil - 1) {
+		t.Error("an entry read a hollow value unnoticed")
 	}
 }
