@@ -106,7 +106,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
 - [fleet-check](fleet-check.md): an attempt to break pooled watches, a fleet's leases, large answers, forwarding and tokens in use.
-- [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories and past pages, and a review of five changed checks.
+- [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories, past pages, catching up from a disk and starts, and a review of five changed checks.
 - [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
@@ -415,6 +415,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B720](b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
 - [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.
 - [B722](b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.
+- [B730](b730-shed-history-spreads.md): shed history spread to another replica, which diverged.
 - [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

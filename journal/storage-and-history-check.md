@@ -38,3 +38,23 @@ The folders were in memory, and the machine had three times as many threads read
 That is what [the guarantees](../docs/guarantees.md) state, it is safe, and 14 µs later the member logged its removal. So the check was wrong.
 It now excuses that one conflict, only from a removed member, and only if the simulator's own ledger counts 32 marks after that member's last entry.
 The seed then passes to its end. `sim.TestOnlyARemovedMemberBeyondAllMarksMayBeUntraced` tests the excuse.
+
+## Catching up from a disk, and starts
+
+A second check, by a model that wrote none of it, of the changes from `8f1d38b1` to `3d87310d`. All ran on real processes, on a busy machine. The soak of five and the filled disks ran on a later commit, with B730's fix.
+
+| Promise | Check | Result |
+|---|---|---|
+| A peer's log gives the committed entries | A cut-off leader with unanswered puts misses 36 MB and three moves of the leader. In another round the receiver is killed while it fetches. | Every key matched a model, with no copy of the state |
+| A damaged log costs only a copy | A running donor's segments are flipped, or deleted | It warned, and the receiver copied. The rounds with a shortened segment and a killed donor also matched, but that donor's disk was never read. |
+| Nothing confirmed is lost | Three soaks of 200 to 240 s on ext4, against an exact model of the history: 42 power cuts, failing calls, old and empty disks, 70 copies, 229 reads of a peer's log. One had disks of 500 MB. | No difference. One start reported damage, and was repaired. We put that down to the test, which had put back an old folder without a sync, and then cut the power. |
+| Answers are right while disks are emptied, with [catch-up's grace](b437-slow-donor.md) (B437) | Three recorded histories of 150 s on new seeds, 73001 to 73003: 630,545 requests, 82 emptied disks | No violation |
+| Old folders and backups open whole, with their keys in order | Those of `9e4ca84`, `db2dd87`, `e153f93` and `8f1d38b1`, with and without checkpoints: 40,000 to 65,000 binary keys and keys with long prefixes, range deletes, four kills in the first starts, then more writes | Present and past pages, and their counts, matched |
+| Replicas agree after history is shed | A lone member, with a past read in its log. One of three in 600 MiB, while another is emptied. | The first held. **The second diverged: [B730](b730-shed-history-spreads.md)**, now fixed. |
+| A backup is one state, no older than its request | Bursts of up to 65 MB a second, tokens of 3 s, and a source that is killed | Eight restores matched exactly. The four that were cut short failed and left no file. One without a user was refused. |
+| Tight disks refuse growth, and go on (B631) | Disks of 400 MiB: overwrites with a peer away, growth to the limit, then a kill of all | Refused at 168 MB, as at `8f1d38b1`. No put took over 2.4 s, and deletes worked. |
+| A quorum's disks may fill | Another program keeps two of three at 30 MiB free, then at none, and both are killed | First puts were refused after 17 s, and a delete worked. Then the cluster stopped. It served within 2 s of having room, with every key. `8f1d38b1` did likewise. |
+
+**Changed tests.** Those of the store only follow renamings, and the chain's now also loads with the order postponed. The test of a short copy turns off reading the log, and now insists on a copy, so it is as strict.
+
+**Not tried:** states over 500 MB with their history, but for shedding; a disk capped in bandwidth, which B631's pace is for; power cuts amid shedding, a backup or a restore; a right that is revoked during a backup; a segment recycled on purpose under a read.
