@@ -142,7 +142,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 // Where the disk has no room for what a laggard lacks, that is kept here too.
 func (r *Replica) tailBytes() int {
 	keep := r.limits.TailBytes
-	onDisk := donorSource{r}.diskKeepsLog()
+	onDisk := r.checkpoints.RoomBesideBase() > r.summary.WholeExportBytes // With less, its room comes and goes with each base.
 	for _, p := range r.peers {
 		after := p.report.KeepAfter
 		lacks := r.memLog.total(r.applied()) - r.memLog.total(p.report.Applied)

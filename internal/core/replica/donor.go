@@ -66,11 +66,6 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 	return true
 }
 
-// diskKeepsLog reports whether there is room for entries that only peers need.
-func (s donorSource) diskKeepsLog() bool {
-	return s.r.cfg.ReadLog != nil && s.r.checkpoints.RoomBesideBase() > s.StateBytes()/2
-}
-
 // releaseLog frees the log that checkpoints cover, but for what peers want while the disk has room for it.
 func (s donorSource) releaseLog() {
 	r := s.r
@@ -78,7 +73,7 @@ func (s donorSource) releaseLog() {
 		return
 	}
 	var wants []catchup.Want
-	if s.diskKeepsLog() {
+	if r.cfg.ReadLog != nil && r.checkpoints.RoomBesideBase() > s.StateBytes()/2 {
 		for _, p := range r.peers {
 			copying := p.report.KeepAfter != 0 && r.now-p.heardAt < copyAwaited
 			wants = append(wants, catchup.Want{After: cmp.Or(p.report.KeepAfter, p.report.Applied), EndsCopy: copying})
