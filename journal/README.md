@@ -412,6 +412,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B681](b681-posing-as-a-relay.md): any user could pose as a relay.
 - [B682](b682-repeated-renewals.md): late answers multiplied a fleet's renewals.
 - [B683](b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
+- [B741](b741-race-on-a-dropped-link.md): a relay raced with itself as it dropped a link.
 - [B720](b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
 - [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.
 - [B722](b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.

@@ -173,12 +173,11 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
 		l.socket.Store(&raw)
 	}
-	socket = rawtcp.Quieten(socket)
-	conn := socket
+	conn := rawtcp.Quieten(socket)
 	if keys := l.voter.keys; keys != nil {
-		conn, err = keys.Dial(ctx, socket, l.voter.address)
+		conn, err = keys.Dial(ctx, conn, l.voter.address)
 	} else if r.cfg.Greet != nil {
-		conn, err = r.cfg.Greet(ctx, socket, l.voter.address)
+		conn, err = r.cfg.Greet(ctx, conn, l.voter.address)
 	}
 	if err != nil {
 		return err
