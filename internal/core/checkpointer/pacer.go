@@ -1,6 +1,9 @@
 package checkpointer
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// firstLimit, in bytes a second, is a little less than the smallest cloud disks take.
@@ -8,10 +11,12 @@ const (
 	// leastRate is what a checkpoint gets of a disk that has nothing to spare.
 	leastRate = 1e6
 	// ampleRate is enough for one that is not behind. The disk's limit can be found only by making the log wait.
-	ampleRate = 50e6
+	ampleRate = 30e6
 
 	// reviewPeriod is longer than the periods by which disks are rationed. Within one of those, a burst seems to cost nothing.
 	reviewPeriod = 200 * time.Millisecond
+	// periodWeight is the latest period's part in the sustained rate.
+	periodWeight = 1.0 / 3
 	// tolerableQueue is how much longer than the quickest a flush may take without being late, and
 	// tolerableLateness how much of a period flushes may be late by in all.
 	tolerableQueue    = 3 * time.Millisecond
@@ -33,9 +38,12 @@ const (
 // It keeps one limit on the bytes a second of both together, a little under the rate at which flushes become
 // late. The log takes what it needs, and chunks are spread evenly over the rest. The zero value is ready.
 type Pacer struct {
-	limit  float64
-	growAt time.Duration
-	behind bool
+	limit   float64
+	growAt  time.Duration
+	behind  bool
+	ceiling ceiling
+	// sustained is the rate of both together over the last few periods. That of one is often a sixth out.
+	sustained float64
 
 	logged   int64 // the log's count of bytes, at the last chunk
 	loggedAt time.Duration
@@ -68,6 +76,7 @@ func (p *Pacer) Wrote(bytes int, behind bool, logged int64, now time.Duration) {
 	p.period.bytes += logged - p.logged
 	if wasIdle := now-max(p.nextAt, p.flushedAt) > reviewPeriod; wasIdle {
 		p.period = period{began: now}
+		p.sustained = 0
 	}
 	p.period.bytes += int64(bytes)
 	p.logged = logged
@@ -117,6 +126,7 @@ func (p *Pacer) Flushed(took, loopDelay, now time.Duration) {
 func (p *Pacer) review(now time.Duration) {
 	seconds := (now - p.period.began).Seconds()
 	written := float64(p.period.bytes) / seconds
+	p.sustained = (1-periodWeight)*cmp.Or(p.sustained, written) + periodWeight*written
 	limitWasUsed := written >= cutFactor*cutFactor*p.limit
 	wantsMore := p.behind || p.rate() < ampleRate
 	switch {
@@ -124,13 +134,17 @@ func (p *Pacer) review(now time.Duration) {
 		p.limit = deepCutFactor * min(p.limit, written)
 		p.growAt = now + cutLasts
 	case p.period.late.Seconds() > tolerableLateness*seconds:
+		if spellBegins := now >= p.growAt; spellBegins {
+			p.ceiling.becameLate(p.sustained, now)
+		}
 		p.limit = cutFactor * min(p.limit, written)
 		p.growAt = now + cutLasts
 	case now >= p.growAt && limitWasUsed && wantsMore:
-		p.limit = growthFactor*max(p.limit, written) + leastRate
+		p.limit = growthFactor*max(p.limit, p.sustained) + leastRate
 		if pastLastCut := now > p.growAt+2*cutLasts; pastLastCut { // The disk has become faster.
 			p.limit *= growthFactor
 		}
 	}
+	p.limit = min(p.limit, p.ceiling.allows(p.logRate, now))
 	p.period = period{began: now}
 }

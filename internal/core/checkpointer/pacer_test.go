@@ -1,6 +1,7 @@
 package checkpointer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -76,34 +77,60 @@ func TestACheckpointTakesWhatTheDiskCanSpare(t *testing.T) {
 	}
 }
 
-// The disk takes any burst at once, until the ration of a tenth of a second is used up. Then the log waits too.
-func TestACheckpointLeavesARationedDiskToTheLog(t *testing.T) {
+// A rationedDisk takes any burst at once, until the ration of a tenth of a second is used up. Then the log waits too.
+type rationedDisk struct {
+	disk, log float64       // bytes a second
+	loopDelay time.Duration // each chunk is up to this late
+}
+
+// write returns the log's wait in each millisecond of a minute, and the checkpoint's share of what the log left.
+func (d rationedDisk) write() (waits []time.Duration, share float64) {
 	const ms, ration, chunkBytes = time.Millisecond, 100 * time.Millisecond, 256 << 10
-	for _, c := range []struct{ disk, log float64 }{{125e6, 70e6}, {125e6, 20e6}, {60e6, 30e6}, {250e6, 170e6}} {
-		var pacer Pacer
-		var paidUntil, nextChunk time.Duration
-		var logged, written int64
-		var waits []time.Duration
-		for now := time.Duration(0); now < time.Minute; now += ms {
-			write := func(bytes float64) time.Duration {
-				paidUntil = max(paidUntil, now.Truncate(ration)) + time.Duration(bytes/c.disk*float64(time.Second))
-				return max(paidUntil.Truncate(ration)-now, 0)
-			}
-			waits = append(waits, write(c.log/1000))
-			logged += int64(c.log / 1000)
-			if now >= nextChunk {
-				pacer.Wrote(chunkBytes, true, logged, now)
-				took := ms + write(chunkBytes)
-				pacer.Flushed(took, 0, now+took)
-				nextChunk = now + took + pacer.Rest(now+took)
-				written += chunkBytes
-			}
+	var pacer Pacer
+	var paidUntil, nextChunk time.Duration
+	var logged, written int64
+	random := rand.New(rand.NewPCG(1, 1))
+	for now := time.Duration(0); now < time.Minute; now += ms {
+		write := func(bytes float64) time.Duration {
+			paidUntil = max(paidUntil, now.Truncate(ration)) + time.Duration(bytes/d.disk*float64(time.Second))
+			return max(paidUntil.Truncate(ration)-now, 0)
 		}
-		slices.Sort(waits)
-		p99, share := waits[len(waits)*99/100], float64(written)/60/(c.disk-c.log)
-		t.Logf("%.0f MB/s of log on %.0f: it waits %v at p99, and the checkpoint gets %.0f%% of the rest", c.log/1e6, c.disk/1e6, p99, 100*share)
-		if p99 > 10*ms || share < 0.7 {
-			t.Fail()
+		waits = append(waits, write(d.log/1000))
+		logged += int64(d.log / 1000)
+		if now >= nextChunk {
+			pacer.Wrote(chunkBytes, true, logged, now)
+			took := ms + write(chunkBytes)
+			pacer.Flushed(took, d.loopDelay, now+took)
+			nextChunk = now + took
+			if rest := pacer.Rest(now + took); rest > 0 { // or else the next chunk is queued already
+				nextChunk += rest + time.Duration(random.Float64()*float64(d.loopDelay))
+			}
+			written += chunkBytes
 		}
+	}
+	return waits, float64(written) / 60 / (d.disk - d.log)
+}
+
+func TestACheckpointLeavesARationedDiskToTheLog(t *testing.T) {
+	for _, d := range []rationedDisk{{125e6, 70e6, 0}, {125e6, 20e6, 0}, {60e6, 30e6, 0}, {250e6, 170e6, 0}} {
+		d.check(t)
+	}
+}
+
+// A busy loop excuses some lateness, so the disk's limit is passed by more before that shows.
+func TestABusyReplicaSeldomSeeksTheDisksLimit(t *testing.T) {
+	const loopDelay = 7 * time.Millisecond
+	for _, d := range []rationedDisk{{125e6, 65e6, loopDelay}, {125e6, 20e6, loopDelay}, {60e6, 30e6, loopDelay}} {
+		d.check(t)
+	}
+}
+
+func (d rationedDisk) check(t *testing.T) {
+	waits, share := d.write()
+	slices.Sort(waits)
+	p99 := waits[len(waits)*99/100]
+	t.Logf("%.0f MB/s of log on %.0f: it waits %v at p99, and the checkpoint gets %.0f%% of the rest", d.log/1e6, d.disk/1e6, p99, 100*share)
+	if p99 > 10*time.Millisecond || share < 0.7 {
+		t.Fail()
 	}
 }

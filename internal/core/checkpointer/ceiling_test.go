@@ -1,0 +1,23 @@
+package checkpointer
+
+import (
+	"testing"
+	"time"
+)
+
+func TestACeilingNeedsTwoSpellsAndFades(t *testing.T) {
+	var c ceiling
+	expect := func(when string, logRate float64, now time.Duration, least, most float64) {
+		if got := c.allows(logRate, now); got < least || (most > 0 && got > most) {
+			t.Errorf("%s it allows %.0f MB/s", when, got/1e6)
+		}
+	}
+	c.becameLate(125e6, time.Second)
+	c.becameLate(80e6, 2*time.Second)
+	c.becameLate(80e6, 3*time.Second)
+	expect("after spells at less than the disk has taken", 65e6, 3*time.Second, 1e9, 0)
+	c.becameLate(123e6, 4*time.Second)
+	expect("after two alike", 65e6, 20*time.Second, 105e6, 118e6)
+	expect("beside a log that fills the disk", 124e6, 20*time.Second, 150e6, 160e6)
+	expect("a minute later", 65e6, time.Minute, 250e6, 0)
+}
