@@ -28,6 +28,8 @@ type FS interface {
 	// List returns the folder's names, sorted.
 	List() ([]string, error)
 	SyncDir() error
+	// Cache asks for a part of a file to be given its memory now, so that a write there need not wait for that. It is only a hint.
+	Cache(name string, from, to int64)
 	// Free returns how much the files could still grow, which is math.MaxInt64 if nobody can say.
 	Free() int64
 	// Salt returns a value that the folder has never held and that clients

@@ -299,3 +299,6 @@ func (m *Mem) Salt() uint64 {
 
 // Close does nothing: a Mem outlives the programs that use it.
 func (m *Mem) Close() error { return nil }
+
+// Cache does nothing.
+func (m *Mem) Cache(name string, from, to int64) {}

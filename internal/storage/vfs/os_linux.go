@@ -27,6 +27,19 @@ func (f osFile) DropCache() error {
 	return f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
 }
 
+// Cache does not read the file, since the kernel would then cache it in large pieces, which some file systems write whole.
+func (o *osFS) Cache(name string, from, to int64) {
+	const stepBytes = 128 << 10 // The kernel may ignore the rest of a longer request.
+	f, err := os.Open(o.path(name))
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	for ; from < to; from += stepBytes {
+		_ = unix.Fadvise(int(f.Fd()), from, min(stepBytes, to-from), unix.FADV_WILLNEED)
+	}
+}
+
 func (f osFile) reserve(from, to int64) error {
 	return f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, from, to-from) })
 }

@@ -12,6 +12,8 @@ func (f osFile) Flush() error { return f.Sync() }
 // DropCache does nothing here: after a failed sync, reboot before restarting.
 func (f osFile) DropCache() error { return nil }
 
+func (o *osFS) Cache(name string, from, to int64) {}
+
 func (f osFile) reserve(from, to int64) error { return errors.ErrUnsupported }
 
 func isRoot() bool { return false }

@@ -113,6 +113,7 @@ type Log struct {
 	pool       pool
 	pointer    string // its name, if there is one
 	made       *tip   // the next segment, until the pointer names it
+	uncached   span   // the new space of the segment last made, as far as it has no memory yet
 
 	mu          sync.Mutex // never held across I/O
 	live        []segment  // oldest first, each with a durable opening

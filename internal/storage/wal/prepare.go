@@ -15,6 +15,8 @@ const (
 
 	// maxPoolSegments caps the pool, in full-sized segments, however much was in use.
 	maxPoolSegments = 32
+	// cacheStepBytes is how much new space one Prepare gets memory for.
+	cacheStepBytes = 8 << 20
 )
 
 func segmentName(number uint64) string { return vfs.NumberedName(segmentPrefix, number) }
@@ -62,7 +64,29 @@ func (l *Log) Prepare() error {
 	if err := l.trimPool(); err != nil {
 		return l.failUnlessFull(err)
 	}
-	return l.failUnlessFull(l.makeReady(l.nextSize(), false))
+	if err := l.makeReady(l.nextSize(), false); err != nil {
+		return l.failUnlessFull(err)
+	}
+	l.cacheAhead()
+	return nil
+}
+
+// A span is a part of a file.
+type span struct {
+	name     string
+	from, to int64
+}
+
+// cacheAhead spares Write the first touch of memory, which in a virtual machine can take 10 ms for
+// a megabyte. New space is known to hold zeros, so caching it reads nothing from the disk.
+func (l *Log) cacheAhead() {
+	s := &l.uncached
+	if s.from == s.to {
+		return
+	}
+	next := min(s.from+cacheStepBytes, s.to)
+	l.fs.Cache(s.name, s.from, next)
+	s.from = next
 }
 
 // nextSize grows with the log, so that a quiet replica stays small.
@@ -221,6 +245,7 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 	t := &tip{file: file, salt: l.fs.Salt(), end: headerBytes}
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
 	err = t.format(l.owner, size, urgent)
+	grown := span{segmentName(t.number), s.size, t.size}
 	s.size = t.size
 	if err == nil {
 		err = l.fs.Rename(s.name, segmentName(t.number))
@@ -235,6 +260,7 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 		return err
 	}
 	l.made = t
+	l.uncached = grown
 	return nil
 }
 
