@@ -136,6 +136,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
 - [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
 - [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
+- [B760](b760-limit-sought-too-often.md): checkpoints sought the disk's limit every three seconds.
+- [B761](b761-log-touches-new-memory.md): a growing log waited for new memory.
 - [watch pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
 - [shared client logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.

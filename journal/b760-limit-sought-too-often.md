@@ -1,0 +1,33 @@
+# B760: checkpoints sought the disk's limit every three seconds
+
+**Problem.** The referee's `writes -disk-mb 125 -clients 1000` had [seconds with a p99 of 43 to 50 ms](disk-share.md).
+
+**How we knew.** A build logged each commit of over 15 ms, and the pacer's state. On a disk of 125 MB/s the limit climbed to 140 to 180, was cut to 105, and was back within three seconds.
+Each time, two or three syncs waited for up to 47 ms, ending exactly 100 ms apart. The limit ran so far ahead for three reasons.
+
+- A busy replica writes less than its limit, until it has a calm moment.
+- The limit grew from the larger of itself and one period's rate, which is often a sixth out.
+- The loop's delay excuses part of each late flush.
+
+The earlier run's logs were not kept, so only the size of the waits ties it to this. [B761](b761-log-touches-new-memory.md) could also explain it.
+
+**Fix.** Two late spells at about the same sustained rate make that a *ceiling*. A checkpoint then takes five sixths of what the log leaves under it. After 20 s the ceiling rises, slowly at first.
+A file that is not behind is content with 30 MB/s, where it wanted 50.
+
+| Tried, in order | Highest limit, MB/s | What went wrong |
+|---|--:|---|
+| Before | 161 to 182 | |
+| A ceiling from one period's rate | 154 to 178 | It read 106 to 133, and other delays replaced it, so it was seldom confirmed. |
+| From the sustained rate, using 97% of it | 137 to 149 | It read 124 to 127, but the log's bursts still met it. |
+| Using 90% | not run | A log of 170 MB/s on 250 left the model's checkpoint 65% of the rest. |
+| Five sixths of the rest, forgotten after 30 s | 128 to 168 | The next search was as rough as ever. |
+| **The same, fading** | 127 to 134 | |
+
+Each is one run of five replicas, on a machine so busy that the clients' own p99 to a replica's kernel was 69 to 420 ms. So their latencies say nothing. The second and fifth failed 96 and 7,948 commands. No answer was wrong.
+
+In `checkpointer.TestABusyReplicaSeldomSeeksTheDisksLimit` the log's wait at p99 fell from 9 to 13 ms to 0, and the checkpoint's share from 83 to 88% to 76 to 80%.
+
+## 80 MB/s is still missed
+
+The run writes 103 to 106 MB/s, and wrote 98 to 108 on this machine before. The log is 67, and lean increments about 14. The rest is the two million keys that were stored just before, faster than the disk could also checkpoint them.
+Spreading that over minutes would lower the figure without saving a byte, and lengthen the log that a restart replays. It was not built.
