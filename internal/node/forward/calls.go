@@ -102,13 +102,17 @@ func (c *localCall) answer(a service.Answer) {
 // readAgain submits another body in place of a read's own. Without a quorum the stale answer is the best that there is.
 func (c *localCall) readAgain(body []byte, stale service.Answer) {
 	c.owner.await(func(to *runningRelay) {
-		if status, _ := c.owner.cfg.Replica.Status(); to == nil && status.CutOff {
-			c.call.Done(stale)
-			return
-		}
 		again := c.clone()
 		again.Command.Body = body
-		c.owner.Submit(again)
+		status, _ := c.owner.cfg.Replica.Status()
+		switch diverted := c.owner.diverted.Load(); {
+		case to == nil && diverted != nil:
+			c.owner.newLocalCall(again).divert(diverted)
+		case to == nil && status.CutOff:
+			c.call.Done(stale)
+		default:
+			c.owner.Submit(again)
+		}
 	})
 }
 
@@ -129,7 +133,7 @@ func (c *localCall) forward(to Source) {
 	to.Submit(call)
 }
 
-// divert gives a write to the replica after all if the relay refuses it, which says that it went no further.
+// divert gives a call to the replica after all if the relay refuses it, which says that it went no further.
 func (c *localCall) divert(to Source) {
 	call := c.clone()
 	call.Done = func(a service.Answer) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 // A floor is the highest revision that the Switch's clients have been shown, by any source.
@@ -29,6 +30,32 @@ func (s *Switch) FreshStatus(ctx context.Context) *service.Status {
 	status := *s.cfg.Replica.FreshStatus(ctx)
 	status.Revision = max(status.Revision, shown)
 	return &status
+}
+
+// afterPeersAnswers makes a watch from now begin after all that the peers have answered, if the replica has yet to apply that.
+func (s *Switch) afterPeersAnswers(r *pb.WatchRequest) *pb.WatchRequest {
+	create := r.GetCreateRequest()
+	if create == nil || create.StartRevision != 0 {
+		return r
+	}
+	shown := s.peersFloor.get()
+	if status, _ := s.cfg.Replica.Status(); status.Revision >= shown {
+		return r
+	}
+	from := watching.Cursor{Next: max(shown, s.floor.get()) + 1, Resumed: true}
+	return from.Request(proto.CloneOf(create))
+}
+
+// creationHead has the answer to such a creation say when "now" was, since that is where its client would resume.
+func (ws *watches) creationHead(id int64, head []byte) []byte {
+	if ws.recreating > 0 {
+		return head
+	}
+	create := ws.unanswered[0].GetCreateRequest()
+	if !api.IsResumed(create) {
+		return head
+	}
+	return encode(&pb.WatchResponse{WatchId: id, Created: true}, create.StartRevision-1)
 }
 
 // linearizable returns the body of a serializable read as that of a linearizable one. For any other command it returns nil.

@@ -96,3 +96,40 @@ func TestAWriteWithAnOldResultIsNotRunAgain(t *testing.T) {
 		t.Errorf("revision %d, after %d runs", got, runs)
 	}
 }
+
+func TestASerializableReadSeesADivertedWriteThoughTheReplicaIsCutOff(t *testing.T) {
+	r := newRig(t)
+	r.replica.status.CutOff = true
+	r.DivertWrites(true)
+	r.setBehind(false)
+	r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, 7)
+	if got, _ := r.ask(api.Op_OP_RANGE, staleGet, r.replica, 6, 7); got != 0 || len(r.peers.calls) != 1 {
+		t.Errorf("the read was answered at revision %d, and the peers got %d calls", got, len(r.peers.calls))
+	}
+}
+
+func TestAWatchFromNowBeginsAfterAWriteThatThePeersAnswered(t *testing.T) {
+	r := newRig(t)
+	r.replica.status.Revision = r.revision
+	r.DivertWrites(true)
+	r.setBehind(false)
+	written := r.put("k")
+	r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, written)
+	next := r.put("k")
+	lacked := r.replica.tasks
+	r.replica.tasks = nil
+	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}
+	r.stream.Request(create)
+	r.replica.tasks = append(r.replica.tasks, lacked...)
+	r.replica.step(allTasks)
+	if got := r.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != next {
+		t.Fatalf("after a write at revision %d, got %v", written, got)
+	}
+
+	r.replica.status.Revision = next
+	r.stream.Request(create)
+	r.replica.step(allTasks)
+	if got := r.responses[2:]; len(got) != 1 || got[0].Header.Revision != next {
+		t.Errorf("at a replica that has passed that write, got %v", got)
+	}
+}

@@ -99,6 +99,9 @@ func (st *stream) Request(r *pb.WatchRequest) {
 		st.watches.leapToPlaces()
 		st.end(api.ErrNotServing)
 	}
+	if st.set == &st.owner.local {
+		r = st.owner.afterPeersAnswers(r)
+	}
 	st.request(r)
 }
 
@@ -218,6 +221,9 @@ func (l *leg) Send(head, events []byte) (room bool) {
 		return true
 	}
 	id, response := feeds.ParseHead(head, events)
+	if response.Created && !response.Canceled {
+		head = st.watches.creationHead(id, head)
+	}
 	switch st.watches.take(id, response) {
 	case hide:
 		return true

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 )
 
 const (
@@ -75,6 +76,7 @@ type Switch struct {
 	undecided *queue.Queue[waiter]
 
 	floor            floor
+	peersFloor       floor // of the relay's answers alone
 	calls            localCalls
 	lender           *lender
 	local, forwarded streamSet
@@ -92,7 +94,18 @@ type waiter func(*runningRelay)
 
 type runningRelay struct {
 	Relay
-	stop context.CancelFunc
+	stop  context.CancelFunc
+	shown *floor
+}
+
+// Submit notes how far along the peers have shown themselves to be.
+func (r *runningRelay) Submit(call *service.Call) {
+	done := call.Done
+	call.Done = func(a service.Answer) {
+		r.shown.raise(feeds.RevisionOf(a.Body))
+		done(a)
+	}
+	r.Relay.Submit(call)
 }
 
 // New returns a Switch, which must be Run.
@@ -218,7 +231,7 @@ func (s *Switch) tendRelay(ctx context.Context, behind bool) {
 			return // There is no peer, so it is soon stranded.
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s.relay = &runningRelay{relay, stop}
+		s.relay = &runningRelay{relay, stop, &s.peersFloor}
 		s.relays.Go(func() { relay.Run(ctx) })
 	}
 }
