@@ -27,6 +27,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -48,7 +49,7 @@ const (
 // use. So do clientv3.NewKV, NewLease and NewWatcher, which therefore gain nothing from this package.
 // The configuration's DialOptions, keep-alive and retry settings apply to those connections alone.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
-	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime})
+	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime, allCalls: &processCalls})
 }
 
 // options are for tests and experiments.
@@ -56,6 +57,7 @@ type options struct {
 	dial      dialFunc
 	noHedging bool
 	cpuTime   func() time.Duration // see pacer
+	allCalls  *atomic.Int64
 }
 
 func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,19 +26,22 @@ func TestCallsWaitToShareAPacketOnlyInABusyProcess(t *testing.T) {
 	const calls, latency = 1000, 3 * time.Millisecond
 	for name, test := range map[string]struct {
 		percent, gap time.Duration // of the processors that are in use; between calls
+		others       int           // calls by other clients, for each call and each processor
 		paced        bool
 	}{
-		"busy":           {90, latency / 6, true},
-		"calm":           {30, latency / 6, false},
-		"with few calls": {90, 2 * maxSpacing, false},
+		"busy":                 {90, latency / 6, 9, true},
+		"busy with other work": {90, latency / 6, 0, false},
+		"calm":                 {30, latency / 6, 9, false},
+		"with few calls":       {90, 2 * maxSpacing, 150, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *fakeCluster) {
-				var writes, delayed atomic.Int64
+				var writes, delayed, allCalls atomic.Int64
 				began := time.Now()
 				c.follow(c.serveAfter(latency))
 				cli := c.client(func(_ *clientv3.Config, o *options) {
 					o.cpuTime = func() time.Duration { return time.Since(began) * test.percent / 100 }
+					o.allCalls = &allCalls
 					o.dial = func(ctx context.Context, network, target string) (net.Conn, error) {
 						conn, err := c.dial(ctx, network, target)
 						return writeCounter{conn, &writes}, err
@@ -54,6 +58,7 @@ func TestCallsWaitToShareAPacketOnlyInABusyProcess(t *testing.T) {
 							t.Errorf("a call took %v", took)
 						}
 					})
+					allCalls.Add(int64(test.others * runtime.GOMAXPROCS(0)))
 					time.Sleep(test.gap)
 				}
 				callers.Wait()

@@ -63,7 +63,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		sessions: openSessions{},
 		account:  account{token: []byte(cfg.Token)},
 		watches:  map[uint64]*watch{},
-		pacer:    pacer{cpuTime: opts.cpuTime},
+		pacer:    pacer{cpuTime: opts.cpuTime, allCalls: opts.allCalls},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.policy = routing.New[*endpoint](routing.Config{
