@@ -26,7 +26,7 @@ const (
 func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 	var ledAt time.Time
 	var stance etcdapi.Stance
-	var madeWay bool // since it became starved
+	var way wayMaker
 	for ctx.Err() == nil {
 		led := n.cfg.Idle.Idle() // An idle replica has a leader until it is stirred.
 		late := restFromSteering(ctx, n.cfg.Idle, server)
@@ -44,10 +44,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
 			n.log.Info("changed how etcd's own clients are treated", "stance", next)
 		}
-		if next != etcdapi.Starved {
-			madeWay = false
-		} else if !madeWay && mayMakeWay(status) {
-			madeWay = true
+		if way.due(next, status) {
 			n.goodbyes.Store(new(server.Goodbyes()))
 		}
 		stance = next
@@ -67,9 +64,22 @@ func restFromSteering(ctx context.Context, gate *idle.Gate, server *etcdapi.Serv
 	return time.Since(slept) - steerEvery
 }
 
-// mayMakeWay is false for a leader until it has heard of its successor, and so has sent it the writes that it could not commit. Each
+// A wayMaker has the loop make way once each time that the replica becomes starved.
+type wayMaker struct{ made bool }
+
+// due is false for a leader until it has heard of its successor, and so has sent it the writes that it could not commit. Each
 // moment by which they are logged later is log that this replica must apply before it can answer them, which takes it many times as long.
-func mayMakeWay(s *service.Status) bool { return s.Leader != 0 && s.Leader != s.MemberID }
+func (w *wayMaker) due(stance etcdapi.Stance, s *service.Status) bool {
+	if stance != etcdapi.Starved {
+		w.made = false
+		return false
+	}
+	if w.made {
+		return false
+	}
+	w.made = s.Leader != 0 && s.Leader != s.MemberID
+	return w.made
+}
 
 // makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers
 // have convicted it, so nobody else is waiting for it.

@@ -53,3 +53,21 @@ func TestTheLoopMakesWayForGoodbyesThatTakeSeconds(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedReplicaMakesWayOnceAndOnlyUnderAnotherLeader(t *testing.T) {
+	const none, self, other = 0, 1, 2
+	var way wayMaker
+	for i, step := range []struct {
+		stance etcdapi.Stance
+		leader uint64
+		want   bool
+	}{
+		{etcdapi.Starved, self, false}, {etcdapi.Starved, none, false}, {etcdapi.Starved, other, true},
+		{etcdapi.Starved, none, false}, {etcdapi.Starved, other, false},
+		{etcdapi.Slow, other, false}, {etcdapi.Starved, other, true},
+	} {
+		if got := way.due(step.stance, &service.Status{MemberID: self, Leader: step.leader}); got != step.want {
+			t.Errorf("step %d, %+v: got %v", i, step, got)
+		}
+	}
+}
