@@ -260,11 +260,25 @@ func TestRequestsThatAStuckLoopDoesNotAnswerAreLimited(t *testing.T) {
 }
 
 func TestOnlyAWriteThatWasRefusedIsForwardedAfterTheReplicaHadIt(t *testing.T) {
+	for name, preventHedge := range map[string]func(*rig, *service.Call){
+		"with authentication": func(r *rig, _ *service.Call) { r.replica.status.AuthEnabled = true },
+		"large":               func(_ *rig, c *service.Call) { c.Command.Body = make([]byte, maxHedgedBytes+1) },
+		"lasting":             func(_ *rig, c *service.Call) { c.Lasting = true },
+		"named by its client": func(_ *rig, c *service.Call) { c.Command.Session = 1 },
+	} {
+		t.Run(name, func(t *testing.T) { forwardsOnlyTheRefusedWrite(t, preventHedge) })
+	}
+}
+
+func forwardsOnlyTheRefusedWrite(t *testing.T, preventHedge func(*rig, *service.Call)) {
 	r := newRig(t)
-	r.replica.status.AuthEnabled = true // so that no write has an identity under which to be hedged
 	answers := map[api.Op]int{}
 	for _, op := range []api.Op{api.Op_OP_DELETE_RANGE, api.Op_OP_PUT, api.Op_OP_RANGE, api.Op_OP_LEASE_RENEW} {
-		r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(service.Answer) { answers[op]++ }})
+		call := &service.Call{Command: &api.Command{Op: op}, Done: func(service.Answer) { answers[op]++ }}
+		if op == api.Op_OP_PUT {
+			preventHedge(r, call)
+		}
+		r.Submit(call)
 	}
 	r.replica.calls[0].Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	r.setBehind(true)
@@ -286,13 +300,26 @@ func TestOnlyAWriteThatWasRefusedIsForwardedAfterTheReplicaHadIt(t *testing.T) {
 	}
 }
 
-// These two are what the Switch adds at a replica that keeps up.
+// These are what the Switch adds at a replica that keeps up.
 
 func BenchmarkALocalCall(b *testing.B) {
 	r := newRig(b)
 	call, done := &service.Call{Command: &api.Command{Op: api.Op_OP_RANGE}, Timeout: connectWait}, func(service.Answer) {}
 	for b.Loop() {
 		call.Done, r.replica.calls = done, r.replica.calls[:0]
+		r.Submit(call)
+		call.Done(service.Answer{})
+	}
+}
+
+func BenchmarkALocalWrite(b *testing.B) {
+	r := newRig(b)
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1000)}}}
+	body, _ := proto.Marshal(&pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("k")}}, Success: []*pb.RequestOp{put}})
+	call, done := &service.Call{Command: &api.Command{Op: api.Op_OP_TXN, Body: body}, Timeout: connectWait}, func(service.Answer) {}
+	for b.Loop() {
+		call.Done, r.replica.calls = done, r.replica.calls[:0]
+		call.Command.Session = 0
 		r.Submit(call)
 		call.Done(service.Answer{})
 	}
