@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -106,14 +107,33 @@ func (c *localCall) readAgain(body []byte, stale service.Answer) {
 		again.Command.Body = body
 		status, _ := c.owner.cfg.Replica.Status()
 		switch diverted := c.owner.diverted.Load(); {
-		case to == nil && diverted != nil:
-			c.owner.newLocalCall(again).divert(diverted)
-		case to == nil && status.CutOff:
-			c.call.Done(stale)
-		default:
+		case to != nil || !status.CutOff:
 			c.owner.Submit(again)
+		case diverted != nil && c.mayRunTwice():
+			tryBriefly(diverted, again, stale)
+		default:
+			c.call.Done(stale)
 		}
 	})
+}
+
+// longestTry is how long a cut-off replica holds a stale answer while it asks its peers, whom it may no longer reach, for a better one.
+const longestTry = 250 * time.Millisecond
+
+// tryBriefly gives a read the stale answer, well within its timeout, unless the source has answered it by then.
+func tryBriefly(at Source, read *service.Call, stale service.Answer) {
+	var first sync.Once
+	done := read.Done
+	answer := func(a service.Answer) { first.Do(func() { done(a) }) }
+	timer := time.AfterFunc(min(cmp.Or(read.Timeout/2, longestTry), longestTry), func() { answer(stale) })
+	read.Done = func(a service.Answer) {
+		timer.Stop()
+		if a.Err != nil {
+			a = stale
+		}
+		answer(a)
+	}
+	at.Submit(read)
 }
 
 // forwardOr is for a call that has not run.

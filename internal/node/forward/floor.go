@@ -42,7 +42,7 @@ func (s *Switch) afterPeersAnswers(r *pb.WatchRequest) *pb.WatchRequest {
 	if status, _ := s.cfg.Replica.Status(); status.Revision >= shown {
 		return r
 	}
-	from := watching.Cursor{Next: max(shown, s.floor.get()) + 1, Resumed: true}
+	from := watching.Cursor{Next: s.floor.get() + 1, Resumed: true}
 	return from.Request(proto.CloneOf(create))
 }
 

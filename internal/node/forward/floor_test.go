@@ -2,6 +2,8 @@ package forward
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -10,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 )
 
 var staleGet = &pb.RangeRequest{Key: []byte("k"), Serializable: true}
@@ -98,13 +101,40 @@ func TestAWriteWithAnOldResultIsNotRunAgain(t *testing.T) {
 }
 
 func TestASerializableReadSeesADivertedWriteThoughTheReplicaIsCutOff(t *testing.T) {
-	r := newRig(t)
-	r.replica.status.CutOff = true
-	r.DivertWrites(true)
-	r.setBehind(false)
-	r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, 7)
-	if got, _ := r.ask(api.Op_OP_RANGE, staleGet, r.replica, 6, 7); got != 0 || len(r.peers.calls) != 1 {
-		t.Errorf("the read was answered at revision %d, and the peers got %d calls", got, len(r.peers.calls))
+	at := func(revision int64) service.Answer {
+		return service.Answer{Body: encode(new(pb.WatchResponse), revision)}
+	}
+	for name, c := range map[string]struct {
+		after time.Duration
+		peers service.Answer
+		want  int64
+	}{
+		"answer":   {0, at(7), 7},
+		"refuse":   {0, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused}, 6},
+		"are late": {longestTry + 1, at(7), 6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			r.replica.status.CutOff = true
+			r.DivertWrites(true)
+			r.setBehind(false)
+			r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, 7)
+			got := make(chan int64, 2)
+			body, _ := proto.Marshal(staleGet)
+			r.Submit(&service.Call{
+				Command: &api.Command{Op: api.Op_OP_RANGE, Body: body},
+				Done:    func(a service.Answer) { got <- feeds.RevisionOf(a.Body) },
+			})
+			r.replica.calls[0].Done(at(6))
+			r.setBehind(false)
+			time.Sleep(c.after)
+			for _, call := range r.peers.calls {
+				call.Done(c.peers)
+			}
+			if len(got) != 1 || <-got != c.want {
+				t.Errorf("when the peers %s, the read is not answered once at revision %d", name, c.want)
+			}
+		})
 	}
 }
 

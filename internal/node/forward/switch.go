@@ -95,14 +95,16 @@ type waiter func(*runningRelay)
 type runningRelay struct {
 	Relay
 	stop  context.CancelFunc
-	shown *floor
+	owner *Switch
 }
 
 // Submit notes how far along the peers have shown themselves to be.
 func (r *runningRelay) Submit(call *service.Call) {
 	done := call.Done
 	call.Done = func(a service.Answer) {
-		r.shown.raise(feeds.RevisionOf(a.Body))
+		revision := feeds.RevisionOf(a.Body)
+		r.owner.floor.raise(revision)
+		r.owner.peersFloor.raise(revision)
 		done(a)
 	}
 	r.Relay.Submit(call)
@@ -231,7 +233,7 @@ func (s *Switch) tendRelay(ctx context.Context, behind bool) {
 			return // There is no peer, so it is soon stranded.
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s.relay = &runningRelay{relay, stop, &s.peersFloor}
+		s.relay = &runningRelay{relay, stop, s}
 		s.relays.Go(func() { relay.Run(ctx) })
 	}
 }
