@@ -109,6 +109,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories, past pages, catching up from a disk and starts, and a review of five changed checks.
 - [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
+- [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
@@ -419,6 +420,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.
 - [B722](b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.
 - [B730](b730-shed-history-spreads.md): shed history spread to another replica, which diverged.
+- [B750](b750-behind-its-own-write.md): a client of a lagging replica could be shown a time before its own write.
+- [B751](b751-paced-for-other-work.md): a process that was busy with other work had its calls paced.
 - [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
