@@ -43,6 +43,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients (since replaced).
 - [huge reads](huge-reads.md): the memory for a large response is prepared off the loop, and a relay gives such reads their own link.
 - [memory-in-proportion](memory-in-proportion.md): 100 MB in 512, refs of four bytes, steps that grew with the state, and faster backups.
+- [fifteen-gigabytes](fifteen-gigabytes.md): 15 GB under load, and what made restarts, rebuilds and backups quicker.
 - [restart-time](restart-time.md): replay and a copy slow a restart, and pacing slows a backup. B610: a skipped step passed.
 - [memory-ceiling](memory-ceiling.md): the store moves records out of sparse pages, the runtime has a memory limit, and watch delivery is sliced by party.
 - [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused and the heap is touched ahead.

@@ -27,3 +27,13 @@ That is no clean comparison. The store was not full, and at a calmer moment the 
 
 **The bound stays:** the log that is written in those two times must fit in an eighth of the budget. The times grow with the leases, which the budget limits, so it is a limit on the rate of writes for a given processor: about 200 MB/s by the calmer figures.
 The receiver could double that by fetching entries while it installs. Only a donor that read its log from disk would remove it. Neither was built.
+
+## The log on disk
+
+That donor has since been built. `catchup.Archive` knows the term of each applied entry, and `wal.Reader` picks entries by index and term, so it never sends one that was replaced.
+The log is kept past a checkpoint for a peer that wants it, within [a bound that grows with the leases](../docs/disks.md#catching-up). A restarted replica uses it too, and so needs no copy.
+
+The longer tail in memory stays, since a disk that is short of room keeps nothing. There the old bound still holds. Reads that miss the page cache, on a throttled disk, were not measured.
+
+**Tests.** Without it `sim.TestACopyEndsThoughMoreIsWrittenMeanwhileThanMemoryHolds` made seven copies, and `sim.TestTheLogIsKeptForAnAbsentPeerInProportionToTheState` one.
+`TestAShortAbsenceCostsAShortCopyHoweverLateTheCheckpoint` no longer copied, and failed since fetched entries, unlike a copy, are applied before they are synced. Its donors' reads now fail, and it requires a copy.

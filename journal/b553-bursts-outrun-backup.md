@@ -22,3 +22,9 @@ The likely cause, not traced, is that a backup makes one chunk for each round tr
 **Not measured:** what the saved pay does to a donor's p99 on a quiet machine.
 
 **Test.** `background.TestACopyOutrunsWritesThatComeInBursts` fails without the fix.
+
+## One chunk a round trip
+
+The simulator confirmed that cause. A backup now makes up to eight chunks in a step, as its budget allows. `sim.TestABackupOutrunsBurstsThoughItsReplicaIsBusy` fails with one. The overloaded run above was not repeated.
+
+More of a backup now waits in memory, so a small one could end after its reader had lost the right to it. `TestABackupEndsWhenItsRightDoes` caught that, and the right is checked once more at the end.

@@ -3,7 +3,7 @@
 ## Problem
 
 In `lab run large-state` a restarted replica served after 8.8 s at 1.5 GB and 37 s at 6 GB, against a target of 2 s for each GB.
-A base of 1.5 GB alone loads in 2.3 s. A backup took 11 s and 72 s, and so grew faster than the state. **Neither is solved.**
+A base of 1.5 GB alone loads in 2.3 s. A backup took 11 s and 72 s, and so grew faster than the state. Neither was solved here; [fifteen-gigabytes](fifteen-gigabytes.md) goes on from this.
 
 ## Method
 
