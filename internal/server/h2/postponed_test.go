@@ -33,7 +33,7 @@ func TestANewcomersPostponableCallWaitsForACrowd(t *testing.T) {
 		later.Postponable = true
 		f.methods["/t/Later"] = later
 		f.methods["/t/Busy"] = Method{Streaming: true, Start: func(s *Stream) { s.Handle(busybody{s, &stopped}) }}
-		for range 200 {
+		for range 200 * poll.ShardCount() {
 			f.pipe(opening().open(1, "/t/Busy"))
 		}
 		time.Sleep(100 * time.Millisecond)
