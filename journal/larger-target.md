@@ -11,7 +11,7 @@ As of `b882d897`. Each entry has the runs and the next step.
 | Zones and peak | Runs in which the host took cores away failed. Three of five random workloads missed on a busy machine, and none has run on a quiet one. Linux 6.1 itself is untried. | [two-slow-in-zones](two-slow-in-zones.md), [random-in-zones](random-in-zones.md), [machines-in-zones](machines-in-zones.md), [B435](b435-nearly-wide-enough.md) |
 | 250,000 workers reconnect | 24,601 calls are over 5 s late, with the generators full. 500,000 are clean at rest, and no more were tried. | [crowds](crowds.md) |
 | 40,000 credentials through a restart of the relays | It is clean on 32 cores. Held to 12, it loses 20 leases and 0.3% of the calls. | [relay-health](relay-health.md) |
-| 15 GB | The most that has run is 6 GB. A restart takes 6 s a GB, and a backup's time grows faster than the state. | [restart-time](restart-time.md), [memory-in-proportion](memory-in-proportion.md) |
+| 15 GB | It has run once, at `f7ea0b2f`, with 1 GiB of history. The restart took 34 s, and p99 was 31 ms during the backup. | [fifteen-gigabytes](fifteen-gigabytes.md) |
 | Lists and mirrors | A scan takes 6.7 s. Mirrors on etcd's client lag by 8 s under a slow leader. A long history can pass a smaller budget at a start. | [past-pages](past-pages.md), [storage-and-history-check](storage-and-history-check.md) |
 | Smaller types | `Replica` has 320 methods, `Store` 204 and `client.router` 105. At `e153f93` they had 345, 184 and 103. | |
 
