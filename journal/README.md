@@ -111,6 +111,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
 - [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
+- [upgrade-check](upgrade-check.md): an attempt to break rolling upgrades, the finalize and canaries.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
@@ -416,6 +417,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B681](b681-posing-as-a-relay.md): any user could pose as a relay.
 - [B682](b682-repeated-renewals.md): late answers multiplied a fleet's renewals.
 - [B683](b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
+- [B740](b740-canary-claims-an-empty-folder.md): a canary that could not join claimed an empty folder.
 - [B741](b741-race-on-a-dropped-link.md): a relay raced with itself as it dropped a link.
 - [B720](b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
 - [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.

@@ -143,6 +143,12 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 	welcome := hello(s.ClusterId, other.Id, self.Id)
 	impossible, err := (&wire.Message{Raft: &wire.Raft{Type: 3, Term: 1<<64 - 1}}).MarshalVT()
 	must(t, err)
+	future, err := (&wire.Hello{
+		ClusterId: s.ClusterId, From: other.Id, To: self.Id, OldestVersion: version.Newest + 1, NewestVersion: version.Newest + 1,
+	}).MarshalVT()
+	must(t, err)
+	ownRange, err := (&wire.Hello{OldestVersion: version.Oldest, NewestVersion: version.Newest}).MarshalVT()
+	must(t, err)
 	unknown := []byte{0xf8, 0x7f, 1} // a field that no version has
 
 	for _, bad := range []struct {
@@ -154,6 +160,7 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 		{hello(s.ClusterId+1, other.Id, self.Id), "needs the same --initial-cluster"},
 		{hello(s.ClusterId, other.Id, other.Id), "but this address is member"},
 		{hello(s.ClusterId, 42, self.Id), "2a is not a peer"},
+		{append([]byte(preface), frame(future)...), preface + string(frame(ownRange))},
 		{slices.Concat(welcome, garbage[:4]), ""}, // a frame of 4 GiB
 		{slices.Concat(welcome, frame(nil), frame(unknown), frame(impossible), frame(garbage)), ""},
 	} {

@@ -280,6 +280,17 @@ func answerAsE153f93(t *testing.T, peerURL string) {
 	}()
 }
 
+func awaitWaiting(t *testing.T, c *local.Cluster, i int, reason string) {
+	t.Helper()
+	eventually(t, func() error {
+		status, err := client.Inspect(patient(t), c.Endpoints()[i], nil)
+		if err == nil && !strings.Contains(status.Waiting, reason) {
+			err = errors.New(status.Waiting)
+		}
+		return err
+	})
+}
+
 func TestACanaryThatCannotJoinLeavesAnOlderFolderAsItWas(t *testing.T) {
 	const archive = "e153f93-of-3"
 	dir := unpack(t, archive)
@@ -294,13 +305,7 @@ func TestACanaryThatCannotJoinLeavesAnOlderFolderAsItWas(t *testing.T) {
 	must(t, os.Mkdir(filepath.Join(dir, "r3", "member"), 0o700))
 	c := startOnOldFolders(t, archive, dir, 3)
 	for i := range waiting {
-		eventually(t, func() error {
-			status, err := client.Inspect(patient(t), c.Endpoints()[i], nil)
-			if err == nil && !strings.Contains(status.Waiting, "waiting for r3") {
-				err = errors.New(status.Waiting)
-			}
-			return err
-		})
+		awaitWaiting(t, c, i, "waiting for r3")
 	}
 	time.Sleep(time.Second)
 	c.Kill(0)
@@ -313,4 +318,24 @@ func TestACanaryThatCannotJoinLeavesAnOlderFolderAsItWas(t *testing.T) {
 	if after := fingerprint(t, folders...); !slices.Equal(after, before) {
 		t.Errorf("the folders had %q, and have %q", before, after)
 	}
+}
+
+// Its peers may turn out to run an older program, which would refuse a folder of this one's format.
+func TestACanaryThatCannotJoinLeavesAnEmptyFolderEmpty(t *testing.T) {
+	c := localtest.Start(t, 3)
+	check := plant(t, c)
+	c.Kill(1)
+	c.Kill(2)
+	must(t, c.Wipe(0))
+	must(t, c.Restart(0))
+	awaitWaiting(t, c, 0, "r2, r3 cannot be reached")
+	c.Kill(0)
+	if files, err := os.ReadDir(c.DataDir(0)); err != nil || len(files) != 1 || files[0].Name() != "lock" {
+		t.Errorf("the folder has %v: %v", files, err)
+	}
+	for i := range 3 {
+		must(t, c.Restart(i))
+	}
+	must(t, c.WaitServing(patient(t)))
+	check()
 }

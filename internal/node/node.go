@@ -308,11 +308,14 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	identity := n.cluster.identity(n.cfg.Name)
 	n.loading.Store(true)
 	defer n.loading.Store(false)
+	// Unlike a newcomer, a founder gets here without having met a peer that it can work with.
+	mayNeverJoin := n.founds && len(n.flags.roster.Members) > 1
+	options := datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4, LeaveEmpty: mayNeverJoin}
 	shed := func() { n.shedHistory(st) }
 	for {
 		machine := newLoader(st, n.newLoadProgress(datadir.BytesToLoad(folder)).add)
 		machine.grown = shed
-		files, recovered, err := datadir.Open(folder, identity, datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
+		files, recovered, err := datadir.Open(folder, identity, options, machine)
 		machine.close()
 		if err == nil && shed != nil && st.Shedder().Misread() {
 			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping all of that")

@@ -19,7 +19,7 @@ func (r *Replica) startWALQueue(from datadir.Recovered) {
 }
 
 // sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
-// up all that follows the damage, and that to an older program's shuts that program out. So it waits for an
+// up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
 // election, or for a leader that has every write.
 func (r *Replica) sparesFolder() bool {
 	return r.folderUnaltered && r.walQueue.Written() == 0 && r.reportedLeader() == nil

@@ -24,6 +24,8 @@ type Options struct {
 	SegmentBytes int64
 	// TailBytes is how much of the applied log to return in Recovered.Entries.
 	TailBytes int
+	// LeaveEmpty keeps a new folder empty until the first record or checkpoint is written.
+	LeaveEmpty bool
 }
 
 // A Machine is the state that the checkpoints and the log describe. It may keep
@@ -52,12 +54,12 @@ type Recovered struct {
 	// Damage says, in sentences, what was found corrupt or missing. If there is
 	// any, State.Whole is false, and the replica must catch up from its peers.
 	Damage []string
-	// OlderFormat says that the folder is an older program's, which can open it until something is written.
-	OlderFormat bool
+	// Unclaimed says that the folder is an older program's, or is left empty, so that one can open it until something is written.
+	Unclaimed bool
 }
 
 // Unaltered reports whether Open leaves the folder as it is, until the first record or checkpoint is written.
-func (got *Recovered) Unaltered() bool { return len(got.Damage) > 0 || got.OlderFormat }
+func (got *Recovered) Unaltered() bool { return len(got.Damage) > 0 || got.Unclaimed }
 
 // ErrUnowned is Open's refusal of a folder that has lost its identity file and the beginning of every log file.
 var ErrUnowned = errors.New("the data folder has checkpoints, but nothing that says whose they are: " +
@@ -80,7 +82,7 @@ type Storage struct {
 //
 // What follows the damage in a folder may be the only copy, and of use again once an operator
 // has put a file back. So such a folder is left as it is, until the first record or checkpoint is written.
-// So is an older program's, which may have to come back if this one cannot join.
+// So is an older program's, which may have to come back if this one cannot join; see also Options.LeaveEmpty.
 func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
 	defer func() {
 		if err != nil {
@@ -143,7 +145,7 @@ func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery,
 			return nil, wal.Resumption{}, err
 		}
 	}
-	got.OlderFormat = label == labelOld
+	got.Unclaimed = label == labelOld || opt.LeaveEmpty && label == labelMissing && !log.Exists()
 	got.noteMissingFiles(label, log)
 	got.Damage = append(got.Damage, fs.damage()...)
 	got.State.Whole = got.State.Whole && len(got.Damage) == 0

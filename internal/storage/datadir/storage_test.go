@@ -136,20 +136,22 @@ func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
 }
 
 func TestAnOlderFolderIsReadAndMarked(t *testing.T) {
-	mem := vfs.NewMem()
-	fill(t, mem, ones(10))
-	put(mem, identityName, encodeLabel(label{1, self}))
-	if got := reopen(t, mem); got.State != filled || got.Damage != nil {
-		t.Errorf("recovered %+v, with damage %q", got.State, got.Damage)
-	}
-	if state, err := checkIdentity(mem, self); state != labelOld {
-		t.Errorf("before any write, the label is in state %d: %v", state, err)
-	}
-	if _, err := repair(mem, true); err != nil {
-		t.Fatal(err)
-	}
-	if state, err := checkIdentity(mem, self); state != labelIntact {
-		t.Errorf("the label is in state %d: %v", state, err)
+	for _, byLog := range []bool{true, false} {
+		mem := vfs.NewMem()
+		fill(t, mem, ones(10))
+		put(mem, identityName, encodeLabel(label{1, self}))
+		if got := reopen(t, mem); got.State != filled || got.Damage != nil {
+			t.Errorf("recovered %+v, with damage %q", got.State, got.Damage)
+		}
+		if state, err := checkIdentity(mem, self); state != labelOld {
+			t.Errorf("before any write, the label is in state %d: %v", state, err)
+		}
+		if _, err := repair(mem, byLog); err != nil {
+			t.Fatal(err)
+		}
+		if state, err := checkIdentity(mem, self); state != labelIntact {
+			t.Errorf("written by the log: %t; the label is in state %d: %v", byLog, state, err)
+		}
 	}
 }
 
