@@ -42,7 +42,7 @@ They served again 29 s later, of which 26 went on reading 3.4 GB at the disk's c
 The cluster, its caps and the scenarios are as before.
 
 At `f7ea0b2f`, on a second set, no log stood still, and two starved replicas cost no command. **But 559,685 commands failed in `machines`, and 1,914,522 with every fault on a pair.**
-Neither record was checked. The first was lost in copying. The second needed `--clock-error`, and the machines were given back too soon for that.
+Hosts took up to 1.0 cores from a replica on average, and 2.5 at most, and the echo took 4 to 5 ms. Neither record was checked. The first was lost in copying. The second needed `--clock-error`, and the machines were given back too soon for that.
 
 - **B632: a fault of 12 s cost a copy of the whole state.** The donors' disks had no room to keep log for a laggard, and their memory kept only 128 MB of it, out of a budget of 18 GB.
   The laggard, amid a base on a tight disk, then copied all 3 GB, in 46 to 101 s. B631's earlier bases made that likelier. Commands failed only in faults that began while a third replica was still copying.
@@ -51,3 +51,26 @@ Neither record was checked. The first was lost in copying. The second needed `--
 ## A third time
 
 **The question.** With B632 mended, does a replica return before the next fault, and does the promise then hold? The power cut is repeated too, since a start has been rewritten.
+
+Four runs on a third set ([raw](data/machines-in-zones-3.txt)). Hosts took 0.0 to 0.6 cores from a replica on average, and 1.6 at most. **No answer was wrong, and no lease was lost.
+Faults on the leader passed, six of six. Of twelve on a pair, seven missed the 5 s.**
+
+| | `machines`, `88889b56` | All on a pair, `88889b56` | `machines`, `8436d477`, disks of 24 GB |
+|---|---|---|---|
+| Healthy p50, p99; median echo, ms | 16, 50; 3.7 | 22, 67; 3.6 | 23, 78; 5.2 |
+| Recovery from disk, CPU and loss, s | leader: 0, 0.8, 0 | pair: 0, **9.2**, 1.15 | leader: 0, 0.35, 0 |
+| The same, for the next three | pair: **never**, **never**, **never** | pair: **8.35**, 4.95, **never** | pair: 0, 1.7, **never** |
+| Failed commands, nearly all in the last fault | **362,677** | **347,570** | **64,755** |
+
+The last column is an added run, with the same caps on a larger disk. It does not replace the others.
+In the fourth run, at `8436d477`, the loss of the leader's zone failed no command, and p99 was 336 ms for one second. After the power cut, starts took 25 to 34 s at the disk's cap, 1.8 million commands failed, and no confirmed write was lost.
+
+In the first column a donor dropped the laggards' log from memory when its own base ended, since its disk then seemed to have room. `8436d477` mends that, and has not had these faults on small disks.
+
+## What is still wrong
+
+- **A starved replica can still be copying when the next fault begins.** On the large disks one of two fetched its log in 5 s, and the other copied 552 MB in 12 s. A copy begins at the first donor's refusal, and a donor refuses while its syncs are slow.
+  We suspect that it asked the other starved one. Try every donor before a copy.
+- **Clients come back slowly.** With two lossy and the third just back, that one had 514 connections after 4 s, and the other two 3,800 each. Their tunnels dropped packets, and echoes took 20 to 35 ms.
+- **On a tight disk, hurried bases slow the syncs.** The replicas are then judged slow, and once no successor was elected for 2 s. One log also stood still for 2 s.
+- **Healthy p99 is 50 to 97 ms,** at four to five times the echo at the median. Earlier sets of 8-core machines, with round trips under 2 ms at rest and no cap on their disks, had 23 to 67. We have not run the two versions on one set.
