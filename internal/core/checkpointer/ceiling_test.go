@@ -21,3 +21,17 @@ func TestACeilingNeedsTwoSpellsAndFades(t *testing.T) {
 	expect("beside a log that fills the disk", 124e6, 20*time.Second, 150e6, 160e6)
 	expect("a minute later", 65e6, time.Minute, 250e6, 0)
 }
+
+// A disk that has been idle takes one ration more than its rate, which a first period would take for its ceiling.
+func TestAFirstBurstIsNotTakenForTheDisksRate(t *testing.T) {
+	var p Pacer
+	p.Wrote(1<<20, true, 0, time.Second)
+	p.Flushed(time.Millisecond, 0, time.Second)
+	p.Wrote(30<<20, true, 0, time.Second+100*time.Millisecond)
+	p.Flushed(100*time.Millisecond, 0, time.Second+reviewPeriod)
+	p.ceiling.becameLate(123e6, 4*time.Second)
+	p.ceiling.becameLate(123e6, 7*time.Second)
+	if got := p.ceiling.allows(65e6, 8*time.Second); got > 118e6 {
+		t.Errorf("a disk that was twice late at 123 MB/s is allowed %.0f", got/1e6)
+	}
+}

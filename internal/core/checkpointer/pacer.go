@@ -16,7 +16,9 @@ const (
 	// reviewPeriod is longer than the periods by which disks are rationed. Within one of those, a burst seems to cost nothing.
 	reviewPeriod = 200 * time.Millisecond
 	// periodWeight is the latest period's part in the sustained rate.
-	periodWeight = 1.0 / 3
+	periodWeight = 0.25
+	// The sustained rate is too high for settlingPeriods, since an idle disk takes a burst.
+	settlingPeriods = 5
 	// tolerableQueue is how much longer than the quickest a flush may take without being late, and
 	// tolerableLateness how much of a period flushes may be late by in all.
 	tolerableQueue    = 3 * time.Millisecond
@@ -44,6 +46,7 @@ type Pacer struct {
 	ceiling ceiling
 	// sustained is the rate of both together over the last few periods. That of one is often a sixth out.
 	sustained float64
+	periods   int // since the pacer was idle
 
 	logged   int64 // the log's count of bytes, at the last chunk
 	loggedAt time.Duration
@@ -77,6 +80,7 @@ func (p *Pacer) Wrote(bytes int, behind bool, logged int64, now time.Duration) {
 	if wasIdle := now-max(p.nextAt, p.flushedAt) > reviewPeriod; wasIdle {
 		p.period = period{began: now}
 		p.sustained = 0
+		p.periods = 0
 	}
 	p.period.bytes += int64(bytes)
 	p.logged = logged
@@ -127,6 +131,7 @@ func (p *Pacer) review(now time.Duration) {
 	seconds := (now - p.period.began).Seconds()
 	written := float64(p.period.bytes) / seconds
 	p.sustained = (1-periodWeight)*cmp.Or(p.sustained, written) + periodWeight*written
+	p.periods++
 	limitWasUsed := written >= cutFactor*cutFactor*p.limit
 	wantsMore := p.behind || p.rate() < ampleRate
 	switch {
@@ -134,7 +139,7 @@ func (p *Pacer) review(now time.Duration) {
 		p.limit = deepCutFactor * min(p.limit, written)
 		p.growAt = now + cutLasts
 	case p.period.late.Seconds() > tolerableLateness*seconds:
-		if spellBegins := now >= p.growAt; spellBegins {
+		if spellBegins := now >= p.growAt; spellBegins && p.periods > settlingPeriods {
 			p.ceiling.becameLate(p.sustained, now)
 		}
 		p.limit = cutFactor * min(p.limit, written)
