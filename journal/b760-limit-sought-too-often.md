@@ -25,9 +25,23 @@ A file that is not behind is content with 30 MB/s, where it wanted 50.
 
 Each is one run of five replicas, on a machine so busy that the clients' own p99 to a replica's kernel was 69 to 420 ms. So their latencies say nothing. The second and fifth failed 96 and 7,948 commands. No answer was wrong.
 
-In `checkpointer.TestABusyReplicaSeldomSeeksTheDisksLimit` the log's wait at p99 fell from 9 to 13 ms to 0, and the checkpoint's share from 83 to 88% to 76 to 80%.
+In `checkpointer.TestABusyReplicaSeldomSeeksTheDisksLimit` the log's wait at p99 fell from 9 to 13 ms to at most 1, and the checkpoint's share from 83 to 88% to about 76%.
+
+## Before and after, in turn
+
+To spare the processors, these runs had the same bytes in values of 8 KB, from 100 clients. The load average was still 60 to 100. *After* includes B761. None failed a command or answered wrongly.
+
+| Pair | p99 before; after, ms | Syncs of 20 ms or more at each replica, before | After |
+|---|--:|--:|--:|
+| 1 | 84.6; 41.8 | 39 to 52 | 14 to 43 |
+| 2 | 42.6; 31.6 | 31 to 49 | 5 to 11 |
+| 3 | 26.4; 23.8 | 33 to 45 | 1 to 6 |
+
+In the first, one replica took its first burst for a rate of 143 MB/s. The third has the fix: no ceiling is taken from a file's first second.
+
+**Still doubtful.** While the keys are stored the log fills the disk, so the first base looks as if it will run out of room, even on 24 GiB. It stays urgent for up to 3 s of the load that follows.
 
 ## 80 MB/s is still missed
 
-The run writes 103 to 106 MB/s, and wrote 98 to 108 on this machine before. The log is 67, and lean increments about 14. The rest is the two million keys that were stored just before, faster than the disk could also checkpoint them.
+The run writes 103 to 106 MB/s, and wrote 98 to 108 on this machine before. The pairs above wrote 111 to 121. The log is 67, and lean increments about 14. The rest is the two million keys that were stored just before, faster than the disk could also checkpoint them.
 Spreading that over minutes would lower the figure without saving a byte, and lengthen the log that a restart replays. It was not built.
