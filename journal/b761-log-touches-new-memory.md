@@ -16,3 +16,6 @@ so each commit allocated them. We take the time to be the host's, supplying memo
 It took 31 to 51 ms a segment, and writing the segment 8 to 12. Populating it first cost 56 to 59 more, and writing still took 11.
 At 10 ms a megabyte, though, one thread gets half of what that log needs, and the writer has to stretch its segment itself. Preparing earlier cannot make up a lasting shortfall.
 Only a shorter log would, and it is kept [for as long as the history](lean-checkpoints.md).
+
+**That is still open.** One run on tmpfs wrote 190 MB/s in values of 8 KB, at a load average of 74. It refused 718 commands, all while the log was growing, and one replica's `write` took up to 207 ms.
+Once that replica's segments were recycled, none of its slow commits spent over 2 ms there. Which call took the time was not traced. The next step is to time `stretch`, and to try preparing two segments at once.
