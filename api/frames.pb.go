@@ -36,7 +36,7 @@ const (
 	// A ping that has an ID gets an empty answer in place of the notice, which shows how far the connection has been read.
 	Kind_KIND_PING  Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
 	Kind_KIND_TAKE  Kind = 6 // Request with only the ID of an answer that has been offered, which is then sent
-	Kind_KIND_FORGO Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place
+	Kind_KIND_FORGO Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place; or with the ID of a login, which may then be refused unchecked
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
 	Kind_KIND_NOTICE     Kind = 17 // Notice

@@ -137,6 +137,7 @@ func (d *frontend) spendPasses() {
 
 func (r *Relay) tendLanes() {
 	r.passes = r.passes * 7 / 8
+	r.dropUnwantedLogins()
 	r.expireWaiting()
 	r.pingVoters()
 }

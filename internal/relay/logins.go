@@ -43,3 +43,24 @@ func (r *Relay) homeOf(c *call) (home *link) {
 	}
 	return home
 }
+
+// dropUnwantedLogins ends the logins whose clients have left, and tells the replicas that have copies not to check them.
+func (r *Relay) dropUnwantedLogins() {
+	for _, c := range r.calls {
+		r.dropIfUnwanted(c)
+	}
+	r.waiting[passwordLane].DeleteFunc(r.dropIfUnwanted)
+}
+
+func (r *Relay) dropIfUnwanted(c *call) (dropped bool) {
+	if c.Call == nil || !c.IsUnwanted() {
+		return false
+	}
+	for _, v := range r.voters {
+		if v.link != nil && c.route.Awaits(v.route) {
+			v.link.enqueue(api.Kind_KIND_FORGO, &api.Request{Id: c.id})
+		}
+	}
+	r.answer(c, tooBusy)
+	return true
+}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -48,6 +49,37 @@ func TestEveryRelaySendsAUsersLoginsToTheSameReplica(t *testing.T) {
 	for user, home := range homes(2, 1) {
 		if first[user] != 3 && first[user] != home {
 			t.Errorf("user %d moved from %d to %d, when 3 was lost", user, first[user], home)
+		}
+	}
+}
+
+func TestLoginsThatNobodyWaitsForAreDroppedAndForgone(t *testing.T) {
+	const logins = 100 // more than a window
+	r := unlinked(t, []string{"a:1"}, 0)
+	l := attach(r, r.voters[0], fit)
+	r.reroute()
+	hungUp, answers := false, 0
+	for i := range logins {
+		stays := i == 0 || i == logins-1
+		r.Submit(&service.Call{
+			Command:  &api.Command{Op: api.Op_OP_AUTHENTICATE},
+			Unwanted: func() bool { return hungUp && !stays },
+			Done:     func(service.Answer) { answers++ },
+		})
+		r.handle(nil)
+		r.dispatch()
+	}
+	hungUp, l.out = true, nil
+	r.tendLanes()
+	if waiting := r.waiting[passwordLane].Len(); answers != logins-2 || len(r.calls) != 1 || waiting != 1 {
+		t.Errorf("%d were ended, %d are out and %d wait", answers, len(r.calls), waiting)
+	}
+	sent := l.out
+	for id, want := range map[uint64]bool{1: false, 2: true} {
+		l.out = nil
+		l.enqueue(api.Kind_KIND_FORGO, &api.Request{Id: id})
+		if got := bytes.Contains(sent, l.out); got != want {
+			t.Errorf("login %d was forgone: %v, want %v", id, got, want)
 		}
 	}
 }

@@ -84,6 +84,9 @@ type Call struct {
 	ResultBytes int
 	// Lasting says that the sender must learn the outcome of this write. Once it may have run, only Timeout limits the wait.
 	Lasting bool
+	// Unwanted, unless nil, reports whether the client has stopped waiting. Only logins have it, since they queue for bcrypt.
+	// It is safe for concurrent use, and does not block.
+	Unwanted func() bool
 	// Done usually runs on the replica's loop. It must not block, and should be brief.
 	Done func(Answer)
 }
@@ -99,6 +102,9 @@ type ResultRoom interface {
 
 // Holder returns whom the call counts against.
 func (c *Call) Holder() share.Holder { return share.Holder{Party: c.Party, Client: c.Client} }
+
+// IsUnwanted reports whether nobody waits for the call any more.
+func (c *Call) IsUnwanted() bool { return c.Unwanted != nil && c.Unwanted() }
 
 // IsLogin reports whether a command is a login of an ordinary size.
 func IsLogin(c *api.Command) bool {

@@ -52,6 +52,9 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), time.Millisecond) // Zero would mean no deadline.
 	}
+	if command.Op == api.Op_OP_AUTHENTICATE {
+		call.Unwanted = func() bool { return ctx.Err() != nil }
+	}
 	s.backend.Submit(call)
 }
 

@@ -262,6 +262,9 @@ func (c *remoteCommand) submit(err error) {
 		c.reservation = c.stream.NewReservation()
 		c.Room = c.reservation
 	}
+	if c.command.Op == api.Op_OP_AUTHENTICATE {
+		c.Unwanted = c.stream.IsOver
+	}
 	c.generation.backend.Submit(&c.Call)
 }
 

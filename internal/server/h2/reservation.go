@@ -80,10 +80,11 @@ func (v *Reservation) release() {
 func (s *Stream) NewReservation() *Reservation {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return &Reservation{Room: s.conn.server.limits.Room, Holder: s.holder, Promised: s.promised, Over: s.isOver, closed: s.over()}
+	return &Reservation{Room: s.conn.server.limits.Room, Holder: s.holder, Promised: s.promised, Over: s.IsOver, closed: s.over()}
 }
 
-func (s *Stream) isOver() bool {
+// IsOver reports whether the call has ended, as it has if its client has canceled it or hung up.
+func (s *Stream) IsOver() bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	return s.over()

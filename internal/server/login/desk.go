@@ -253,7 +253,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	case user.PasswordHash() == nil:
 		err = rpctypes.ErrGRPCAuthFailed
 	default:
-		err = d.passwords.check(ctx, call.Holder(), user, request.Password)
+		err = d.passwords.check(ctx, call, user, request.Password)
 	}
 	var token string
 	if err == nil {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
@@ -127,7 +128,7 @@ func (p *passwords) hash(ctx context.Context, holder share.Holder, password stri
 	return hash, err
 }
 
-func (p *passwords) check(ctx context.Context, holder share.Holder, u *auth.User, password string) error {
+func (p *passwords) check(ctx context.Context, call *service.Call, u *auth.User, password string) error {
 	mac := hmac.New(sha256.New, p.key)
 	stored := sha256.Sum256(u.PasswordHash())
 	mac.Write(append(stored[:], password...))
@@ -135,7 +136,10 @@ func (p *passwords) check(ctx context.Context, holder share.Holder, u *auth.User
 	if p.remembers(u, digest) {
 		return nil
 	}
-	return p.inTurn(ctx, holder, func() error {
+	return p.inTurn(ctx, call.Holder(), func() error {
+		if call.IsUnwanted() {
+			return context.DeadlineExceeded // Canceled would say that the replica is stopping.
+		}
 		if p.remembers(u, digest) { // from whoever was ahead in the queue
 			return nil
 		}

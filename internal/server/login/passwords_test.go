@@ -12,12 +12,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
 
 func TestAFloodOfGuessesIsBounded(t *testing.T) {
-	var anyone share.Holder
+	login := new(service.Call)
+	anyone := login.Holder()
 	p, ctx := newPasswords(bcrypt.MinCost), t.Context()
 	userWith := func(password string) *auth.User {
 		hash, err := p.hash(ctx, anyone, password)
@@ -33,19 +35,21 @@ func TestAFloodOfGuessesIsBounded(t *testing.T) {
 		}
 	}
 	user, changed := userWith("right"), userWith("new")
-	expect("the password", p.check(ctx, anyone, user, "right"), nil)
-	expect("a guess", p.check(ctx, anyone, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
-	expect("a remembered password that has been changed", p.check(ctx, anyone, changed, "right"), rpctypes.ErrGRPCAuthFailed)
+	expect("the password", p.check(ctx, login, user, "right"), nil)
+	expect("a guess", p.check(ctx, login, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
+	unwanted := &service.Call{Unwanted: func() bool { return true }}
+	expect("a guess that nobody waits for", p.check(ctx, unwanted, user, "wrong"), context.DeadlineExceeded)
+	expect("a remembered password that has been changed", p.check(ctx, login, changed, "right"), rpctypes.ErrGRPCAuthFailed)
 
 	p.mu.Lock()
 	p.idle -= runtime.GOMAXPROCS(0)
 	p.mu.Unlock()
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
-	expect("a guess while all are busy", p.check(ended, anyone, user, "wrong"), context.Canceled)
+	expect("a guess while all are busy", p.check(ended, login, user, "wrong"), context.Canceled)
 	p.waiting.Force(anyone, maxWaiting)
-	expect("a guess while too many wait", p.check(ctx, anyone, user, "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
-	expect("the password meanwhile", p.check(ctx, anyone, user, "right"), nil)
+	expect("a guess while too many wait", p.check(ctx, login, user, "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
+	expect("the password meanwhile", p.check(ctx, login, user, "right"), nil)
 }
 
 func TestALoginGetsThroughAFloodFromElsewhere(t *testing.T) {

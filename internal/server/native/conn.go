@@ -80,6 +80,7 @@ type conn struct {
 	verdictChanges          uint64 // the server's, when it last added a hint
 	streams                 map[uint64]*stream
 	offers                  map[uint64]offer     // by the ID of the request
+	logins                  map[uint64]*call     // that are unanswered, likewise
 	stalled                 map[*stream]struct{} // streams waiting for congestion to end
 }
 
@@ -295,8 +296,9 @@ type call struct {
 	places     int // in the connection's count of calls
 	class      hedge.Class
 	began      time.Duration
-	reserved   int // see Reserve; the connection's mutex guards it
-	offerBytes int // as in api.Request
+	reserved   int  // see Reserve; the connection's mutex guards it
+	offerBytes int  // as in api.Request
+	forgone    bool // see forgoLogin; the connection's mutex guards it
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
@@ -356,6 +358,9 @@ func (c *conn) submit(message []byte, w waiting) error {
 	c.mu.Lock()
 	c.calls += call.places
 	c.callBytes += call.bytes
+	if call.command.Op == api.Op_OP_AUTHENTICATE {
+		c.trackLogin(call)
+	}
 	if c.request.Hedge {
 		c.acknowledge()
 	}
@@ -437,6 +442,7 @@ func (call *call) done(a service.Answer) {
 	defer c.mu.Unlock()
 	c.calls -= call.places
 	c.callBytes -= call.bytes
+	delete(c.logins, call.id)
 	if !call.offer(a) {
 		call.answer(a)
 	}

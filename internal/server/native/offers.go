@@ -44,6 +44,9 @@ func (c *conn) settleOffer(message []byte, wanted bool) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !wanted {
+		c.forgoLogin(request.Id)
+	}
 	o, ok := c.offers[request.Id]
 	if !ok {
 		return nil
