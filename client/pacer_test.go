@@ -27,12 +27,14 @@ func TestCallsWaitToShareAPacketOnlyInABusyProcess(t *testing.T) {
 	for name, test := range map[string]struct {
 		percent, gap time.Duration // of the processors that are in use; between calls
 		others       int           // calls by other clients, for each call and each processor
+		together     int           // calls between two gaps
 		paced        bool
 	}{
-		"busy":                 {90, latency / 6, 9, true},
-		"busy with other work": {90, latency / 6, 0, false},
-		"calm":                 {30, latency / 6, 9, false},
-		"with few calls":       {90, 2 * maxSpacing, 150, false},
+		"busy":                 {90, latency / 6, 9, 1, true},
+		"busy with other work": {90, latency / 6, 0, 1, false},
+		"calm":                 {30, latency / 6, 9, 1, false},
+		"with few calls":       {90, 2 * maxSpacing, 150, 1, false},
+		"with few, in pairs":   {90, 4 * maxSpacing, 150, 2, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *fakeCluster) {
@@ -48,7 +50,7 @@ func TestCallsWaitToShareAPacketOnlyInABusyProcess(t *testing.T) {
 					}
 				})
 				var callers sync.WaitGroup
-				for range calls {
+				for i := range calls {
 					callers.Go(func() {
 						_, took := put(t, cli, "k", "v")
 						if took > latency {
@@ -59,7 +61,9 @@ func TestCallsWaitToShareAPacketOnlyInABusyProcess(t *testing.T) {
 						}
 					})
 					allCalls.Add(int64(test.others * runtime.GOMAXPROCS(0)))
-					time.Sleep(test.gap)
+					if (i+1)%test.together == 0 {
+						time.Sleep(test.gap)
+					}
 				}
 				callers.Wait()
 				if copies := len(c.calls()); copies != calls {
