@@ -156,11 +156,12 @@ func (r *Replica) proposeUpkeep() {
 		return
 	}
 	e := wire.Entry{Tick: r.nextTick()}
-	if r.now >= o.rejoinsAt && r.memLog.bytesAfter(r.commit) < r.limits.WindowBytes {
+	rejoinsDue := r.now >= o.rejoinsAt+r.handoff.delay(r.now)/2 // A stalled state loop frees none, so their gaps double while it lasts.
+	if rejoinsDue && r.memLog.bytesAfter(r.commit) < r.limits.WindowBytes {
 		for _, p := range r.peers {
 			if p.present(r.now) && !p.report.Importing && (!r.wantsEntries(p) || p.report.Resumed) {
 				r.readmit(p, &e)
-				o.rejoinsAt = r.now + max(rejoinEvery, r.handoff.delay(r.now)) // A stalled state loop frees none.
+				o.rejoinsAt = r.now + rejoinEvery
 			}
 		}
 	}
