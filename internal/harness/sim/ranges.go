@@ -25,6 +25,10 @@ const (
 // SeedWithRanges is like Seed, but clients also delete ranges, in slices so small that faults,
 // checkpoints and copies of the state come in the middle of one.
 func SeedWithRanges(seed uint64, trace io.Writer, verbose bool) Result {
+	return run(configWithRanges(seed), trace, verbose)
+}
+
+func configWithRanges(seed uint64) Config {
 	cfg := randomConfig(seed)
 	r := rand.New(rand.NewPCG(seed, 1))
 	cfg.Load.Ranges, cfg.Limits.DeleteSliceKeys = 0.6, pick[int64](r, 1, 1, 3)
@@ -34,7 +38,7 @@ func SeedWithRanges(seed uint64, trace io.Writer, verbose bool) Result {
 		cfg.Limits.Memory = store.MemoryLimits{ArenaBytes: 1, SlackBytes: 16 << 10, HeldBytes: 8 << 10}
 	}
 	cfg.Limits.MaxCost = pick[int64](r, 0, 128<<10)
-	return run(cfg, trace, verbose)
+	return cfg
 }
 
 type rangedChange struct {
