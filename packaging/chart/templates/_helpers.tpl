@@ -1,0 +1,76 @@
+{{- define "steadyhand.name" -}}
+{{ .Release.Name }}{{ if not (contains "steadyhand" .Release.Name) }}-steadyhand{{ end }}
+{{- end }}
+
+{{- define "steadyhand.scheme" -}}
+http{{ if .Values.tls.secret }}s{{ end }}
+{{- end }}
+
+{{/* The rest take a list of the chart's context and a component, which is "replica" or "relay". */}}
+
+{{/* The name of a component's StatefulSet, headless Service and disruption budget. */}}
+{{- define "steadyhand.set" -}}
+{{ include "steadyhand.name" (first .) }}-{{ last . }}
+{{- end }}
+
+{{- define "steadyhand.domain" -}}
+{{ include "steadyhand.set" . }}.{{ (first .).Release.Namespace }}.svc
+{{- end }}
+
+{{- define "steadyhand.endpoints" -}}
+{{- $top := first . }}
+{{- $count := ternary $top.Values.replicas $top.Values.relays.count (eq (last .) "replica") }}
+{{- range $i := until (int $count) }}
+{{- if $i }},{{ end }}
+{{- include "steadyhand.scheme" $top }}://{{ include "steadyhand.set" $ }}-{{ $i }}.{{ include "steadyhand.domain" $ }}:2379
+{{- end }}
+{{- end }}
+
+{{- define "steadyhand.labels" -}}
+app.kubernetes.io/name: steadyhand
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{- define "steadyhand.metadata" -}}
+name: {{ include "steadyhand.set" . }}
+namespace: {{ (first .).Release.Namespace | quote }}
+labels: {{- include "steadyhand.labels" . | nindent 2 }}
+{{- end }}
+
+{{- define "steadyhand.budget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "steadyhand.metadata" . | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "steadyhand.labels" . | nindent 6 }}
+{{- end }}
+
+{{/* What the pods of both components have in common. */}}
+{{- define "steadyhand.pod" -}}
+{{- $values := (first .).Values }}
+{{- $own := ternary $values $values.relays (eq (last .) "replica") -}}
+automountServiceAccountToken: false
+# A Service named etcd would set ETCD_* variables, which are flags.
+enableServiceLinks: false
+imagePullSecrets: {{ toJson $values.imagePullSecrets }}
+nodeSelector: {{ toJson $own.nodeSelector }}
+tolerations: {{ toJson $own.tolerations }}
+priorityClassName: {{ quote $own.priorityClassName }}
+securityContext:
+  runAsNonRoot: true
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{- define "steadyhand.container" -}}
+name: {{ last . }}
+image: {{ (first .).Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}

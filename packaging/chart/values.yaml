@@ -1,0 +1,60 @@
+# The name, with its tag or digest, under which you have pushed the image. Required.
+image: ""
+imagePullSecrets: []
+
+# 3, 5 or 7. Five stay fast with two slow or dead. It cannot be changed after the install.
+replicas: 5
+# Set this once the cluster has served. Replicas that have all lost their volumes then wait, and found no empty cluster.
+founded: false
+# Give a new one to found a cluster afresh under a name that has been used. By default, the namespace and the name.
+clusterToken: ""
+
+# The memory budget is nine tenths of the limit: see docs/overload.md. A limit on CPU would make replicas slow.
+resources:
+  requests:
+    cpu: "1"
+  limits:
+    memory: 2Gi
+# Three times the data, plus 0.7 GB: see docs/disks.md.
+storage:
+  size: 10Gi
+  className: ""
+# A folder in memory on every node, which user 65532 may write to. With it, a pod that is replaced on the same node
+# counts as restarted, and without it as rebooted. It is unset because Pod Security's baseline forbids host paths.
+runtimeHostPath: ""
+
+spread:
+  # No two replicas share a node. Turn it off only to try the chart on fewer nodes than replicas.
+  requireNodes: true
+  # Replicas wait for a place that keeps the zones even. Otherwise that is a preference, and nodes need no zone.
+  requireZones: false
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""
+podAnnotations: {}
+# More flags for `steadyhand serve`.
+extraArgs: []
+
+# Both Secrets have tls.crt, tls.key and ca.crt. Give both or neither. docs/deploy.md lists the names to certify.
+tls:
+  # For the client ports of replicas and relays. Relays also show it to the replicas.
+  secret: ""
+  peerSecret: ""
+  # Clients need a certificate from the first Secret's ca.crt, and its common name is their user.
+  clientCertAuth: false
+  # The common name in the first Secret, if relays may speak for users who are known by a certificate.
+  relayCommonName: ""
+
+relays:
+  count: 0
+  resources:
+    requests:
+      cpu: "1"
+    limits:
+      memory: 1Gi
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  podAnnotations: {}
+  # More flags for `steadyhand relay`.
+  extraArgs: []

@@ -1,0 +1,228 @@
+//go:build packaging
+
+package packaging
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
+)
+
+const (
+	chart   = "../../packaging/chart"
+	withTLS = "tls.secret=clients,tls.peerSecret=peers"
+
+	dataVolume    = "/var/lib/steadyhand"
+	runtimeVolume = "/run/steadyhand"
+)
+
+func TestTheChartRefusesBadValues(t *testing.T) {
+	for values, want := range map[string]string{
+		"image=":                           "set image",
+		"replicas=1":                       "replicas",
+		"replicaCount=3":                   "replicaCount",
+		"relays.count=-1":                  "count",
+		"resources.limits.memory=null":     "memory",
+		"runtimeHostPath=run":              "runtimeHostPath",
+		"tls.secretName=a":                 "secretName",
+		"tls.secret=a":                     "give both",
+		"tls.peerSecret=a":                 "give both",
+		"tls.clientCertAuth=true":          "needs tls.secret",
+		withTLS + ",tls.relayCommonName=a": "needs tls.clientCertAuth",
+	} {
+		out, err := exec.Command("helm", "template", chart, "--set", "image=steadyhand:check", "--set", values).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), want) {
+			t.Errorf("%s gave %v and %.200q, want a refusal with %q", values, err, out, want)
+		}
+	}
+}
+
+// install lints and renders the chart with two relays, and adds its pods to the network.
+func install(t *testing.T, n *network, values string, given folders) (replicas, relays []*container) {
+	flags := []string{"--namespace", "team", "--set", "image=steadyhand:check,relays.count=2," + values}
+	run(t, "helm", append([]string{"lint", "--strict", chart}, flags...)...)
+	all := parse(t, run(t, "helm", append([]string{"template", "steadyhand", chart}, flags...)...))
+	replicas, relays = podsOf(t, all, "steadyhand-replica", given), podsOf(t, all, "steadyhand-relay", given)
+	n.add(t, slices.Concat(replicas, relays)...)
+	return replicas, relays
+}
+
+func TestTheChartsClusterIsFoundedRolledAndRestarted(t *testing.T) {
+	replicas, relays := install(t, newNetwork(t), "", nil)
+	all := slices.Concat(replicas, relays)
+	start(t, all[1:]...)
+	expectWaiting(t, all[1:]...)
+	start(t, all[0])
+	awaitReady(t, all...)
+	client := connect(t, nil, urls("http", relays...)...)
+
+	t.Log("Each pod is replaced in turn, and a replica loses its record.")
+	for _, c := range slices.Backward(all) {
+		must(t, c.stop(t, "TERM"))
+		must(t, put(t, client, c.name))
+		if slices.Contains(replicas, c) {
+			c.empty(t, runtimeVolume)
+		}
+		start(t, c)
+		awaitReady(t, c)
+	}
+	replicas[0].awaitHealth(t)
+
+	t.Log("Restarted containers need only a majority.")
+	restartMajority(t, replicas)
+	awaitReady(t, replicas[:3]...)
+
+	t.Log("Replaced pods wait for every member.")
+	for _, c := range replicas[:3] {
+		must(t, c.stop(t, "TERM"))
+		c.empty(t, runtimeVolume)
+	}
+	start(t, replicas[:4]...)
+	expectWaiting(t, replicas[:4]...)
+	start(t, replicas[4])
+	awaitReady(t, all...)
+	expectKeys(t, client, len(all))
+}
+
+func TestAFoundedClusterIsNotFoundedAgainOnEmptyVolumes(t *testing.T) {
+	replicas, _ := install(t, newNetwork(t), "replicas=3,founded=true", nil)
+	start(t, replicas...)
+	expectWaiting(t, replicas...)
+}
+
+func TestTheChartWithTLSAndAHostPath(t *testing.T) {
+	ca, given := secrets(t)
+	given["/run/steadyhand"] = memoryVolume(t, "uid=65532,gid=65532,mode=0700")
+	replicas, relays := install(t, newNetwork(t), withTLS+",replicas=3,runtimeHostPath=/run/steadyhand", given)
+	all := slices.Concat(replicas, relays)
+	start(t, all...)
+	awaitReady(t, all...)
+	replicas[0].awaitHealth(t)
+	client := connect(t, ca.Trusting(), urls("https", relays...)...)
+	must(t, put(t, client, "a"))
+	restartMajority(t, replicas)
+	expectKeys(t, client, 1)
+}
+
+func TestCertificatesNameUsersThroughTheChartsRelaysAndTheAPIServers(t *testing.T) {
+	ca, given := secrets(t)
+	n := newNetwork(t)
+	replicas, relays := install(t, n, withTLS+",replicas=3,tls.clientCertAuth=true,tls.relayCommonName=steadyhand", given)
+
+	given["/etc/steadyhand/relay"] = secret(t, ca, "127.0.0.1")
+	text := string(read(t, "../../packaging/apiserver-relay.yaml"))
+	text = strings.ReplaceAll(text, "STEADYHAND_ENDPOINTS", strings.Join(urls("https", replicas...), ","))
+	pod := parse(t, text)[0].Spec.Pod
+	beside := pod.container(t, "beside", "", pod.volumes(t, given))
+	n.add(t, beside)
+
+	all := slices.Concat(replicas, relays, []*container{beside})
+	start(t, all...)
+	awaitReady(t, all...)
+	replicas[0].awaitHealth(t)
+
+	as := func(user, endpoint string) *clientv3.Client {
+		certificate, err := ca.Issue(user)
+		must(t, err)
+		return connect(t, ca.Trusting(certificate), endpoint)
+	}
+	enableAuth(t, as("root", urls("https", replicas...)[0]))
+	for i, endpoint := range append(urls("https", relays...), "https://127.0.0.1:23790") {
+		root := as("root", endpoint)
+		must(t, put(t, root, endpoint))
+		expectKeys(t, root, i+1)
+		if _, err := as("stranger", endpoint).Get(soon(t), endpoint); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("a stranger's read at %s gave %v", endpoint, err)
+		}
+	}
+}
+
+func enableAuth(t *testing.T, client *clientv3.Client) {
+	_, err := client.UserAddWithOptions(soon(t), "root", "", &clientv3.UserAddOptions{NoPassword: true})
+	must(t, err)
+	_, err = client.UserGrantRole(soon(t), "root", "root")
+	must(t, err)
+	_, err = client.AuthEnable(soon(t))
+	must(t, err)
+}
+
+// secrets returns the clients' authority and the two Secrets, for the names that docs/deploy.md lists.
+func secrets(t *testing.T) (*pki.Authority, folders) {
+	clients, err := pki.New(t.TempDir())
+	must(t, err)
+	peers, err := pki.New(t.TempDir())
+	must(t, err)
+	return clients, folders{
+		"clients": secret(t, clients, "*.steadyhand-replica.team.svc", "*.steadyhand-relay.team.svc", "steadyhand.team.svc"),
+		"peers":   secret(t, peers, "*.steadyhand-replica.team.svc"),
+	}
+}
+
+func secret(t *testing.T, ca *pki.Authority, hosts ...string) string {
+	certificate, err := ca.Issue("steadyhand", hosts...)
+	must(t, err)
+	dir := diskVolume(t, 0, 0, 0o755)
+	for name, file := range map[string]string{"ca.crt": ca.File, "tls.crt": certificate.CertFile, "tls.key": certificate.KeyFile} {
+		run(t, "install", "--mode=644", file, filepath.Join(dir, name))
+	}
+	return dir
+}
+
+// restartMajority kills every replica, and starts just over half. They can serve only if they have kept their records.
+func restartMajority(t *testing.T, replicas []*container) {
+	for _, c := range replicas {
+		_ = c.stop(t, "KILL") // which is how it ends
+	}
+	start(t, replicas[:len(replicas)/2+1]...)
+}
+
+func urls(scheme string, containers ...*container) []string {
+	var all []string
+	for _, c := range containers {
+		all = append(all, scheme+"://"+c.host+":2379")
+	}
+	return all
+}
+
+func connect(t *testing.T, config *tls.Config, endpoints ...string) *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: config, Logger: zap.NewNop()})
+	must(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func soon(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func put(t *testing.T, client *clientv3.Client, key string) error {
+	_, err := client.Put(soon(t), key, "")
+	return err
+}
+
+// expectKeys waits for one answer, which must be right.
+func expectKeys(t *testing.T, client *clientv3.Client, want int) {
+	t.Helper()
+	var got *clientv3.GetResponse
+	eventually(t, "a read", func() (err error) {
+		got, err = client.Get(soon(t), "", clientv3.WithPrefix())
+		return err
+	})
+	if len(got.Kvs) != want {
+		t.Fatalf("the keys are %v, want %d", got.Kvs, want)
+	}
+}
