@@ -19,7 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// A manifest has the fields of a StatefulSet or a Pod from which containers are made.
+// A manifest has the fields of a StatefulSet, a Service or a Pod from which containers are made.
 type manifest struct {
 	Kind     string
 	Metadata struct{ Name, Namespace string }
@@ -28,6 +28,9 @@ type manifest struct {
 		Replicas int
 		Service  string `yaml:"serviceName"`
 		Policy   string `yaml:"podManagementPolicy"`
+		Updates  struct {
+			Rolling map[string]any `yaml:"rollingUpdate"`
+		} `yaml:"updateStrategy"`
 		Template struct{ Spec podSpec }
 		Claims   []manifest `yaml:"volumeClaimTemplates"`
 
@@ -103,6 +106,9 @@ func podsOf(t *testing.T, all []manifest, name string, given folders) []*contain
 	set := byName["StatefulSet/"+name]
 	if set.Spec.Policy != "Parallel" || !byName["Service/"+set.Spec.Service].Spec.PublishesUnready {
 		t.Fatalf("the pods of %s would wait for each other to be ready", name)
+	}
+	if set.Spec.Updates.Rolling["partition"] != 0 {
+		t.Fatalf("%s has no partition of 0, so an update could delete an unready pod endlessly", name)
 	}
 	var pods []*container
 	for i := range set.Spec.Replicas {

@@ -10,7 +10,7 @@ spec:
   replicas: {{ .Values.relays.count }}
   serviceName: {{ include "steadyhand.set" $relay }}
   podManagementPolicy: Parallel
-  updateStrategy: {type: RollingUpdate}
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
   # Clients need a few seconds to come back to one relay before the next stops.
   minReadySeconds: 15
   selector:

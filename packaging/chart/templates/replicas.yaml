@@ -19,7 +19,8 @@ spec:
   serviceName: {{ $set }}
   # At the founding, and after most pods were lost, none is ready until all have started.
   podManagementPolicy: Parallel
-  updateStrategy: {type: RollingUpdate}
+  # Without a partition, an unready pod may be made again from the old template, and deleted for that, endlessly.
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
   # A replica may count as slow for a few seconds after it is ready.
   minReadySeconds: 15
   selector:
