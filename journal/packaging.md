@@ -1,0 +1,47 @@
+# An image, a chart, and how to check them without a node
+
+There was no image or chart. The usual chart for a replicated store would harm this one: an ordered start never founds a cluster, a liveness probe on `/readyz` kills replicas
+that are waiting, and a budget of two evictions in five leaves nothing to spare, since an evicted pod counts as rebooted. [The manual](../docs/deploy.md) has the result.
+
+## Choices
+
+| Question | Chosen | Considered, and not built |
+|---|---|---|
+| What builds the image | Buildah, from a Containerfile that runs nothing, so it needs no emulator. Two builds gave the same SHA-256. | A program on go-containerregistry: one tool fewer to install, but code of our own where people expect a Containerfile. |
+| The runtime folder | An `emptyDir` in memory, with a host path as an option. | A host path by default. Pod Security forbids it, and `DirectoryOrCreate` makes a folder that only root can write, so every restart would count as a reboot. |
+| `--initial-cluster-state` | The value `founded`. | `existing` at any Helm upgrade: an install with a mistyped image could then never be founded. |
+| Relays | A StatefulSet, for a name each. | A Deployment behind one address, across which no client can hedge. |
+| Changing `replicas` or the scheme | Refused. | Hooks that call `member add`, which could not be tested without a kubelet. |
+
+## The check
+
+Its tests take 35 s and the release 28 s, or 75 s when neither architecture is in Go's cache, on a busy 32-core machine with `GOMAXPROCS=6`.
+The tools were Helm 4.2.0, Compose 5.5.1, Buildah 1.28.2, Skopeo 1.9.3, umoci 0.4.7 and runc 1.1.5.
+
+It passed at once, so seven faults were planted, and it failed for each: `/readyz` for `/livez`; no runtime folder in the chart; none in the Compose file;
+no `--initial-cluster-state`; no `--relay-cert-cn`; no `fsGroup`; and B790.
+Apart from the check, `skopeo copy --all` pushed both architectures to a registry on loopback.
+
+## A real control plane
+
+kube-apiserver and kube-controller-manager 1.37.2 ran on loopback. Their storage was three of the chart's replicas under runc, with TLS, behind the static pod's relay.
+There was no node, so pods were marked ready through their status.
+
+- Six releases were installed, with and without relays, TLS, client certificates and a host path. Every pod was made, with no warning. Three releases were under Pod Security's `restricted`.
+- The static pod passed strict validation.
+- Upgrades that changed `replicas` or turned TLS on were refused, as was a release's name of 34 characters. One of 33 got its pods.
+- One eviction was allowed, and the second refused.
+- An update had not taken the next pod 8 s after the last was ready, and had after 19 s.
+
+## B790: an update deleted an unready pod endlessly
+
+The first chart said `updateStrategy: {type: RollingUpdate}`, which looks like the default. In the middle of an update, a pod of the old template was marked unready.
+The controller deleted it, made it again *from the old template*, and deleted that, over and over. The update stood still, with that replica never up.
+The guess had been a different danger: that the update would go on past the unready pod, and take a second one down. Version 1.37.2 did not.
+
+With `rollingUpdate: {partition: 0}` the pod was replaced once, from the new template, and the update went on when it was ready.
+Neither the linter nor the API server objects to the first form. The check has no controller, so it asserts the field.
+
+## Open
+
+A relay has no `--listen-metrics-urls`. When its port asks for certificates, a kubelet cannot reach `/readyz`, and the manifests fall back on a TCP probe.
