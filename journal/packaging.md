@@ -20,7 +20,8 @@ The tools were Helm 4.2.0, Compose 5.5.1, Buildah 1.28.2, Skopeo 1.9.3, umoci 0.
 
 It passed at once, so seven faults were planted, and it failed for each: `/readyz` for `/livez`; no runtime folder in the chart; none in the Compose file;
 no `--initial-cluster-state`; no `--relay-cert-cn`; no `fsGroup`; and B790.
-Apart from the check, `skopeo copy --all` pushed both architectures to a registry on loopback.
+Apart from the check, `skopeo copy --all` pushed both architectures to a registry on loopback. An ordinary user's Buildah gave the same amd64 digest as root's.
+That user could not then delete the folder of user 65532 in Buildah's store, so the release ended with 1 (B791). Buildah now empties the store itself. The check runs as root, and does not cover that.
 
 ## A real control plane
 
