@@ -429,6 +429,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B750](b750-behind-its-own-write.md): a client of a lagging replica could be shown a time before its own write.
 - [B751](b751-paced-for-other-work.md): a process that was busy with other work had its calls paced.
 - [B780](b780-guesses-outlive-their-sender.md): wrong passwords stalled logins after their sender had left.
+- [B781](b781-turns-delay-batches.md): each costly write's turn put off the next batch and round of reads.
 - [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

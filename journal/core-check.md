@@ -25,7 +25,7 @@ The faults were a log 300 to 700 ms late, a stall of 7 s, and 5% to 8% of the pr
 **Seen once.** A hedged write whose true result is an error, here a missing lease, still waits for the replica, and timed out.
 
 **Slower than `8f1d38b1`.** One client with 100 callers, sending transactions of 50 small puts to a lone replica, got 2,000 to 2,300 a second, against 2,800 to 3,500, in four alternating pairs. The replica used under one core.
-That is about one client's ration of costly commands. Each ordinary batch has an allowance besides, so the likely cause is that there are now fewer batches. It was not bisected.
+That is about one client's ration of costly commands. Each ordinary batch has an allowance besides, so fewer batches were suspected. It was [B781](b781-turns-delay-batches.md).
 
 **Tests.** `TestOnlyAWriteThatWasRefusedIsForwardedAfterTheReplicaHadIt` had been confined to authentication, which was right but left out the other writes that are not hedged. It now has large, lasting and named ones too.
 When to make way now has a test.

@@ -88,7 +88,7 @@ An independent test of what changed after 8f1d38b1, mostly on three real replica
 | | 4,500 clients through three stops of relays, beside connections that break off in the preface | No lost lease, gap or leaked descriptor in three runs. In one, at low priority and a load of 130 to 220, **150 of 49,802 puts timed out** after 10 s. In two at normal priority none did, as on 8f1d38b1. The slowest took 2.1 and 0.3 s, against 0.4 twice; the medians were 6.3 and 4.0 ms, against 2.6 and 2.2 |
 | 9 | A relay runs out of descriptors | It served its client meanwhile, and a new one afterwards |
 | Logins survive their home | 12 users through a relay, while each replica is frozen, and one killed and wiped. 400 wrong passwords at a time from another address | None failed. They took up to 0.7 s in a fault, and 4.7 s beside the guesses (8f1d38b1: 0.7 and 4.4) |
-| | The guesses have no deadline, and come from the users' own address | **Logins timed out**, and went on doing so after the guesser had hung up. So on 8f1d38b1. Not followed up |
+| | The guesses have no deadline, and come from the users' own address | **Logins timed out**, and went on doing so after the guesser had hung up. So on 8f1d38b1. The latter was [B780](b780-guesses-outlive-their-sender.md), since fixed |
 | Only named relays are listed | Authentication is switched on under two unnamed ones | Both left the list, and the one that was called still served |
 | 8 at a starved relay | It runs for 10 ms in 200 under 300 clients. 100 newcomers on their host know no other endpoint | **[B66](b66-slow-replica-refuses.md) is smaller, and still open:** 3, 1 and 1 timed out, against 24 and 20. The crowd's p99 was 857, 188 and 186 ms, against 341 and 119 |
 | An export is the same state | 20 backups: empty; amid writes, compactions, trimming, a delete of 150,000 keys and that expiry; with users; compacted at a delete; after a restore; and eight in old formats. etcd was compared with the source and with an import, at three revisions and in history, users and (with a source at rest) leases. It then rewrote keys, compacted, restarted, and was imported again | No difference. **[B722](b722-export-of-negative-leases.md)**, fixed |
