@@ -406,6 +406,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B633](b633-rejoins-pile-up.md): a leader whose state loop had stalled logged rejoin entries without limit.
 - [B770](b770-wait-outlives-the-stall.md): the wait between those entries outlived the stall.
 - [B771](b771-a-path-reached-by-luck.md): the simulator ended a process during a deletion only by luck.
+- [B772](b772-hasty-attempts-counted.md): the lab counted its own hang-ups as failed commands.
 - [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
 - [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.

@@ -83,15 +83,17 @@ func (c caller) attempt(o *checker.Op, request func(context.Context) error) (err
 	o.Sent = c.now()
 	for n := 0; n <= c.resends; n++ {
 		timeout := c.timeout
-		if n == 0 && c.haste > 0 {
+		hasty := n == 0 && c.haste > 0
+		if hasty {
 			timeout = c.haste
 		} else if n > 0 {
 			c.retries.Add(1)
 		}
 		err = within(ctx, timeout, request)
+		outOfTime := errors.Is(err, context.DeadlineExceeded) || hasty && errors.Is(err, rpctypes.ErrTooManyRequests)
 		if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 			ctx, identified = client.WithIdentity(c.ctx, unknown.Identity), true
-		} else if !errors.Is(err, context.DeadlineExceeded) {
+		} else if !outOfTime {
 			break
 		}
 	}
