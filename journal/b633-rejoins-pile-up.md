@@ -1,6 +1,6 @@
 # B633: a stalled leader's rejoin entries piled up
 
-One of the fresh seeds at `8f1d38b1`, 930011022 with users, found a leader holding more log in memory than its limits allow. No answer was wrong.
+At `8f1d38b1`, 17,000 fresh seeds of each of six kinds were run, from 930000001 on. One of those 102,000 failed. Seed 930011022, with users, found a leader holding more log in memory than its limits allow. No answer was wrong.
 
 The leader's state loop had stalled for 4.5 s. A restarted follower could not be confirmed, so the leader logged a rejoin entry for it every 100 ms. Those were limited by what was uncommitted, but not by what was unapplied.
 

@@ -20,5 +20,4 @@ Transactions a second from 100 callers to a lone replica on tmpfs, in three alte
 
 **Test.** `frontend.TestACostlyWritesTurnDelaysNoOtherCall`, which fails without the fix.
 
-**Next.** The fix and its test are in [a patch](data/b781-turns-delay-batches.patch). With it, 200 fresh seeds of each kind and the tests of `replica` and `scenario` pass.
-But the simulator's fixed seeds fail their check of coverage: none reaches "process ends during a deletion". They were not run without the patch. Make the simulator reach that path reliably, and then apply it.
+With the fix, the fixed seeds no longer ended a process during a deletion, until B771 aimed faults there.

@@ -86,6 +86,7 @@ func (f *Frontend) forward() {
 		free -= bytes[class]
 	}
 	batch.Renewals = renewals.Sets()
+	f.spacing.sentBatch(len(calls), f.view.Now)
 	f.sendBatch(batch, calls, bytes)
 }
 
@@ -93,7 +94,6 @@ func (f *Frontend) sendBatch(batch *wire.Batch, calls []*call, bytes admission.B
 	if len(calls) > 0 {
 		f.sent = append(f.sent, sentBatch{number: batch.Number, flight: f.admission.Sent(bytes, f.view.Now), calls: calls})
 	}
-	f.spacing.sentBatch(len(calls), f.view.Now)
 	f.cfg.Effects.Forward(batch)
 }
 

@@ -10,6 +10,7 @@ const crowdedCalls = 2
 //   - A call that comes alone waits for nothing.
 //   - After a crowded batch the spacing is double. Each goes to every peer, and most would only wait at the leader for a sync.
 //   - A round waits for the next batch's time, to share its packet.
+//   - A costly write's turn does not count, or a run of turns would hold up all other calls.
 type spacing struct {
 	least            time.Duration
 	batchAt, roundAt time.Duration

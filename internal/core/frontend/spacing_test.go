@@ -3,6 +3,8 @@ package frontend
 import (
 	"testing"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -24,5 +26,17 @@ func TestCrowdedReadsAloneKeepTheLeastSpacing(t *testing.T) {
 	r.step(rigSpacing, 5, store.Read)
 	if wait := r.GathersUntil() - r.view.Now; wait != rigSpacing {
 		t.Errorf("the next round waits %v", wait)
+	}
+}
+
+func TestACostlyWritesTurnDelaysNoOtherCall(t *testing.T) {
+	r, rounds := newRig(), 0
+	r.cfg.Effects.AskIndex = func(uint64, bool) { rounds++ }
+	r.step(rigSpacing, 1, store.Write)
+	r.AnswerWrite(r.view, r.forwarded[0], 0, store.Result{Err: store.ErrDeferred})
+	r.Submit(r.view, &service.Call{Command: &api.Command{Op: api.Op_OP_RANGE}, Done: func(service.Answer) {}}, store.Read, r.view.Now)
+	r.step(rigSpacing, 1, store.Write)
+	if len(r.forwarded) != 3 || rounds != 1 {
+		t.Errorf("there are %d batches and %d rounds of reads, want 3 and 1", len(r.forwarded), rounds)
 	}
 }
