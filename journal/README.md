@@ -113,6 +113,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
 - [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
 - [upgrade-check](upgrade-check.md): an attempt to break rolling upgrades, the finalize and canaries.
+- [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
