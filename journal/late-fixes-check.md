@@ -14,6 +14,7 @@ No write was lost, and no answer was wrong. The machine had a load of 25 to 75 o
 | [B760](b760-limit-sought-too-often.md) | A checkpoint takes what the disk can spare | In the pacer's model, a disk that is slow for 12 s and then takes 125 MB/s | After 20 or 40 MB/s, **the next gigabyte takes 45 to 55 s**, and took 12 to 14. After 5 or 10, about 14 s, as before. |
 | [B780](b780-guesses-outlive-their-sender.md) | Only unwanted logins are dropped | Under the race detector, with pauses, 4,203 wrong logins given up within 30 ms, beside other calls, direct and through a relay | All 1,766 right logins and 1,527 puts succeeded. No race. |
 | All | Every promise that the recorder checks | At `37a2efc5`, three minutes of random faults on a new seed, with users and changes of members | 351,086 requests and 3,070 watches, clean. |
+| [B781](b781-turns-delay-batches.md) | The same | At `89876c21`, two minutes on another seed | 197,832 requests and 1,104 watches, clean. |
 | All | Earlier bugs of recovery and deployment stay fixed | Their 30 scripts, at `37a2efc5` | None of the 23 shows. |
 
 ## The changed tests
