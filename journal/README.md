@@ -9,6 +9,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
 - [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
 - [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
+- [musts-measured](musts-measured.md): 25 full-size runs of the larger target, and which goals they meet.
 - [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
 - [random-in-zones](random-in-zones.md): five random workloads across zones on a busy machine, of which three missed; loss without the short retransmission timeout.
 - [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
