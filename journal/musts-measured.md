@@ -82,7 +82,7 @@ The judge reported `generator_limited` for all but runs 13 and 15. Run 13 change
 | Run 23 | 58 | 20 | 15 | 1,492 | 1,450 | never | 12 | 17 |
 
 Run 23 had recovered, and then stalled for two seconds with no further change of leader. Its median was 608 in second 77, and 5,785 of its failures were due in second 78.
-The referee printed no error for them. Run 19's errors included deadlines and "too many requests".
+The referee printed no error for them, so they were probably beyond its limit of 192 calls in flight for each client. Run 19's errors included deadlines and "too many requests".
 
 On capped disks each replica wrote 115 to 119 MB/s in the calm runs, against a target of 80. Run 20's p99 rose from 15 to 120 as it went on.
 
