@@ -1,19 +1,23 @@
 # The larger target: what is still missing
 
-As of `b882d897`. Each entry has the runs and the next step.
+As of `0d1a7221`. Each entry has the runs and the next step. [musts-measured](musts-measured.md) has the latest full-size runs.
+
+**First:** by reading only, a salvage from a folder that has shed history skips B730's guard, and so could run a transaction that the cluster refused ([the check](storage-and-history-check.md)).
 
 | Goal | What is missing | Entry |
 |---|---|---|
-| 180,000 writes a second within 25 ms | p99 was 26 ms in one run, and another collapsed while the host took cores away. Eight cores do no more than four. Each call is still admitted and answered on the consensus loop. | [wake-ups](wake-ups.md), [client-storms](client-storms.md) |
-| No worse at 60,000 writes a second | Replicas use up to 13% less processor time than at `e153f93`, but in the calmest pair p99 was 9.1 ms against 8.2. | [wake-ups](wake-ups.md) |
-| An idle replica as cheap as etcd's | 0.054 cores against 0.022. Large values and JSON are under twice as cheap. | [idle-and-width](idle-and-width.md) |
-| Writes on a disk of 125 MB/s | p99 is 34 ms, from the run's last three seconds. The cause is unknown. | [disk-share](disk-share.md) |
-| Zones and peak | Runs in which the host took cores away failed. Three of five random workloads missed on a busy machine, and none has run on a quiet one. Linux 6.1 itself is untried. | [two-slow-in-zones](two-slow-in-zones.md), [random-in-zones](random-in-zones.md), [machines-in-zones](machines-in-zones.md), [B435](b435-nearly-wide-enough.md) |
-| 250,000 workers reconnect | 24,601 calls are over 5 s late, with the generators full. 500,000 are clean at rest, and no more were tried. | [crowds](crowds.md) |
-| 40,000 credentials through a restart of the relays | It is clean on 32 cores. Held to 12, it loses 20 leases and 0.3% of the calls. | [relay-health](relay-health.md) |
-| 15 GB | It has run once, at `f7ea0b2f`, with 1 GiB of history. The restart took 34 s, and p99 was 31 ms during the backup. | [fifteen-gigabytes](fifteen-gigabytes.md) |
-| Lists and mirrors | A scan takes 6.7 s. Mirrors on etcd's client lag by 8 s under a slow leader. A long history can pass a smaller budget at a start. | [past-pages](past-pages.md), [storage-and-history-check](storage-and-history-check.md) |
-| Smaller types | `Replica` has 320 methods, `Store` 204 and `client.router` 105. At `e153f93` they had 345, 184 and 103. | |
+| Two slow at 150,000 a second | Two runs of two failed commands, one on a calm host, under loss on the leader beside a starved follower. Two of three passed before `8f1d38b1`, so this may be a regression. | [musts-measured](musts-measured.md) |
+| The promise on separate machines | Seven of twelve faults on a pair missed. A copy begins at one donor's refusal, and clients come back slowly. | [machines-in-zones](machines-in-zones.md#what-is-still-wrong) |
+| Zones and disks | Five random workloads ran, on an overloaded machine, and two passed. `large-fleet` and `throttled-disks` lack three runs. A disk of 125 MB/s takes 103, against a target of 80. Linux 6.1 itself is untried. | [random-in-zones](random-in-zones.md), [disk-share](disk-share.md) |
+| Throughput | Eight cores do no more than four. At 60,000 writes p99 is 9.1 ms, against 8.2 at `e153f93`. `mixed`, `slow-leader` and `two-slow` have not been run beside it. | [wake-ups](wake-ups.md), [cheaper-client](cheaper-client.md) |
+| Width, and an idle replica | Seven rows of 35 are under twice as cheap as etcd. Idle is 0.054 cores against 0.022. | [width](width.md), [idle-and-width](idle-and-width.md) |
+| 250,000 workers reconnect | 17,510 to 60,560 calls fail. 500,000 are clean at rest, and no larger fleet has run. The 40,000 and 250,000 lack three runs beside `e153f93`. | [crowds](crowds.md) |
+| Lists and mirrors | On a busy host `caches` passed one run of three, and none with etcd's client, whose calls can still time out at a slow replica (B700). | [musts-measured](musts-measured.md) |
+| 15 GB | A restart takes 34 s, and p99 reaches 31 ms. That was one run, with 1 GiB of history. Five replicas on separate machines are untried. | [fifteen-gigabytes](fifteen-gigabytes.md) |
+| 100,000 fresh seeds | One of 102,000 failed. No such batch has run since its fix. | [B633](b633-rejoins-pile-up.md) |
+| Answers for whoever is on call | Not begun, but that a lease records its holder. | |
+| Packaging | `scripts/test` neither runs nor lints `scripts/check-packaging`. A relay has no `--listen-metrics-urls` for its probes. | [docs/deploy.md](../docs/deploy.md) |
+| Smaller types | `Replica` has 326 methods, `Store` 205 and `client.router` 53. At `e153f93` they had 345, 184 and 103. | |
 
-B57, B89, B158, B211 and B553 are narrower, but not gone. `lab attack` has not passed since the connections were rewritten, and was tried only on an overloaded machine.
-docs/performance.md still has the earlier design's figures.
+B56, B57, B66, B89, B211 and B435 are not gone. B632's fix gave B129 one more trigger. After a spell of a slow disk, B760's fix slows the next checkpoint ([the check](late-fixes-check.md)).
+`lab attack` has not passed since the connections were rewritten, and was tried only on an overloaded machine. docs/performance.md still has the earlier design's figures.
