@@ -21,3 +21,6 @@ As of `0d1a7221`. Each entry has the runs and the next step. [musts-measured](mu
 
 B56, B57, B66, B89, B211 and B435 are not gone. B632's fix gave B129 one more trigger. After a spell of a slow disk, B760's fix slows the next checkpoint ([the check](late-fixes-check.md)).
 `lab attack` has not passed since the connections were rewritten, and was tried only on an overloaded machine. docs/performance.md still has the earlier design's figures.
+
+`TestAReplicaThatIsBehindForwardsAsItsClients` failed once, when the follower that it narrowed had just been elected. It now moves the lead away first.
+In that run a leader whose inbound link was narrow, behind a proxy, was kept for five minutes, while large writes through a follower took 4 s each. That has no test.

@@ -102,6 +102,15 @@ func TestAReplicaThatIsBehindForwardsAsItsClients(t *testing.T) {
 	}
 	use(byCertificate)
 
+	// A pause of the leader may have put that replica in its place meanwhile, and a leader cannot fall behind.
+	operator := s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.as("root")})
+	eventually(t, func() error {
+		status, err := operator.Status(patient(t), s.Endpoints()[leader])
+		if now, _ := s.Leader(patient(t)); err == nil && now == behind {
+			_, err = operator.MoveLeader(patient(t), status.Header.MemberId)
+		}
+		return err
+	})
 	narrow[behind].Store(true)
 	outrunTail(t, s.connect(client.New, clientv3.Config{Endpoints: s.Endpoints()[leader : leader+1], TLS: s.as("root")}))
 	s.do(byCertificate.Get(patient(t), "ann/k")) // which the replica may take, and could not answer for minutes
