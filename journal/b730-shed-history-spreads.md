@@ -17,4 +17,4 @@ After a compaction it served, called itself healthy, and **answered linearizable
 
 **Tests.** `store.TestACopyOfAShedStoreKnowsWhatItLacks` and `catchup.TestACopyAvoidsADonorThatLacksHistory` fail without the fix. On real processes the emptied replica now serves, and agrees with the leader. The small one refuses, also after a restart.
 
-**Left.** If a waiting replica has saved hollow records before such a transaction comes, its folder has to be emptied. A salvage from that folder does not consult the guard.
+**Left.** If a waiting replica has saved hollow records before such a transaction comes, its folder has to be emptied. A salvage from that folder is refused, and asks for the others: `salvage.TestASalvageRefusesAWriteThatReadHollowHistory` fails without that.

@@ -2,8 +2,6 @@
 
 As of `0d1a7221`. Each entry has the runs and the next step. [musts-measured](musts-measured.md) has the latest full-size runs.
 
-**First:** by reading only, a salvage from a folder that has shed history skips B730's guard, and so could run a transaction that the cluster refused ([the check](storage-and-history-check.md)).
-
 | Goal | What is missing | Entry |
 |---|---|---|
 | Two slow at 150,000 a second | Two runs of two failed commands, one on a calm host, under loss on the leader beside a starved follower. Two of three passed before `8f1d38b1`, so this may be a regression. | [musts-measured](musts-measured.md) |

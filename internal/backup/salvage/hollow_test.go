@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"errors"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,8 +20,8 @@ const (
 	compactionAt = 21
 )
 
-// leanFolder returns a folder with a lean checkpoint of one key, and the log up to an entry.
-func leanFolder(t *testing.T, lastEntry uint64) string {
+// leanFolder returns a folder with a lean checkpoint of one key, and the log up to an entry. Any further commands come just before the compaction.
+func leanFolder(t *testing.T, lastEntry uint64, further ...*api.Command) string {
 	path := t.TempDir()
 	folder, err := vfs.OS(path)
 	must(t, err)
@@ -36,6 +37,9 @@ func leanFolder(t *testing.T, lastEntry uint64) string {
 			must(t, err)
 		}
 	}
+	for _, c := range further {
+		first.log(0, c)
+	}
 	first.log(0, command(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: lean.OmittedUntil + 1}))
 	must(t, files.Log.Write([]wal.Record{{Entries: first.entries[:lastEntry], State: &wal.State{Term: 1, Commit: lastEntry, Whole: true}}}))
 	must(t, files.Log.Sync())
@@ -45,6 +49,19 @@ func leanFolder(t *testing.T, lastEntry uint64) string {
 	must(t, files.Close())
 	must(t, folder.Close())
 	return path
+}
+
+func TestASalvageRefusesAWriteThatReadHollowHistory(t *testing.T) {
+	txn := command(api.Op_OP_TXN, &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("k"), Revision: 3}}},
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("other")}}},
+	}})
+	st := store.New()
+	defer st.Close()
+	_, err := Run(t.Context(), Request{Folders: []string{leanFolder(t, compactionAt, txn)}, AllowStale: true}, st)
+	if !errors.Is(err, errMisread) {
+		t.Errorf("the salvage ended with %v", err)
+	}
 }
 
 func TestASalvageKeepsNoHollowHistory(t *testing.T) {

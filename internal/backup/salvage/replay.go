@@ -3,6 +3,7 @@ package salvage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 )
 
 const tidyBudget = 4096
+
+var errMisread = errors.New("a logged transaction reads history that this folder lacks, and might not go as it first did: salvage from the other members' folders")
 
 // A replay is one pass over a log. Each entry says what revision its leader had after an earlier one,
 // which is all that is known of the first run. The replay keeps up with those revisions, since a write
@@ -77,6 +80,9 @@ func (r *replay) run(ctx context.Context) error {
 		r.noteRoster()
 	}
 	r.tracer.settle(unknown)
+	if r.store.Shedder().Misread() {
+		return errMisread
+	}
 	return cmp.Or(ctx.Err(), r.store.Outdated())
 }
 
