@@ -50,6 +50,13 @@ The first version let those hollow records reach checkpoints and peers, which wa
 
 Mapping the excess to a file would have changed no record. It was not built, because the state loop could then wait for its disk.
 
+## Five replicas on separate machines
+
+**The question.** With a large state, does a wiped replica rebuild while another is slow, and do clients notice? The three that are left then carry the load and the copy, with no slack.
+One machine cannot say: five replicas and their load need more than its cores and disk, and its copy never crosses a link.
+
+**The smallest cluster that answers it** has five replicas with 32 GB of memory, and so 8 cores, and [three generators of 8](machines-in-zones.md). A machine has about 24 GB of free disk, so the most that fits is 7.5 GB, in 6 million keys.
+
 ## Left
 
 - The restart at 15 GB has not been profiled. Nor has one from a cold disk, which at 250 MB/s must take over a minute.
