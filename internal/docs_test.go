@@ -28,7 +28,7 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 		t.Fatal(err)
 	}
 	mentioned := regexp.MustCompile("`((?:\\w+\\.)?Test[A-Z]\\w+)`")
-	for _, name := range []string{"README.md", "docs/architecture.md", "docs/etcd.md", "docs/guarantees.md", "docs/waits.md"} {
+	for _, name := range []string{"docs/known-issues.md", "docs/architecture.md", "docs/etcd.md", "docs/guarantees.md", "docs/waits.md"} {
 		text, err := fs.ReadFile(root, name)
 		mentions := mentioned.FindAllStringSubmatch(string(text), -1)
 		if err != nil || len(mentions) == 0 {
@@ -55,19 +55,19 @@ func TestTheKnownIssuesAreThoseWhoseTestsAreExpectedToFail(t *testing.T) {
 		}
 		return err
 	})
-	readme, readErr := fs.ReadFile(root, "README.md")
-	for _, m := range regexp.MustCompile(`(?m)^\| \[(B\d+)\]`).FindAllSubmatch(readme, -1) {
+	issues, readErr := fs.ReadFile(root, "docs/known-issues.md")
+	for _, m := range regexp.MustCompile(`(?m)^\| \[(B\d+)\]`).FindAllSubmatch(issues, -1) {
 		listed[string(m[1])] = true
 	}
 	if err != nil || readErr != nil || !maps.Equal(expected, listed) {
-		t.Errorf("tests expect %v, and the README lists %v: %v, %v", expected, listed, err, readErr)
+		t.Errorf("tests expect %v, and docs/known-issues.md lists %v: %v, %v", expected, listed, err, readErr)
 	}
 }
 
 // eachDocument visits the repository's Markdown files, without their fenced code.
 func eachDocument(t *testing.T, visit func(name, text string)) {
 	root, fenced := os.DirFS(".."), regexp.MustCompile("(?s)```.*?```")
-	for _, pattern := range []string{"README.md", "conformance/*.md", "docs/*.md", "journal/*.md"} {
+	for _, pattern := range []string{"*.md", "conformance/*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md"} {
 		names, _ := fs.Glob(root, pattern)
 		if len(names) == 0 {
 			t.Errorf("nothing matches %s", pattern)

@@ -142,375 +142,375 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
 - [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
 - [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
-- [B760](b760-limit-sought-too-often.md): checkpoints sought the disk's limit every three seconds.
-- [B761](b761-log-touches-new-memory.md): a growing log waited for new memory.
+- [B760](bugs/b760-limit-sought-too-often.md): checkpoints sought the disk's limit every three seconds.
+- [B761](bugs/b761-log-touches-new-memory.md): a growing log waited for new memory.
 - [watch pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
 - [shared client logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 
 ## Bugs
 
-One file for each bug that was found at or after `db2dd87`. Those that are still open are in [the README](../README.md#known-issues).
+One file for each bug that was found at or after `db2dd87`. Those that are still open are the [known issues](../docs/known-issues.md).
 
-- [B1](b01-empty-replica-root.md): an empty replica took everyone for root.
-- [B2](b02-backup-outlives-right.md): a backup outlived the right to it.
-- [B3](b03-lent-session.md): a client could use the session that a replica lends.
-- [B4](b04-many-leases.md): a checkpoint with fifty million leases could not be read back.
-- [B5](b05-second-founding.md): an emptied founder founds a second cluster.
-- [B6](b06-other-cluster.md): a new member joins another cluster.
-- [B7](b07-short-log.md): a shortened log file passed for a torn write.
-- [B8](b08-refused-but-applied.md): through a relay, writes that ran were answered "too many requests", and large results were lost.
-- [B9](b09-hedge-drops-result.md): a hedge's error was taken for the write's result.
-- [B10](b10-abandoned-campaign.md): an abandoned Campaign undid a Proclaim, and an abandoned Lock came back after Unlock.
-- [B11](b11-late-join.md): a Lock or Campaign that had timed out landed late, and undid its retry.
-- [B12](b12-request-id.md): the Go client ignored `steadyhand-request-id`.
-- [B13](b13-pruned-backups.md): an empty cluster deletes the lost one's backups.
-- [B14](b14-backup-of-another-cluster.md): a backup of the wrong cluster.
-- [B15](b15-interrupted-restore.md): a restore that was cut short left a folder that founded an empty cluster.
-- [B16](b16-skip-later-writes.md): `--skip-command` undid later writes.
-- [B17](b17-falsely-healthy.md): a cluster that took no writes was called healthy.
-- [B18](b18-short-revocation-list.md): a revocation list that was cut short let a revoked certificate in.
-- [B19](b19-revived-tokens.md): setting an earlier hash again revived old tokens.
-- [B20](b20-damaged-folder.md): one start without a sound base destroyed the intact files.
-- [B21](b21-response-bursts.md): in a burst, writes ran and then failed for want of room for their responses.
-- [B22](b22-stranger-cluster.md): a client or a relay moves to an unrelated cluster.
-- [B23](b23-lapsed-risk.md): an acceptance of risk that had lapsed still decided an election.
-- [B24](b24-watch-shows-own-write.md): a watch from "now" showed its caller's earlier put.
-- [B25](b25-values-traded-for-keys.md): a full store took millions more keys.
-- [B26](b26-history-overshoot.md): large writes after small ones overran the history.
-- [B27](b27-restart-overshoot.md): a restart needed far more memory than running did.
-- [B28](b28-delete-stops-trim.md): nothing was trimmed beside a large delete.
-- [B29](b29-long-keys-leak.md): deleted long keys stayed in the index.
-- [B30](b30-unread-range-streams.md): unread RangeStream calls killed a replica.
-- [B31](b31-json-memory.md): JSON requests' headers killed a replica, and large responses doubled its budget.
-- [B32](b32-uncharged-watches.md): Denied watches killed a relay, and swelled a replica.
-- [B33](b33-working-members.md): a change of members could cost the quorum.
-- [B34](b34-last-backup.md): with users, the last backup could not be taken.
-- [B35](b35-endless-copy.md): a restarted follower copied the state again and again.
-- [B36](b36-far-voter.md): an election that needed a distant member never ended.
-- [B37](b37-moved-then-emptied.md): a moved member never returns from a lost disk.
-- [B38](b38-replayed-skip.md): an emptied replica replayed a skipped command.
-- [B39](b39-kept-folder.md): one kept folder blocks a restored majority.
-- [B40](b40-full-btrfs.md): on btrfs a full disk made the replica exit.
-- [B41](b41-login-panic.md): `client.New` panicked with a password and `RejectOldCluster`.
-- [B42](b42-json-stream-panic.md): a JSON stream that ended early made net/http panic, and cut the next request.
-- [B43](b43-missed-replacement.md): with peer TLS, a member that missed a replacement refuses the newcomer.
-- [B44](b44-joining-over-tls.md): with peer TLS a newcomer never joins, or never stops.
-- [B45](b45-small-disks.md): data within the quota filled small disks for good.
-- [B46](b46-hung-and-slow-backups.md): a hung backup folder, and a slow backup, were waited for without limit.
-- [B47](b47-removals.md): the last voter is stranded, and a newcomer keeps a removed ID.
-- [B48](b48-renewal-streams.md): with a stream for each lease, renewals were refused.
-- [B49](b49-lease-behind-read.md): a client's own large read made its lease expire.
-- [B50](b50-pinned-grpc.md): gRPC calls stayed on a replica that was cut off.
-- [B51](b51-balancer-removed.md): behind a load balancer, the client stayed on a removed replica.
-- [B52](b52-slow-dial.md): with a name server or a name's first address down, the client and the relay never connected.
-- [B53](b53-config-context.md): the end of `Config.Context` closed the client.
-- [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
-- [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
-- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
-- [B57](b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
-- [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
-- [B59](b59-idle-watchers.md): idle watchers slowed every write.
-- [B60](b60-relay-windows.md): One client held a relay's window.
-- [B61](b61-member-floods.md): requests for changes of members starved other writes.
-- [B62](b62-outsiders-keep-others-out.md): outsiders kept out new TLS clients, and blinded the operator.
-- [B63](b63-read-only-txn.md): read-only transactions that timed out held other clients' writes.
-- [B64](b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
-- [B65](b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
-- [B66](b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
-- [B67](b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads (partly open).
-- [B68](b68-moving-streams.md): A relay ended every stream of two watches that had to move.
-- [B69](b69-second-watch.md): Through a relay, a second watch ended the first.
-- [B70](b70-fan-out.md): one large write ended half of the watches on its key.
-- [B71](b71-room-for-watches.md): A full connection ended watches for good.
-- [B72](b72-relay-cut-off.md): A relay on the minority's side kept etcd's Go clients.
-- [B73](b73-client-get-stream.md): `GetStream` of a large range failed with `client.New`.
-- [B73](b73-range-stream.md): RangeStream took quadratic time beside any write.
-- [B74](b74-present-read-compacted.md): a long read of the present failed as compacted.
-- [B75](b75-import-after-bump.md): a snapshot of an etcd that was once bumped could not be imported.
-- [B76](b76-middling-delete.md): deletes of middling size were refused.
-- [B77](b77-no-discovery.md): a client that started during an election never found the other members.
-- [B78](b78-history-error.md): `errors.Is` could not match a watch's `ErrHistoryChanged`.
-- [B79](b79-grpc-over-http1.md): a TLS client that offered both protocols got 501 for gRPC.
-- [B80](b80-false-is-refused.md): `auto-tls: False` stopped the program.
-- [B81](b81-deaf-member.md): a member that could call but not be called failed all its clients.
-- [B82](b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
-- [B83](b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back (a limit of capacity).
-- [B84](b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s.
-- [B85](b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
-- [B86](b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.
-- [B86](b86-chosen-seeds.md): `TestNoisyVMs` passed by its seed, and some checks were eased.
-- [B87](b87-documents.md): the documents contradicted each other.
-- [B88](b88-starved-garbage.md): a follower that was short of CPU grew without limit.
-- [B89](b89-long-write.md): on modest links, one large put set off a chain of elections.
-- [B90](b90-far-dial.md): a member with a round trip over 500 ms could never connect.
-- [B91](b91-logins-during-a-start.md): logins hung at a replica that was reading its folder.
-- [B92](b92-outdated-logins.md): a removed member judged logins by its frozen users.
-- [B93](b93-stranded-by-accept-risk.md): `accept-risk` strands clients that had followed replaced members.
-- [B94](b94-lease-behind-writes.md): a client's own uploads made its lease expire.
-- [B95](b95-lock-ghosts.md): a waiting Lock was bounced as not applied, and left its key in the line.
-- [B96](b96-stale-cost.md): a healthy replica kept a "cpu" verdict on a quiet cluster.
-- [B97](b97-hedge-narrow-link.md): on a narrow link, the client's hedges failed its large calls.
-- [B98](b98-relay-pause.md): A relay's own pause ended all its watches.
-- [B99](b99-resumed-watches.md): Moving a watch ended it as compacted, or stopped its notices.
-- [B100](b100-range-stream-bounced.md): a follower's short pause failed GetStream.
-- [B101](b101-password-checksum.md): a named request put a checksum of its password in the log.
-- [B102](b102-removal-gives-up-tls.md): `member remove` sent root's token in the clear.
-- [B103](b103-bad-sector.md): one unreadable page made a replica exit at every start.
-- [B104](b104-upgrade-changes-lease-ids.md): an upgrade could drop the leased keys in the log.
-- [B105](b105-peer-urls.md): only a member's first peer URL was dialled.
-- [B106](b106-dead-accusers.md): a dead replica's accusations kept a link from its detour.
-- [B107](b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
-- [B108](b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
-- [B109](b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.
-- [B110](b110-accept-risk-after-crash.md): after a crash, accept-risk went by the users from just before it.
-- [B111](b111-learner-blocks-accept-risk.md): a learner with newer users blocked `accept-risk`.
-- [B112](b112-login-without-reason.md): with passwords, a replica out of service gave etcd's clients no reason.
-- [B113](b113-puts-stay-refused.md): puts stayed refused after full disks had room again.
-- [B114](b114-far-leader-of-two.md): the leader of two could not be removed if the other was distant.
-- [B115](b115-grpc-stranger.md): the native client's gRPC calls reached a stranger.
-- [B116](b116-kept-old-folder.md): a kept folder from an earlier version blocked a restored majority.
-- [B117](b117-removed-host-forges.md): with peer TLS, a removed member's machine could rewrite the roster.
-- [B118](b118-upgrade-lost-disk.md): a member that lost its disk at the upgrade was never let back.
-- [B119](b119-watch-stays-cut-off.md): a watch that was ahead of a cut-off replica stayed there.
-- [B120](b120-far-failover.md): distant survivors kept splitting the vote.
-- [B121](b121-result-window.md): Compare-and-swaps through a relay collapsed.
-- [B122](b122-small-stream-compacted.md): a compaction failed a small `GetStream` with `client.New`.
-- [B123](b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
-- [B124](b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
-- [B125](b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
-- [B126](b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries (open).
-- [B127](b127-damaged-file-kept.md): a damaged file kept a small disk full.
-- [B128](b128-receipts-lapse.md): A receipt let an expired token read for ever.
-- [B129](b129-beyond-the-budget.md): four fixes let a replica hold memory that its budget does not set aside.
-- [B130](b130-refused-watch-hides.md): A refused watch hid at a replica that was cut off.
-- [B131](b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
-- [B132](b132-future-notice.md): A relay announced a revision that did not exist.
-- [B133](b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
-- [B140](b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line (partly open).
-- [B141](b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
-- [B142](b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
-- [B143](b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.
-- [B144](b144-removed-gives-void-token.md): a removed member gave a void token for the right password.
-- [B145](b145-watch-in-step.md): with a password and two endpoints, a watch kept going to the removed one.
-- [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
-- [B147](b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
-- [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, timed out.
-- [B149](b149-second-leader-kept.md): under large writes, the second sick leader was sometimes kept for over 5 s.
-- [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
-- [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
-- [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
-- [B153](b153-crowded-renewal.md): one client's large writes made another's lease expire.
-- [B154](b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL.
-- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes.
-- [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
-- [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
-- [B158](b158-endless-copy-with-leases.md): with many leases, a restarted follower still copied the state again and again.
-- [B159](b159-crowd-bounced.md): a healthy replica bounced pairs of calls until they failed.
-- [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
-- [B161](b161-withdrawal-refused.md): a Lock's withdrawal that was refused for overload was not made again.
-- [B165](b165-denied-by-old-users.md): a replica with old users denied calls that the cluster would allow.
-- [B166](b166-receipts-too-wide.md): a receipt let an expired token begin new reads.
-- [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
-- [B171](b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
-- [B172](b172-overdraft-without-limit.md): unread responses of writes took memory without limit.
-- [B173](b173-slow-reader-stops-costly-writes.md): one slow reader made others' writes with large results time out.
-- [B174](b174-steady-watcher-reset.md): a watcher that read steadily was reset as unread.
-- [B185](b185-expiry-refuses-writes.md): when tokens expired, writes were refused as "too many requests".
-- [B186](b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
-- [B187](b187-import-over-budget.md): imported history was far over the memory budget, and was trimmed very slowly.
-- [B188](b188-backup-folder-stops-replica.md): a backup folder that could not be written kept a replica from restarting.
-- [B189](b189-current-flags-refused.md): a member refused its own folder if its flags named only newer members.
-- [B190](b190-replace-namesake.md): `member replace a a` in a cluster of one waited for good.
-- [B191](b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.
-- [B192](b192-woken-door.md): new writes at a replica that woke from a long pause were "too old to be retried".
-- [B193](b193-renewals-end-at-relay.md): through a relay, a lease was lost when its holder's token expired.
-- [B194](b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
-- [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
-- [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
-- [B200](b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
-- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
-- [B202](b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
-- [B203](b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
-- [B204](b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
-- [B205](b205-forgotten-leader.md): a forgotten leader undid a second restore.
-- [B206](b206-kept-folder-trusted.md): with `--trust-disk`, a kept folder still blocked a restored majority.
-- [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
-- [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
-- [B209](b209-lease-memory.md): leases took more memory than the budget counted.
-- [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
-- [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused.
-- [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
-- [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out.
-- [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
-- [B215](b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
-- [B216](b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.
-- [B217](b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
-- [B218](b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
-- [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
-- [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawled, and timed out.
-- [B221](b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
-- [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
-- [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
-- [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed (partly open).
-- [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
-- [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
-- [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
-- [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
-- [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
-- [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (partly open).
-- [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
-- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
-- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time (partly open).
-- [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
-- [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
-- [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
-- [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
-- [B238](b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
-- [B239](b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
-- [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
-- [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes (partly open).
-- [B242](b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
-- [B243](b243-empty-token.md): a call with an empty token ran with its certificate's rights.
-- [B244](b244-offer-two-holders.md): a fix let two clients hold one lock, and was undone.
-- [B245](b245-bump-spares-watch.md): a fix let a watch outlive a restore, and was undone.
-- [B246](b246-tick-storm.md): sparing leases under saturation kept the replicas saturated.
-- [B247](b247-slow-beside-short.md): a slow disk beside a short one had puts refused and the history dropped.
-- [B248](b248-mapped-file-fault.md): a replica whose btrfs disk filled just after a restart crashed with SIGBUS.
-- [B249](b249-token-loses-result.md): a token that expired between two copies of a write lost its large result.
-- [B250](b250-mutex-adopts-key.md): a failed Lock call can release a lock that a Mutex has taken with the same lease.
-- [B300](b300-observe-skips.md): Observe left out values across a copy of the state.
-- [B251](b251-refused-twice.md): a watch whose stream was refused twice ended with EOF.
-- [B252](b252-endless-copy-after-risk.md): after `accept-risk`, a copy of the state could go on for ever.
-- [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
-- [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions.
-- [B303](b303-stranger-accepts-risk.md): a stranger accepts the risk where the users are lost.
-- [B360](b360-proclaim-strands-key.md): a refused Proclaim kept a Campaign from withdrawing.
-- [B361](b361-withdrawable-unhashed.md): the state's hash left out the withdrawable keys.
-- [B362](b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
-- [B370](b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
-- [B371, B372](b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
-- [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
-- [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
-- [B430](b430-laggard-holds-expiry.md): after one slow commit, a renewal at a laggard held back every expiry.
-- [B431](b431-noisy-vms.md): `TestNoisyVMs` blamed a fault for a stop of all machines.
-- [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
-- [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
-- [B510](b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
-- [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
-- [B435](b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
-- [B436](b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
-- [B438](b438-client-misses-only-member.md): a simulated client never asked the only member.
-- [B630](b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
-- [B640](b640-wandering-queue.md): a leader whose link was only just wide enough kept its place.
+- [B1](bugs/b01-empty-replica-root.md): an empty replica took everyone for root.
+- [B2](bugs/b02-backup-outlives-right.md): a backup outlived the right to it.
+- [B3](bugs/b03-lent-session.md): a client could use the session that a replica lends.
+- [B4](bugs/b04-many-leases.md): a checkpoint with fifty million leases could not be read back.
+- [B5](bugs/b05-second-founding.md): an emptied founder founds a second cluster.
+- [B6](bugs/b06-other-cluster.md): a new member joins another cluster.
+- [B7](bugs/b07-short-log.md): a shortened log file passed for a torn write.
+- [B8](bugs/b08-refused-but-applied.md): through a relay, writes that ran were answered "too many requests", and large results were lost.
+- [B9](bugs/b09-hedge-drops-result.md): a hedge's error was taken for the write's result.
+- [B10](bugs/b10-abandoned-campaign.md): an abandoned Campaign undid a Proclaim, and an abandoned Lock came back after Unlock.
+- [B11](bugs/b11-late-join.md): a Lock or Campaign that had timed out landed late, and undid its retry.
+- [B12](bugs/b12-request-id.md): the Go client ignored `steadyhand-request-id`.
+- [B13](bugs/b13-pruned-backups.md): an empty cluster deletes the lost one's backups.
+- [B14](bugs/b14-backup-of-another-cluster.md): a backup of the wrong cluster.
+- [B15](bugs/b15-interrupted-restore.md): a restore that was cut short left a folder that founded an empty cluster.
+- [B16](bugs/b16-skip-later-writes.md): `--skip-command` undid later writes.
+- [B17](bugs/b17-falsely-healthy.md): a cluster that took no writes was called healthy.
+- [B18](bugs/b18-short-revocation-list.md): a revocation list that was cut short let a revoked certificate in.
+- [B19](bugs/b19-revived-tokens.md): setting an earlier hash again revived old tokens.
+- [B20](bugs/b20-damaged-folder.md): one start without a sound base destroyed the intact files.
+- [B21](bugs/b21-response-bursts.md): in a burst, writes ran and then failed for want of room for their responses.
+- [B22](bugs/b22-stranger-cluster.md): a client or a relay moves to an unrelated cluster.
+- [B23](bugs/b23-lapsed-risk.md): an acceptance of risk that had lapsed still decided an election.
+- [B24](bugs/b24-watch-shows-own-write.md): a watch from "now" showed its caller's earlier put.
+- [B25](bugs/b25-values-traded-for-keys.md): a full store took millions more keys.
+- [B26](bugs/b26-history-overshoot.md): large writes after small ones overran the history.
+- [B27](bugs/b27-restart-overshoot.md): a restart needed far more memory than running did.
+- [B28](bugs/b28-delete-stops-trim.md): nothing was trimmed beside a large delete.
+- [B29](bugs/b29-long-keys-leak.md): deleted long keys stayed in the index.
+- [B30](bugs/b30-unread-range-streams.md): unread RangeStream calls killed a replica.
+- [B31](bugs/b31-json-memory.md): JSON requests' headers killed a replica, and large responses doubled its budget.
+- [B32](bugs/b32-uncharged-watches.md): Denied watches killed a relay, and swelled a replica.
+- [B33](bugs/b33-working-members.md): a change of members could cost the quorum.
+- [B34](bugs/b34-last-backup.md): with users, the last backup could not be taken.
+- [B35](bugs/b35-endless-copy.md): a restarted follower copied the state again and again.
+- [B36](bugs/b36-far-voter.md): an election that needed a distant member never ended.
+- [B37](bugs/b37-moved-then-emptied.md): a moved member never returns from a lost disk.
+- [B38](bugs/b38-replayed-skip.md): an emptied replica replayed a skipped command.
+- [B39](bugs/b39-kept-folder.md): one kept folder blocks a restored majority.
+- [B40](bugs/b40-full-btrfs.md): on btrfs a full disk made the replica exit.
+- [B41](bugs/b41-login-panic.md): `client.New` panicked with a password and `RejectOldCluster`.
+- [B42](bugs/b42-json-stream-panic.md): a JSON stream that ended early made net/http panic, and cut the next request.
+- [B43](bugs/b43-missed-replacement.md): with peer TLS, a member that missed a replacement refuses the newcomer.
+- [B44](bugs/b44-joining-over-tls.md): with peer TLS a newcomer never joins, or never stops.
+- [B45](bugs/b45-small-disks.md): data within the quota filled small disks for good.
+- [B46](bugs/b46-hung-and-slow-backups.md): a hung backup folder, and a slow backup, were waited for without limit.
+- [B47](bugs/b47-removals.md): the last voter is stranded, and a newcomer keeps a removed ID.
+- [B48](bugs/b48-renewal-streams.md): with a stream for each lease, renewals were refused.
+- [B49](bugs/b49-lease-behind-read.md): a client's own large read made its lease expire.
+- [B50](bugs/b50-pinned-grpc.md): gRPC calls stayed on a replica that was cut off.
+- [B51](bugs/b51-balancer-removed.md): behind a load balancer, the client stayed on a removed replica.
+- [B52](bugs/b52-slow-dial.md): with a name server or a name's first address down, the client and the relay never connected.
+- [B53](bugs/b53-config-context.md): the end of `Config.Context` closed the client.
+- [B54](bugs/b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
+- [B55](bugs/b55-receipts.md): Through a relay, waits and watches died with their token.
+- [B56](bugs/b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
+- [B57](bugs/b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
+- [B58](bugs/b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
+- [B59](bugs/b59-idle-watchers.md): idle watchers slowed every write.
+- [B60](bugs/b60-relay-windows.md): One client held a relay's window.
+- [B61](bugs/b61-member-floods.md): requests for changes of members starved other writes.
+- [B62](bugs/b62-outsiders-keep-others-out.md): outsiders kept out new TLS clients, and blinded the operator.
+- [B63](bugs/b63-read-only-txn.md): read-only transactions that timed out held other clients' writes.
+- [B64](bugs/b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
+- [B65](bugs/b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
+- [B66](bugs/b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
+- [B67](bugs/b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads (partly open).
+- [B68](bugs/b68-moving-streams.md): A relay ended every stream of two watches that had to move.
+- [B69](bugs/b69-second-watch.md): Through a relay, a second watch ended the first.
+- [B70](bugs/b70-fan-out.md): one large write ended half of the watches on its key.
+- [B71](bugs/b71-room-for-watches.md): A full connection ended watches for good.
+- [B72](bugs/b72-relay-cut-off.md): A relay on the minority's side kept etcd's Go clients.
+- [B73](bugs/b73-client-get-stream.md): `GetStream` of a large range failed with `client.New`.
+- [B73](bugs/b73-range-stream.md): RangeStream took quadratic time beside any write.
+- [B74](bugs/b74-present-read-compacted.md): a long read of the present failed as compacted.
+- [B75](bugs/b75-import-after-bump.md): a snapshot of an etcd that was once bumped could not be imported.
+- [B76](bugs/b76-middling-delete.md): deletes of middling size were refused.
+- [B77](bugs/b77-no-discovery.md): a client that started during an election never found the other members.
+- [B78](bugs/b78-history-error.md): `errors.Is` could not match a watch's `ErrHistoryChanged`.
+- [B79](bugs/b79-grpc-over-http1.md): a TLS client that offered both protocols got 501 for gRPC.
+- [B80](bugs/b80-false-is-refused.md): `auto-tls: False` stopped the program.
+- [B81](bugs/b81-deaf-member.md): a member that could call but not be called failed all its clients.
+- [B82](bugs/b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
+- [B83](bugs/b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back (a limit of capacity).
+- [B84](bugs/b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s.
+- [B85](bugs/b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
+- [B86](bugs/b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.
+- [B86](bugs/b86-chosen-seeds.md): `TestNoisyVMs` passed by its seed, and some checks were eased.
+- [B87](bugs/b87-documents.md): the documents contradicted each other.
+- [B88](bugs/b88-starved-garbage.md): a follower that was short of CPU grew without limit.
+- [B89](bugs/b89-long-write.md): on modest links, one large put set off a chain of elections.
+- [B90](bugs/b90-far-dial.md): a member with a round trip over 500 ms could never connect.
+- [B91](bugs/b91-logins-during-a-start.md): logins hung at a replica that was reading its folder.
+- [B92](bugs/b92-outdated-logins.md): a removed member judged logins by its frozen users.
+- [B93](bugs/b93-stranded-by-accept-risk.md): `accept-risk` strands clients that had followed replaced members.
+- [B94](bugs/b94-lease-behind-writes.md): a client's own uploads made its lease expire.
+- [B95](bugs/b95-lock-ghosts.md): a waiting Lock was bounced as not applied, and left its key in the line.
+- [B96](bugs/b96-stale-cost.md): a healthy replica kept a "cpu" verdict on a quiet cluster.
+- [B97](bugs/b97-hedge-narrow-link.md): on a narrow link, the client's hedges failed its large calls.
+- [B98](bugs/b98-relay-pause.md): A relay's own pause ended all its watches.
+- [B99](bugs/b99-resumed-watches.md): Moving a watch ended it as compacted, or stopped its notices.
+- [B100](bugs/b100-range-stream-bounced.md): a follower's short pause failed GetStream.
+- [B101](bugs/b101-password-checksum.md): a named request put a checksum of its password in the log.
+- [B102](bugs/b102-removal-gives-up-tls.md): `member remove` sent root's token in the clear.
+- [B103](bugs/b103-bad-sector.md): one unreadable page made a replica exit at every start.
+- [B104](bugs/b104-upgrade-changes-lease-ids.md): an upgrade could drop the leased keys in the log.
+- [B105](bugs/b105-peer-urls.md): only a member's first peer URL was dialled.
+- [B106](bugs/b106-dead-accusers.md): a dead replica's accusations kept a link from its detour.
+- [B107](bugs/b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
+- [B108](bugs/b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
+- [B109](bugs/b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.
+- [B110](bugs/b110-accept-risk-after-crash.md): after a crash, accept-risk went by the users from just before it.
+- [B111](bugs/b111-learner-blocks-accept-risk.md): a learner with newer users blocked `accept-risk`.
+- [B112](bugs/b112-login-without-reason.md): with passwords, a replica out of service gave etcd's clients no reason.
+- [B113](bugs/b113-puts-stay-refused.md): puts stayed refused after full disks had room again.
+- [B114](bugs/b114-far-leader-of-two.md): the leader of two could not be removed if the other was distant.
+- [B115](bugs/b115-grpc-stranger.md): the native client's gRPC calls reached a stranger.
+- [B116](bugs/b116-kept-old-folder.md): a kept folder from an earlier version blocked a restored majority.
+- [B117](bugs/b117-removed-host-forges.md): with peer TLS, a removed member's machine could rewrite the roster.
+- [B118](bugs/b118-upgrade-lost-disk.md): a member that lost its disk at the upgrade was never let back.
+- [B119](bugs/b119-watch-stays-cut-off.md): a watch that was ahead of a cut-off replica stayed there.
+- [B120](bugs/b120-far-failover.md): distant survivors kept splitting the vote.
+- [B121](bugs/b121-result-window.md): Compare-and-swaps through a relay collapsed.
+- [B122](bugs/b122-small-stream-compacted.md): a compaction failed a small `GetStream` with `client.New`.
+- [B123](bugs/b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
+- [B124](bugs/b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
+- [B125](bugs/b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
+- [B126](bugs/b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries (open).
+- [B127](bugs/b127-damaged-file-kept.md): a damaged file kept a small disk full.
+- [B128](bugs/b128-receipts-lapse.md): A receipt let an expired token read for ever.
+- [B129](bugs/b129-beyond-the-budget.md): four fixes let a replica hold memory that its budget does not set aside.
+- [B130](bugs/b130-refused-watch-hides.md): A refused watch hid at a replica that was cut off.
+- [B131](bugs/b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
+- [B132](bugs/b132-future-notice.md): A relay announced a revision that did not exist.
+- [B133](bugs/b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
+- [B140](bugs/b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line (partly open).
+- [B141](bugs/b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
+- [B142](bugs/b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
+- [B143](bugs/b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.
+- [B144](bugs/b144-removed-gives-void-token.md): a removed member gave a void token for the right password.
+- [B145](bugs/b145-watch-in-step.md): with a password and two endpoints, a watch kept going to the removed one.
+- [B146](bugs/b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
+- [B147](bugs/b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
+- [B148](bugs/b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, timed out.
+- [B149](bugs/b149-second-leader-kept.md): under large writes, the second sick leader was sometimes kept for over 5 s.
+- [B150](bugs/b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
+- [B151](bugs/b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
+- [B152](bugs/b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
+- [B153](bugs/b153-crowded-renewal.md): one client's large writes made another's lease expire.
+- [B154](bugs/b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL.
+- [B155](bugs/b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes.
+- [B156](bugs/b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
+- [B157](bugs/b157-remove-detour.md): removing the member that carried a detour cost the quorum.
+- [B158](bugs/b158-endless-copy-with-leases.md): with many leases, a restarted follower still copied the state again and again.
+- [B159](bugs/b159-crowd-bounced.md): a healthy replica bounced pairs of calls until they failed.
+- [B160](bugs/b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
+- [B161](bugs/b161-withdrawal-refused.md): a Lock's withdrawal that was refused for overload was not made again.
+- [B165](bugs/b165-denied-by-old-users.md): a replica with old users denied calls that the cluster would allow.
+- [B166](bugs/b166-receipts-too-wide.md): a receipt let an expired token begin new reads.
+- [B170](bugs/b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
+- [B171](bugs/b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
+- [B172](bugs/b172-overdraft-without-limit.md): unread responses of writes took memory without limit.
+- [B173](bugs/b173-slow-reader-stops-costly-writes.md): one slow reader made others' writes with large results time out.
+- [B174](bugs/b174-steady-watcher-reset.md): a watcher that read steadily was reset as unread.
+- [B185](bugs/b185-expiry-refuses-writes.md): when tokens expired, writes were refused as "too many requests".
+- [B186](bugs/b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
+- [B187](bugs/b187-import-over-budget.md): imported history was far over the memory budget, and was trimmed very slowly.
+- [B188](bugs/b188-backup-folder-stops-replica.md): a backup folder that could not be written kept a replica from restarting.
+- [B189](bugs/b189-current-flags-refused.md): a member refused its own folder if its flags named only newer members.
+- [B190](bugs/b190-replace-namesake.md): `member replace a a` in a cluster of one waited for good.
+- [B191](bugs/b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.
+- [B192](bugs/b192-woken-door.md): new writes at a replica that woke from a long pause were "too old to be retried".
+- [B193](bugs/b193-renewals-end-at-relay.md): through a relay, a lease was lost when its holder's token expired.
+- [B194](bugs/b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
+- [B195](bugs/b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
+- [B199](bugs/b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
+- [B200](bugs/b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
+- [B201](bugs/b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
+- [B202](bugs/b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
+- [B203](bugs/b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
+- [B204](bugs/b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
+- [B205](bugs/b205-forgotten-leader.md): a forgotten leader undid a second restore.
+- [B206](bugs/b206-kept-folder-trusted.md): with `--trust-disk`, a kept folder still blocked a restored majority.
+- [B207](bugs/b207-skip-race.md): skipping the winner of a race gave its key to the loser.
+- [B208](bugs/b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
+- [B209](bugs/b209-lease-memory.md): leases took more memory than the budget counted.
+- [B210](bugs/b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
+- [B211](bugs/b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused.
+- [B212](bugs/b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
+- [B213](bugs/b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out.
+- [B214](bugs/b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
+- [B215](bugs/b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
+- [B216](bugs/b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.
+- [B217](bugs/b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
+- [B218](bugs/b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
+- [B219](bugs/b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
+- [B220](bugs/b220-middling-results-crawl.md): a burst of writes that return middling values crawled, and timed out.
+- [B221](bugs/b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
+- [B222](bugs/b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
+- [B223](bugs/b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
+- [B224](bugs/b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed (partly open).
+- [B225](bugs/b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
+- [B226](bugs/b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
+- [B227](bugs/b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
+- [B228](bugs/b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
+- [B229](bugs/b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
+- [B230](bugs/b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (partly open).
+- [B231](bugs/b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
+- [B232](bugs/b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
+- [B233](bugs/b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time (partly open).
+- [B234](bugs/b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
+- [B235](bugs/b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
+- [B236](bugs/b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
+- [B237](bugs/b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
+- [B238](bugs/b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
+- [B239](bugs/b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
+- [B240](bugs/b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
+- [B241](bugs/b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes (partly open).
+- [B242](bugs/b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
+- [B243](bugs/b243-empty-token.md): a call with an empty token ran with its certificate's rights.
+- [B244](bugs/b244-offer-two-holders.md): a fix let two clients hold one lock, and was undone.
+- [B245](bugs/b245-bump-spares-watch.md): a fix let a watch outlive a restore, and was undone.
+- [B246](bugs/b246-tick-storm.md): sparing leases under saturation kept the replicas saturated.
+- [B247](bugs/b247-slow-beside-short.md): a slow disk beside a short one had puts refused and the history dropped.
+- [B248](bugs/b248-mapped-file-fault.md): a replica whose btrfs disk filled just after a restart crashed with SIGBUS.
+- [B249](bugs/b249-token-loses-result.md): a token that expired between two copies of a write lost its large result.
+- [B250](bugs/b250-mutex-adopts-key.md): a failed Lock call can release a lock that a Mutex has taken with the same lease.
+- [B300](bugs/b300-observe-skips.md): Observe left out values across a copy of the state.
+- [B251](bugs/b251-refused-twice.md): a watch whose stream was refused twice ended with EOF.
+- [B252](bugs/b252-endless-copy-after-risk.md): after `accept-risk`, a copy of the state could go on for ever.
+- [B253](bugs/b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
+- [B254](bugs/b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions.
+- [B303](bugs/b303-stranger-accepts-risk.md): a stranger accepts the risk where the users are lost.
+- [B360](bugs/b360-proclaim-strands-key.md): a refused Proclaim kept a Campaign from withdrawing.
+- [B361](bugs/b361-withdrawable-unhashed.md): the state's hash left out the withdrawable keys.
+- [B362](bugs/b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
+- [B370](bugs/b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
+- [B371, B372](bugs/b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
+- [B380](bugs/b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
+- [B381](bugs/b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
+- [B430](bugs/b430-laggard-holds-expiry.md): after one slow commit, a renewal at a laggard held back every expiry.
+- [B431](bugs/b431-noisy-vms.md): `TestNoisyVMs` blamed a fault for a stop of all machines.
+- [B432](bugs/b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
+- [B433](bugs/b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
+- [B510](bugs/b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
+- [B434](bugs/b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
+- [B435](bugs/b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
+- [B436](bugs/b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
+- [B438](bugs/b438-client-misses-only-member.md): a simulated client never asked the only member.
+- [B630](bugs/b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
+- [B640](bugs/b640-wandering-queue.md): a leader whose link was only just wide enough kept its place.
 - [B631](machines-in-zones.md#why-commands-failed): on a small and busy disk, a base ran out of room and stopped the log.
 - [B632](machines-in-zones.md#again-after-those-two-were-mended): on small disks, a short fault cost a copy of the whole state.
-- [B633](b633-rejoins-pile-up.md): a leader whose state loop had stalled logged rejoin entries without limit.
-- [B770](b770-wait-outlives-the-stall.md): the wait between those entries outlived the stall.
-- [B771](b771-a-path-reached-by-luck.md): the simulator ended a process during a deletion only by luck.
-- [B772](b772-hasty-attempts-counted.md): the lab counted its own hang-ups as failed commands.
-- [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
-- [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
-- [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
-- [B551](b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
-- [B552](b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
-- [B590](b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
-- [B591](b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.
-- [B553](b553-bursts-outrun-backup.md): a backup or a whole checkpoint could not outrun writes that came in bursts.
-- [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
-- [B620](b620-strangers-share-fills.md): a relay held only 1,642 watch streams with tokens from elsewhere, and then refused logins too.
-- [B680](b680-stop-fails-calls.md): a graceful stop failed the writes of busy clients.
-- [B681](b681-posing-as-a-relay.md): any user could pose as a relay.
-- [B682](b682-repeated-renewals.md): late answers multiplied a fleet's renewals.
-- [B683](b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
-- [B740](b740-canary-claims-an-empty-folder.md): a canary that could not join claimed an empty folder.
-- [B741](b741-race-on-a-dropped-link.md): a relay raced with itself as it dropped a link.
-- [B720](b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
-- [B721](b721-held-renewal-too-late.md): a held repetition let a short lease expire.
-- [B722](b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.
-- [B730](b730-shed-history-spreads.md): shed history spread to another replica, which diverged.
-- [B750](b750-behind-its-own-write.md): a client of a lagging replica could be shown a time before its own write.
-- [B751](b751-paced-for-other-work.md): a process that was busy with other work had its calls paced.
-- [B780](b780-guesses-outlive-their-sender.md): wrong passwords stalled logins after their sender had left.
-- [B781](b781-turns-delay-batches.md): each costly write's turn put off the next batch and round of reads.
-- [B621](b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
-- [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
-- [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
+- [B633](bugs/b633-rejoins-pile-up.md): a leader whose state loop had stalled logged rejoin entries without limit.
+- [B770](bugs/b770-wait-outlives-the-stall.md): the wait between those entries outlived the stall.
+- [B771](bugs/b771-a-path-reached-by-luck.md): the simulator ended a process during a deletion only by luck.
+- [B772](bugs/b772-hasty-attempts-counted.md): the lab counted its own hang-ups as failed commands.
+- [B560](bugs/b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
+- [B561](bugs/b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
+- [B550](bugs/b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
+- [B551](bugs/b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
+- [B552](bugs/b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
+- [B590](bugs/b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
+- [B591](bugs/b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.
+- [B553](bugs/b553-bursts-outrun-backup.md): a backup or a whole checkpoint could not outrun writes that came in bursts.
+- [B490](bugs/b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
+- [B620](bugs/b620-strangers-share-fills.md): a relay held only 1,642 watch streams with tokens from elsewhere, and then refused logins too.
+- [B680](bugs/b680-stop-fails-calls.md): a graceful stop failed the writes of busy clients.
+- [B681](bugs/b681-posing-as-a-relay.md): any user could pose as a relay.
+- [B682](bugs/b682-repeated-renewals.md): late answers multiplied a fleet's renewals.
+- [B683](bugs/b683-logins-repeat-bcrypt.md): a relay's stop made replicas check every password again.
+- [B740](bugs/b740-canary-claims-an-empty-folder.md): a canary that could not join claimed an empty folder.
+- [B741](bugs/b741-race-on-a-dropped-link.md): a relay raced with itself as it dropped a link.
+- [B720](bugs/b720-wanted-lease-filed-twice.md): reprieving a wanted lease ended a live one.
+- [B721](bugs/b721-held-renewal-too-late.md): a held repetition let a short lease expire.
+- [B722](bugs/b722-export-of-negative-leases.md): exporting leases with negative IDs took quadratic time.
+- [B730](bugs/b730-shed-history-spreads.md): shed history spread to another replica, which diverged.
+- [B750](bugs/b750-behind-its-own-write.md): a client of a lagging replica could be shown a time before its own write.
+- [B751](bugs/b751-paced-for-other-work.md): a process that was busy with other work had its calls paced.
+- [B780](bugs/b780-guesses-outlive-their-sender.md): wrong passwords stalled logins after their sender had left.
+- [B781](bugs/b781-turns-delay-batches.md): each costly write's turn put off the next batch and round of reads.
+- [B621](bugs/b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
+- [B600](bugs/b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
+- [B450](bugs/b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
-- [B440](b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
-- [B441](b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
-- [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
-- [B415](b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
-- [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
-- [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
-- [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
-- [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired.
-- [B258](b258-blip-ends-session.md): a one-way fault of 2 s ended a session that required a leader.
-- [B259](b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired.
-- [B260](b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
-- [B261](b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
-- [B262](b262-no-inodes.md): a replica with no inodes left was called healthy.
-- [B263](b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups (partly open).
-- [B264](b264-long-lines.md): a long line of waiters was refused, and kept its holder from unlocking (partly open).
-- [B265](b265-going-back-strands-relays.md): the documents did not say that going back to `db2dd87` strands running relays.
-- [B266](b266-learner-readyz.md): the documents had an upgrade wait for a learner's `/readyz`, which never passes.
-- [B267](b267-risk-beside-starting-member.md): `accept-risk` went on without a member that was still reading its folder.
-- [B268](b268-skip-spares-watch.md): a relay spared a watch across a skip that used its revision again.
-- [B269](b269-hung-follower-freezes.md): a follower whose disk was hung or full stopped applying, and its clients lost their leases.
-- [B270](b270-copy-ends-watches.md): a replica that had to catch up ended the watches and waits of clients that do not resume them.
-- [B271](b271-side-link-stuck.md): behind a load balancer, a relay kept sending range reads to a removed member.
-- [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
-- [B273](b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
-- [B274](b274-inherited-list-admits.md): a list that left the file stopped revoking what the CA's earlier key had issued.
-- [B275](b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB (partly open).
-- [B276](b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
-- [B277](b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
-- [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
-- [B279](b279-regardless-reuses-revisions.md): a skip with `:regardless` gave out revisions again, and watchers missed those writes.
-- [B280](b280-stalled-fetch.md): after a brief loss of its network, a follower's catch-up stalled for 10 s.
-- [B281](b281-advertised-http.md): a client with TLS followed members to URLs without it.
-- [B282](b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.
-- [B283](b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.
-- [B284](b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
-- [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
+- [B440](bugs/b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
+- [B441](bugs/b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
+- [B425](bugs/b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
+- [B415](bugs/b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
+- [B330](bugs/b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
+- [B255](bugs/b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
+- [B256](bugs/b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
+- [B257](bugs/b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired.
+- [B258](bugs/b258-blip-ends-session.md): a one-way fault of 2 s ended a session that required a leader.
+- [B259](bugs/b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired.
+- [B260](bugs/b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
+- [B261](bugs/b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
+- [B262](bugs/b262-no-inodes.md): a replica with no inodes left was called healthy.
+- [B263](bugs/b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups (partly open).
+- [B264](bugs/b264-long-lines.md): a long line of waiters was refused, and kept its holder from unlocking (partly open).
+- [B265](bugs/b265-going-back-strands-relays.md): the documents did not say that going back to `db2dd87` strands running relays.
+- [B266](bugs/b266-learner-readyz.md): the documents had an upgrade wait for a learner's `/readyz`, which never passes.
+- [B267](bugs/b267-risk-beside-starting-member.md): `accept-risk` went on without a member that was still reading its folder.
+- [B268](bugs/b268-skip-spares-watch.md): a relay spared a watch across a skip that used its revision again.
+- [B269](bugs/b269-hung-follower-freezes.md): a follower whose disk was hung or full stopped applying, and its clients lost their leases.
+- [B270](bugs/b270-copy-ends-watches.md): a replica that had to catch up ended the watches and waits of clients that do not resume them.
+- [B271](bugs/b271-side-link-stuck.md): behind a load balancer, a relay kept sending range reads to a removed member.
+- [B272](bugs/b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
+- [B273](bugs/b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
+- [B274](bugs/b274-inherited-list-admits.md): a list that left the file stopped revoking what the CA's earlier key had issued.
+- [B275](bugs/b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB (partly open).
+- [B276](bugs/b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
+- [B277](bugs/b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
+- [B278](bugs/b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
+- [B279](bugs/b279-regardless-reuses-revisions.md): a skip with `:regardless` gave out revisions again, and watchers missed those writes.
+- [B280](bugs/b280-stalled-fetch.md): after a brief loss of its network, a follower's catch-up stalled for 10 s.
+- [B281](bugs/b281-advertised-http.md): a client with TLS followed members to URLs without it.
+- [B282](bugs/b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.
+- [B283](bugs/b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.
+- [B284](bugs/b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
+- [B285](bugs/b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
 - [Tokens in use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
 - [Relay health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
-- [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired.
-- [B287](b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
-- [B288](b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.
-- [B289](b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.
-- [B290](b290-renewal-with-other-name.md): a renewed certificate that peers would refuse was loaded without a word.
-- [B291](b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
-- [B292](b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
-- [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
+- [B286](bugs/b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired.
+- [B287](bugs/b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
+- [B288](bugs/b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.
+- [B289](bugs/b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.
+- [B290](bugs/b290-renewal-with-other-name.md): a renewed certificate that peers would refuse was loaded without a word.
+- [B291](bugs/b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
+- [B292](bugs/b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
+- [B293](bugs/b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
 - [Offline salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 - [Discarded checkpoints](discard-excused-damage.md): the simulator excused too much damage.
-- [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
-- [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait.
-- [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
-- [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
-- [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again.
-- [B299, B302, B320 to B322](b299-old-founder.md): a founder with a disk from before the growth overwrote the majority, and `status` saw nothing wrong.
-- [B301](b301-keys-only-lease.md): a keys-only range gave every key lease 0.
-- [B308](b308-initial-settings.md): a member refused its own folder when its initial settings changed.
-- [B304](b304-readmit-only-what-ended.md): an expired token opened a new watch after a brief cut.
-- [B305](b305-tokens-die-with-history.md): a restore revived a deleted user's token.
-- [B306](b306-lists-load-apart.md): a revoked certificate connected while the replica's own failed to reload.
-- [B309](b309-large-reads.md): a response over a sixteenth of the budget was refused for good.
-- [B310](b310-real-memory-limit.md): the default budget missed the real limit.
-- [B311](b311-full-but-green.md): a full store showed 17% used.
-- [B313](b313-proxy-deadlock.md): puts of 64 KB stalled behind HAProxy.
-- [B315](b315-raised-limits.md): raised limits on requests stopped the program.
-- [B318](b318-contradictory-evidence.md): a verdict's evidence contradicted it.
+- [B294](bugs/b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
+- [B295](bugs/b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait.
+- [B296](bugs/b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
+- [B297](bugs/b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
+- [B298](bugs/b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again.
+- [B299, B302, B320 to B322](bugs/b299-old-founder.md): a founder with a disk from before the growth overwrote the majority, and `status` saw nothing wrong.
+- [B301](bugs/b301-keys-only-lease.md): a keys-only range gave every key lease 0.
+- [B308](bugs/b308-initial-settings.md): a member refused its own folder when its initial settings changed.
+- [B304](bugs/b304-readmit-only-what-ended.md): an expired token opened a new watch after a brief cut.
+- [B305](bugs/b305-tokens-die-with-history.md): a restore revived a deleted user's token.
+- [B306](bugs/b306-lists-load-apart.md): a revoked certificate connected while the replica's own failed to reload.
+- [B309](bugs/b309-large-reads.md): a response over a sixteenth of the budget was refused for good.
+- [B310](bugs/b310-real-memory-limit.md): the default budget missed the real limit.
+- [B311](bugs/b311-full-but-green.md): a full store showed 17% used.
+- [B313](bugs/b313-proxy-deadlock.md): puts of 64 KB stalled behind HAProxy.
+- [B315](bugs/b315-raised-limits.md): raised limits on requests stopped the program.
+- [B318](bugs/b318-contradictory-evidence.md): a verdict's evidence contradicted it.
 - [JWTs](jwt.md): who checks what, and why the log holds a claim.
-- [B312, B316, B317](b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
-- [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
-- [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
-- [B500](b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.
+- [B312, B316, B317](bugs/b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
+- [B314](bugs/b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
+- [B319](bugs/b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
+- [B500](bugs/b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.
 - [Forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
-- [B530](b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
+- [B530](bugs/b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
 - [Lists and mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
-- [B700](b700-writes-at-a-slow-replica.md): writes timed out at a replica that had become slow.
+- [B700](bugs/b700-writes-at-a-slow-replica.md): writes timed out at a replica that had become slow.
 - [Width](width.md): every kind of call beside etcd, and JSON without decoding.
 - [Idle and width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
-- [B437](b437-slow-donor.md): a copy never ended if a piece was slow to make.
+- [B437](bugs/b437-slow-donor.md): a copy never ended if a piece was slow to make.

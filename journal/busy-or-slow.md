@@ -19,7 +19,7 @@ once for a silence of 35 ms, three times for syncs of 38 to 208 ms, and once as 
 
 Its p99 was 183 ms, though. In the later seconds the replicas applied 193,000 to 203,000 commands of 180,000 offered. Those are probably hedged copies, which the leader does not drop from a batch that has been spread.
 
-**[B433](b433-clock-behind-state-loop.md)'s hold was reviewed, and kept.** It needs a single step of over 100 ms, which a backlog does not produce. A leader that stalls for so long is normally replaced first.
+**[B433](bugs/b433-clock-behind-state-loop.md)'s hold was reviewed, and kept.** It needs a single step of over 100 ms, which a backlog does not produce. A leader that stalls for so long is normally replaced first.
 
 ## B511: slow replicas counted as saturation
 

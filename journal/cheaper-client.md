@@ -26,7 +26,7 @@ A fixed 4 ms is cheaper, but would make a read of 0.5 ms nine times as long. Wit
 **When to pace.** We wanted no delay in a process that has cores to spare. Yielding before a write, as gRPC does, gathers only calls that are already runnable, and so none here; it was not built.
 So each client reads the process's CPU time, at most ten times a second, and paces from 70% of its processors down to 50%. The experiments had 60% and 35%, and the final code has not been timed on the quiet machine.
 
-**Cost.** A few callers in a closed loop, in a process that is busy for other reasons, lost up to half their rate until [B751](b751-paced-for-other-work.md). A lone caller never waits, and sixteen leave at once.
+**Cost.** A few callers in a closed loop, in a process that is busy for other reasons, lost up to half their rate until [B751](bugs/b751-paced-for-other-work.md). A lone caller never waits, and sixteen leave at once.
 A process that is kept from its cores by others does not look busy. It still gathers behind an overdue answer.
 
 ## In an overload

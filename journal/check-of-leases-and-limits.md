@@ -14,8 +14,8 @@ A watch recorded each lease's end. A run had 33,000 to 79,000 answers. The first
 | A renewed lease lasts, and an abandoned one ends | Round trips of 0.8 s; constant moves of the leader, with and without delay; a leader paused for 1.5 s again and again. Some had users or JWTs. | None lost. The latest ended 1.2 to 6.9 s after its TTL. |
 | The same | A cut-off leader, a wiped replica, and restarts of the leader, the relay and all | Only leases of 3 s were lost, whose one endpoint was cut off for 4 s. |
 | An outage prolongs leases | A majority paused or killed, or the network down, for 8 to 12 s | After a kill or a loss of all packets, etcd's client loses leases of 3 and 5 s as it reconnects. It loses such leases with `e153f93` too. |
-| The same | After slow commits | **[B380](b380-outage-after-slow-commit.md)**, fixed |
-| Stalls that recur count | All links frozen for 0.9 s in 2 | **[B381](b381-stall-then-new-leader.md)**, since fixed |
+| The same | After slow commits | **[B380](bugs/b380-outage-after-slow-commit.md)**, fixed |
+| Stalls that recur count | All links frozen for 0.9 s in 2 | **[B381](bugs/b381-stall-then-new-leader.md)**, since fixed |
 | Permissions hold in sets | 2,000 leases at once: the user's own with 1 or 60 keys, another's, and absent ones | No wrong answer, and the other user's expired. Many calls of etcd's client time out at the relay, as with `e153f93`. |
 | Mass expiry | 150,000 leases, with a follower wiped meanwhile | 200 bystanders kept theirs, and the hashes agreed. |
 
@@ -50,7 +50,7 @@ Real replicas ran for 70 s for each check in the first three rows, with two writ
 | No lease ends before an answered TTL | All peers' packets dropped for 0.5 to 1.3 s, a second apart, with three and five replicas | None of 226 was early, over 23 terms. The latest was seen gone 7.6 s after its TTL. |
 | The same | Pauses of one or two, each followed by a cut | None of 112, over 16 terms. The latest: 4.3 s. |
 | One client cannot hold back expiry for long | 120 JSON streams that flood renewals and read nothing, with puts of 500 KB | All 97 ended, the latest 5.5 s after its TTL. The term rose by 7, on a crowded machine. |
-| `TimeToLive` is true | A leader is paused amid slow syncs, answers, and dies | **[B425](b425-successor-counts-more.md)**, fixed |
+| `TimeToLive` is true | A leader is paused amid slow syncs, answers, and dies | **[B425](bugs/b425-successor-counts-more.md)**, fixed |
 
 | Test | Finding |
 |---|---|

@@ -9,12 +9,12 @@ every third round. Each answer was checked against what had been acknowledged be
 | Promise | Check | Result |
 |---|---|---|
 | 1, 2, 5: no lost write, stale read or reused revision | 312 rounds before the fixes and 273 after, with 52,448 acknowledged writes and 46,484 reads | Held |
-| A majority with current records goes on | The 225 and 193 of those rounds that left one | One wait before, and none after: [B371, and B372 which is open](b371-donor-refutes-claims.md) |
+| A majority with current records goes on | The 225 and 193 of those rounds that left one | One wait before, and none after: [B371, and B372 which is open](bugs/b371-donor-refutes-claims.md) |
 | Records that were left behind do not vouch for each other | Two of three return to old disks and their records | They waited, and lost nothing |
 | Former voters do not resume | A removed member, and one that is back at its old disk and record, are cut off together | They waited |
 | An intact majority is never overwritten | One old disk of three or five, and three of seven; shorter and longer forks; a fork that changes its members; the majority killed, or one emptied, as the sides meet | Held |
 | `status` reports two histories | The same, before and after they meet | Held |
-| A fork stops, and stays stopped | The same, and with the growth made by `e153f93` | Not after an upgrade: [B370](b370-upgraded-roster.md) |
+| A fork stops, and stays stopped | The same, and with the growth made by `e153f93` | Not after an upgrade: [B370](bugs/b370-upgraded-roster.md) |
 | Ordinary operation is not taken for a fork | 36 restarts of a sole, a shrunken and a grown cluster, and then two more members; three restores of one file under one token beside the old records | Held |
 | `accept-risk` needs the folder and consent, and leaves one history | Two old folders beside their records, with no `--data-dir`; as another user, without consent, and with the wrong folder; then restarts, and the third member's return with its record | Only the owner got through. The two resumed, and the third neither served nor made a majority |
 | A salvage keeps every acknowledged write, or refuses | A lagging folder and one killed under load; a folder alone, twice, with its own copy, empty, in use, or from a fork | 947 writes kept their revisions, and the rest were refused |

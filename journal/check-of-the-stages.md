@@ -12,8 +12,8 @@ A soak is 90 s of recorded load and random faults, whose every answer is replaye
 | Abandoned leases end | The same soaks | **Two failed**: see below |
 | Exactly once, with long rings | Three clients of 1,500 callers each, 1.3 million puts, and ten each of pauses, kills and emptied folders | Every version and last revision was exact on each replica |
 | Shares of memory and time | 18 kinds of abusive client | Held |
-| A stuck stage is noticed | One state loop of three blocked for 25 s, as leader and as follower | Convicted and replaced, but `/livez` passed: [B415](b415-stuck-state-loop-looks-alive.md), fixed |
-| [Only ended streams are taken back](b304-readmit-only-what-ended.md) | etcd's client with an expired token, three cuts of 4 s, and then a new password | The watch and renewals outlived each cut. A second stream and a reopened one were refused. The new password ended the watch. |
+| A stuck stage is noticed | One state loop of three blocked for 25 s, as leader and as follower | Convicted and replaced, but `/livez` passed: [B415](bugs/b415-stuck-state-loop-looks-alive.md), fixed |
+| [Only ended streams are taken back](bugs/b304-readmit-only-what-ended.md) | etcd's client with an expired token, three cuts of 4 s, and then a new password | The watch and renewals outlived each cut. A second stream and a reopened one were refused. The new password ended the watch. |
 
 ## B416: two leases ended late
 
@@ -26,7 +26,7 @@ Both are within the 5 s by which [expiry may lag](../docs/guarantees.md#6-leases
 Four shorter runs that logged it did not fail. They showed lags of 3.9 s from renewals waiting at one follower, and of 5 s after a long tick. The first guess, the relays' waits, was in none of the lines sampled.
 The next guess: after one slow commit, `renewalWait` takes a follower that is eight such commits behind for one that keeps up. There is no test, since it cannot be reproduced at will.
 
-That guess is [B430](b430-laggard-holds-expiry.md). With it fixed, both seeds and a new one were clean in that set-up, in 386,000 requests. A soak does not repeat exactly, so the cause is likely and not proved.
+That guess is [B430](bugs/b430-laggard-holds-expiry.md). With it fixed, both seeds and a new one were clean in that set-up, in 386,000 requests. A soak does not repeat exactly, so the cause is likely and not proved.
 
 ## Left as it is
 

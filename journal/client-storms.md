@@ -56,7 +56,7 @@ The careful back-off waits for both copies' answers. Otherwise a frozen leader w
 
 ## B572: a replica that had been left caused a bypass
 
-A renewal that was 200 ms late pinged every connection, and any that did not reply could open a [bypass](b49-lease-behind-read.md): two more dials, outside every budget.
+A renewal that was 200 ms late pinged every connection, and any that did not reply could open a [bypass](bugs/b49-lease-behind-read.md): two more dials, outside every budget.
 Now only the best connections that owe answers count. `client.TestASlowReplicaCausesNoBypass` fails without the fix.
 
 ## On real replicas

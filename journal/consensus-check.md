@@ -16,9 +16,9 @@ The recorder is not part of the project.
 | 2, with large batches in parts | The lab, with TLS, values of 60 kB, links of 8 Mbit/s, a kill, a wipe and a rollback. Each command came 3.7 times. | No violation in 1,746 writes; one key of 67 was undecided. 25 calls failed, with up to four of five replicas faulty. |
 | Malformed input | The fuzzers of entries, connections and peers' messages, for 12 to 15 s each. The last barely got past its corpus. | Nothing. |
 | 2, 7, across both switches, and no loop | A build whose replicas all begin or stop forwarding every 370 ms. Three recorded runs under faults: 223,282 requests, 1,584 watches and 1,040 spells of forwarding. | Held. But all three **failed the check of Status**; see below. |
-| 5: an emptied replica answers nothing until it has caught up | Real processes, behind a narrow link. | **Broken**, and fixed: [B590](b590-borrowed-health.md). |
+| 5: an emptied replica answers nothing until it has caught up | Real processes, behind a narrow link. | **Broken**, and fixed: [B590](bugs/b590-borrowed-health.md). |
 | Hashes and health speak for one replica | The same. | **Broken**, and fixed: B590. |
-| 7: progress does not go back | Two hubs behind a switch. | **Broken**, and fixed: [B591](b591-progress-goes-back.md). |
+| 7: progress does not go back | Two hubs behind a switch. | **Broken**, and fixed: [B591](bugs/b591-progress-goes-back.md). |
 
 **Status.** Its revision was promised to be no older than any answer of that replica's. A forwarded answer is newer than the replica's state, and Status is how an operator sees that lag.
 At first the promise in docs/etcd.md was narrowed, which was the wrong way round. It is back (B439): Status's revision counts forwarded answers, and its applied index and `steadyhand status` show the lag.

@@ -20,7 +20,7 @@ The ranges overlap, so these runs show no cost.
 | | `d6eee1f` | 0 (0 to 1,450) | **never** | 1,350 (1,350 to 1,450) | 16,375, 18,042, 15,891 |
 | | `f4dd211` | 0 | 3,900 (2,050 to 4,050) | 1,300 (1,300 to 1,350) | 0, 0, 0 |
 
-The row of `d6eee1f` is why a replica with a crowd tries its clients beforehand again ([B126](b126-crowd-fails-calls.md)). `f4dd211` has that, and its three runs were made later, by themselves.
+The row of `d6eee1f` is why a replica with a crowd tries its clients beforehand again ([B126](bugs/b126-crowd-fails-calls.md)). `f4dd211` has that, and its three runs were made later, by themselves.
 
 ## Faults, with this module's client
 
@@ -63,7 +63,7 @@ With etcd's client through two relays, three runs there were clean, with no reco
 | `3955f04` | 4,100, 4,400, 4,250 | 65, 29, 23 |
 | `6f3b754` | 3,550, 2,650, 5,100 | 128, 3, 143 |
 | `1a2041d`, with two lines of logging | 3,650, 2,550, 5,000, 7,750, 5,550, 3,650 | 0, 65, 121, 1,724, 306, 433 |
-| `61b7333`, with the fix for [B216](b216-slow-goodbyes.md) | 4,350, 4,300, 2,550, 2,600, 2,650, 3,000 | 0, 1, 1, 0, 0, 0 |
+| `61b7333`, with the fix for [B216](bugs/b216-slow-goodbyes.md) | 4,350, 4,300, 2,550, 2,600, 2,650, 3,000 | 0, 1, 1, 0, 0, 0 |
 
 ## After the third set of fixes
 
@@ -88,7 +88,7 @@ One run each at `a276dbd`, all clean. That is before the fixes for B67 and B215 
 | | `a21ef85` | 3.56 (3.48 to 3.63) | 6.88 (6.54 to 7.11) | 10.11 | 3,046 |
 
 So the fixes take about 2% more processor time. With etcd's client at `a21ef85`, three runs through two relays failed no call, with no recovery over 50.
-Three made directly recovered from the CPU fault in 3,500, 2,750 and 3,050, and failed 92, 173 and 173 calls ([B230](b230-starved-replica-fails-calls.md)).
+Three made directly recovered from the CPU fault in 3,500, 2,750 and 3,050, and failed 92, 173 and 173 calls ([B230](bugs/b230-starved-replica-fails-calls.md)).
 
 ## After the fourth set of fixes
 

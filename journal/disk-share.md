@@ -50,6 +50,6 @@ On a quiet 32-core machine, with 1,000 clients, 60,000 commands a second, 2 GB a
 | Mixed, with two disks at 12 MB/s for 40 s | `b7bb64e` | 5.0 while healthy; 12.1 | 54 to 63 | 0 |
 
 **The writes still miss 25 ms.** p99 was 9 to 15 ms in nearly every second, then 31 in one, and 43 to 50 in the last three. The cause is not known. The one machine may have run out of memory, since it holds
-five disks and their caches. But a single replica also had 44 to 47 ms just before its first base ended, so look there first. [B760](b760-limit-sought-too-often.md) later found such waits.
+five disks and their caches. But a single replica also had 44 to 47 ms just before its first base ended, so look there first. [B760](bugs/b760-limit-sought-too-often.md) later found such waits.
 
 The run writes more than before because it is spent on the first base, which is behind, and so takes all that is spare. The throttled replicas were whole 9.6 s after their load ended, having first had to write a base.

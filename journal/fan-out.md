@@ -73,11 +73,11 @@ A gap now names the commands that were left out, and the follower cuts its copy 
 
 **The cost: a narrowed link is less plain.** In the last row the leader's link is cut to 400 Mbit/s. That was far below what it sent, and is now nearly enough, so its queue grows slowly. The test wants it
 replaced within 75 ms, and that took 278 to 314. Raising `narrowedShare` to 0.8 gave 89 ms, but made the leader's pause on noisy VMs miss on a second seed of eight. [A stricter rule](data/fan-out-narrowed-sooner.patch) gained nothing.
-Neither was kept. **So that limit is now missed** ([B435](b435-nearly-wide-enough.md)). A new case, spread and cut to 170 Mbit/s, took 80 ms, and was not kept.
+Neither was kept. **So that limit is now missed** ([B435](bugs/b435-nearly-wide-enough.md)). A new case, spread and cut to 170 Mbit/s, took 80 ms, and was not kept.
 Three other scenarios no longer filled any link, so they too are played both ways.
 
-[B86](b86-chosen-seeds.md)'s pause now passes on its eight seeds. One still missed by 4 ms until the scenarios scaled the size of a copied batch, as they do every limit in bytes.
-`TestNoisyVMs` has its scoring from before [B431](b431-noisy-vms.md) again.
+[B86](bugs/b86-chosen-seeds.md)'s pause now passes on its eight seeds. One still missed by 4 ms until the scenarios scaled the size of a copied batch, as they do every limit in bytes.
+`TestNoisyVMs` has its scoring from before [B431](bugs/b431-noisy-vms.md) again.
 
 ## On separate machines
 

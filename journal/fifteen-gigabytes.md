@@ -28,10 +28,10 @@ Of the large restart, 25.2 s went on the folder and the rest on catching up. Its
 
 | Change | By itself |
 |---|---|
-| [Donors read their log from disk](b158-endless-copy-with-leases.md#the-log-on-disk) | From loaded to serving: 0.9 s at 6 GB, with no copy. Before, on an overloaded machine at 1.5 GB and twice the rate, a checkpoint and a copy took 10 s. That is no clean comparison. |
+| [Donors read their log from disk](bugs/b158-endless-copy-with-leases.md#the-log-on-disk) | From loaded to serving: 0.9 s at 6 GB, with no copy. Before, on an overloaded machine at 1.5 GB and twice the rate, a checkpoint and a copy took 10 s. That is no clean comparison. |
 | Keys are sorted once, on all cores | `BenchmarkLoad`, in turn on a busy machine with eight threads: 1.98, 1.97, 1.71 s before; 1.58, 1.39, 1.29 after. Inserting keys that came in random order had been 60% of the building goroutine. The lab's come in order, which had hidden that. |
 | Chunks are parsed on spare cores, and eight prepare memory | 1.50, 1.16, 1.49 s: within the noise. Reading and building now each take about 0.6 s of one core for a GB. |
-| [Several chunks of a backup in a step](b553-bursts-outrun-backup.md) | In the simulator, a backup ends where it did not. |
+| [Several chunks of a backup in a step](bugs/b553-bursts-outrun-backup.md) | In the simulator, a backup ends where it did not. |
 | Pacing by the delay that a copy adds | Rebuilding 1.25 GB at 30,000 a second, once each: 16.3 s with the first version below, and 9.0 s with the second. |
 | A bulk load counts once in the size of a base | A copy of 2.3 GB was announced as 4.2; later, one of 7.6 as 8.5. The disk's room is planned by the same figure. |
 

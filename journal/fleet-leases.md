@@ -20,7 +20,7 @@ A profile of `BenchmarkFleetExpiry`, with a million leases, was nearly all cache
 It is still over a million a second.
 
 On three real replicas, 750,000 leases with a key each ran out within one second. In one run each, the last ended 4.2 s after its TTL before, and 3.3 s after. A bystander's slowest put took 180 and 25 ms.
-One of those seconds is every lease's allowance. The delay still grows with the crowd, so [B56](b56-leases-delay-expiry.md) stays open for larger ones.
+One of those seconds is every lease's allowance. The delay still grows with the crowd, so [B56](bugs/b56-leases-delay-expiry.md) stays open for larger ones.
 
 ## The relay
 

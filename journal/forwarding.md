@@ -1,7 +1,7 @@
 # A replica that is behind forwards
 
-**Problem.** A replica that could not serve had three remedies, and each left someone out. It shed its clients, which failed those with one endpoint ([B295](b295-brief-stall-fails-calls.md)).
-It paused watches, for a minute at most and only if they were not blocked ([B270](b270-copy-ends-watches.md)). And with a stuck state loop it did neither: reads waited without end, and a watch could not leave, since its parting notice had to come from that loop.
+**Problem.** A replica that could not serve had three remedies, and each left someone out. It shed its clients, which failed those with one endpoint ([B295](bugs/b295-brief-stall-fails-calls.md)).
+It paused watches, for a minute at most and only if they were not blocked ([B270](bugs/b270-copy-ends-watches.md)). And with a stuck state loop it did neither: reads waited without end, and a watch could not leave, since its parting notice had to come from that loop.
 
 **Design.** `node/forward` stands between the server of etcd's API and the replica, and runs a relay while the replica is behind. The options below were weighed by reasoning, and only the chosen ones were built.
 

@@ -19,7 +19,7 @@ The faults were kills, power cuts, pauses, partitions, loss, resets, CPU quotas,
 | 6. Leases | Soaks: 881 lasted, 393 abandoned ones ended; restarts with monotonic clocks days apart | Held |
 | Locks and elections | Soaks: 4,247 turns; the scripts of B11, B55 and B68 | Held |
 | 7. Watches | Soaks: 498,581 events, 28,259 notices. 4,393 watches on streams that reuse IDs, at replicas and relays, beside faults | Held |
-| 7. A stream unread for 10 s yields its memory | Three unread gRPC streams hold 18 MB each, at a budget of 1 GiB, and a reader at the same address is due as much | **Broken** ([B150](b150-unread-watch-keeps-room.md)) in 3 runs of 3: silent for 35 s or more, and served after 72 s in the run that waited. With the streams read, 0 of 1. With events of 1 MB no wait passed 20 s |
+| 7. A stream unread for 10 s yields its memory | Three unread gRPC streams hold 18 MB each, at a budget of 1 GiB, and a reader at the same address is due as much | **Broken** ([B150](bugs/b150-unread-watch-keeps-room.md)) in 3 runs of 3: silent for 35 s or more, and served after 72 s in the run that waited. With the streams read, 0 of 1. With events of 1 MB no wait passed 20 s |
 | 8. No remedy does harm | 18 clients, most with one endpoint, beside slow disks, pauses, loss and broken links: 56,662 calls; 72 quiet watches and 18 lock waiters outlive their tokens | Held |
 | 8. The same with stops and cut-offs | Three runs; calls may fail | Held without kills and resets (one run). With them, see the first alarm |
 | 9. No one client | The flood of membership requests (B61) | Held once; see the second alarm |
@@ -46,7 +46,7 @@ The known bugs' kinds of request and fault were in the soaks: hedged and relayed
 
 ## The last history, at `ac5d989`
 
-Five soaks on new seeds (70107 to 70111), with 579,000 requests, by an independent test's recorder and checker. They had kills, power cuts, pauses, partitions, narrow and far links, small, old, empty and damaged disks, changes of members and `accept-risk`. Only `Observe` changed afterwards ([B297](b297-observer-misses-values.md)).
+Five soaks on new seeds (70107 to 70111), with 579,000 requests, by an independent test's recorder and checker. They had kills, power cuts, pauses, partitions, narrow and far links, small, old, empty and damaged disks, changes of members and `accept-risk`. Only `Observe` changed afterwards ([B297](bugs/b297-observer-misses-values.md)).
 
 | Promise | Check | Result |
 |---|---|---|

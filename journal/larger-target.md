@@ -12,7 +12,7 @@ As of `0d1a7221`. Each entry has the runs and the next step. [musts-measured](mu
 | 250,000 workers reconnect | 17,510 to 60,560 calls fail. 500,000 are clean at rest, and no larger fleet has run. The 40,000 and 250,000 lack three runs beside `e153f93`. | [crowds](crowds.md) |
 | Lists and mirrors | On a busy host `caches` passed one run of three, and none with etcd's client, whose calls can still time out at a slow replica (B700). | [musts-measured](musts-measured.md) |
 | 15 GB | A restart takes 34 s, and p99 reaches 31 ms. That was one run, with 1 GiB of history. Five replicas on separate machines are untried. | [fifteen-gigabytes](fifteen-gigabytes.md) |
-| 100,000 fresh seeds | One of 102,000 failed. No such batch has run since its fix. | [B633](b633-rejoins-pile-up.md) |
+| 100,000 fresh seeds | One of 102,000 failed. No such batch has run since its fix. | [B633](bugs/b633-rejoins-pile-up.md) |
 | Answers for whoever is on call | Not begun, but that a lease records its holder. | |
 | Packaging | `scripts/test` neither runs nor lints `scripts/check-packaging`. A relay has no `--listen-metrics-urls` for its probes. | [docs/deploy.md](../docs/deploy.md) |
 | Smaller types | `Replica` has 326 methods, `Store` 205 and `client.router` 53. At `e153f93` they had 345, 184 and 103. | |

@@ -6,7 +6,7 @@ time, and must not be put off by changes of leader.
 **Choice.** The store has no clock but the sum of the ticks in the log. A tick names the time it was
 measured from, and is ignored if that is not the present time, so two leaders cannot both count one
 stretch. It is capped at 500 ms, so a leader that was paused cannot expire everything on waking.
-One tick is on its way at a time, so commits that took longer than that slowed the clock ([B154](b154-slow-lease-clock.md)). [lease-sets.md](lease-sets.md) has since changed the cap, the allowance and the table.
+One tick is on its way at a time, so commits that took longer than that slowed the clock ([B154](bugs/b154-slow-lease-clock.md)). [lease-sets.md](lease-sets.md) has since changed the cap, the allowance and the table.
 Timers on the leader, as in etcd, were not tried: they restart with each leader unless checkpointed.
 
 **Slack.** The tick after a renewal may include up to 500 ms from before it. So a deadline is the

@@ -1,6 +1,6 @@
 # Renewals as sets, and ticks in true time
 
-**Problem.** Everything about a lease was tied to commits. A tick counted at most 500 ms, one to a commit ([B154](b154-slow-lease-clock.md)), and ended at most 750 leases ([B56](b56-leases-delay-expiry.md)).
+**Problem.** Everything about a lease was tied to commits. A tick counted at most 500 ms, one to a commit ([B154](bugs/b154-slow-lease-clock.md)), and ended at most 750 leases ([B56](bugs/b56-leases-delay-expiry.md)).
 The clock could not be made to run faster, because a stream got 64 renewals to a commit and a relay 224 for each voter. Each renewal also needed a session, and updated up to three trees.
 
 ## Renewals
@@ -38,8 +38,8 @@ A tick counts the time since the last, up to 10 s. Three things undid the first 
 
 | Danger | Answer |
 |---|---|
-| Renewals fall behind a true clock ([B217](b217-one-stream-slow-commits.md)) | Sets. Expiry also waits for renewals at any one replica that keeps up with the log, where it took a majority, and lags after a long tick. |
-| `TimeToLive` overstates ([B218](b218-ttl-overstated.md)) | The leader's reply to a read round says how far it has counted. |
+| Renewals fall behind a true clock ([B217](bugs/b217-one-stream-slow-commits.md)) | Sets. Expiry also waits for renewals at any one replica that keeps up with the log, where it took a majority, and lags after a long tick. |
+| `TimeToLive` overstates ([B218](bugs/b218-ttl-overstated.md)) | The leader's reply to a read round says how far it has counted. |
 | An outage uses up the holders' time | A wait counts for at most 500 ms, or eight recent commits. Only one tick is on its way, so a hang before a restart is never logged. Time in which the leader did not run counts for 500 ms. |
 
 A lease that was renewed since the last tick loses at most 500 ms to the next, however long that is. Stamping each entry with the leader's time was considered instead. But a paused leader's stamp could be older than what its successor counts.

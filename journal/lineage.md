@@ -48,7 +48,7 @@ Only the last was built.
   nobody up. At any later election it counts as missing, because a report that is merely late must not excuse a voter.
   Even at the first, it must have answered a probe of the last 300 ms with that history, since it may have been restored again.
 - **A client leaves its history only for one with a leader, when its own has none.** For another cluster's it needs most of its
-  endpoints, or ten seconds, so that a stray endpoint and an election do not send writes astray. Since [B22](b22-stranger-cluster.md), it must also be a successor.
+  endpoints, or ten seconds, so that a stray endpoint and an election do not send writes astray. Since [B22](bugs/b22-stranger-cluster.md), it must also be a successor.
 
 `sim.Audit` asks every replica for each past revision, a watch from the first and a backup, and compares them with the leader's. It is the
 check that still holds once writes may be lost. `TestRandomAcceptedRisksLeaveOneHistory` passed with `-fork-seeds 1000`, three risks each.

@@ -5,7 +5,7 @@
 ## The problem
 
 A fetch asked for one window, and for the next when all of it had been imported. A piece had a deadline, guessed from earlier pieces.
-So a long path stood idle for half of the time ([B155](b155-far-catch-up.md)), and a narrow one had its pieces given up and fetched again ([B294](b294-narrow-fetch-twice.md)).
+So a long path stood idle for half of the time ([B155](bugs/b155-far-catch-up.md)), and a narrow one had its pieces given up and fetched again ([B294](bugs/b294-narrow-fetch-twice.md)).
 An earlier fix passed in the simulator and failed on real links, so the simulator first got TCP's send buffer, slow start and shared queue (`Cluster.UseTCP`).
 With those it showed both bugs at their real sizes.
 

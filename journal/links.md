@@ -80,9 +80,9 @@ So the leader now leaves out a write whose first copy the forwarding door has ye
 ## What is still wrong
 
 - If two leaders in turn are capped at rates within a third of each other, and no link has ever carried a quarter more than the second, the second stays although a third replica might do better.
-  Telling that from links that are all narrow needs a second change, or a test of the followers' links. That is [since put right](b84-slow-leader-kept.md).
+  Telling that from links that are all narrow needs a second change, or a test of the followers' links. That is [since put right](bugs/b84-slow-leader-kept.md).
 - A replica with a capped link looks well as a follower. It can still be elected again if another follower is slow too.
 - Only the peers' bytes are counted, not the clients'. A queue beyond the machine, in a switch or a hypervisor, is seen only once TCP holds data back.
-- A delay under the 2 ms margin that comes in spells of under 350 ms drew no verdict ([now 45](b84-slow-leader-kept.md)). One that lasts keeps its verdict until it ends, or the replica restarts.
+- A delay under the 2 ms margin that comes in spells of under 350 ms drew no verdict ([now 45](bugs/b84-slow-leader-kept.md)). One that lasts keeps its verdict until it ends, or the replica restarts.
 - A replica that has always been 3 ms or more further away than a quorum still has a verdict, by the older rule. It answers its clients and costs at most one change of leader,
   but etcd's own clients are [treated as for any verdict](../docs/etcd.md#when-a-replica-is-slow).

@@ -15,7 +15,7 @@ Alternatives here were reasoned about, not built, unless numbers are given.
 - **Each sector carries a stamp** (1.6% of the space). See "What failed".
 - **Every start begins a new segment**, whose opening names the exact length of the one before.
   Frames beyond a torn tail can then never come back, with nothing to zero. After damage the same one
-  write cuts the log and clears `Whole`, so no crash can come between the two. [It now waits](b20-damaged-folder.md) until it is needed.
+  write cuts the log and clears `Whole`, so no crash can come between the two. [It now waits](bugs/b20-damaged-folder.md) until it is needed.
 - **A segment is left only when it has nothing unsynced**; otherwise it is stretched. So there is
   one file to sync, and only the newest can be torn.
 - **Recovery syncs, then drops the page cache, then reads.** A killed process leaves dirty pages,
@@ -32,9 +32,9 @@ sectors, so a bad frame that is stamped in every sector was not torn. The excuse
 
 - If the mark is lost *and* the last batch loses whole sectors, that is exactly a torn write. So is
   an old copy of the folder, or the loss of its newest files. The rejoin protocol covers these.
-  A file that is only cut short [is told from one](b07-short-log.md), by the size in its header.
+  A file that is only cut short [is told from one](bugs/b07-short-log.md), by the size in its header.
 - A device that tears inside a sector is reported as damaged, which costs a catch-up from the peers.
-- A read error used to stop `Open`, since it may pass, and damage was cut off for good. [It is now damage](b103-bad-sector.md).
+- A read error used to stop `Open`, since it may pass, and damage was cut off for good. [It is now damage](bugs/b103-bad-sector.md).
 
 ## Measured
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-[B89](b89-long-write.md) and [B213](b213-sparse-large-puts.md) were far worse than recorded on links whose queue holds 50 ms. Leaders were replaced for silence, and for links "full at 1 Mbit/s, having carried 38" that were all capped at 20.
+[B89](bugs/b89-long-write.md) and [B213](bugs/b213-sparse-large-puts.md) were far worse than recorded on links whose queue holds 50 ms. Leaders were replaced for silence, and for links "full at 1 Mbit/s, having carried 38" that were all capped at 20.
 The likely cause is that TCP, having seen round trips of microseconds, overflows such a queue. Each loss is then a silence, and each repair a burst of acknowledgements. Every read waited behind the write too.
 
 ## Results

@@ -29,7 +29,7 @@ It was under 9 in nine runs, and 98 to 1,561 in the other sixteen. No run had a 
 
 The recoveries of 0 mean nothing, since the healthy p99 of those runs was 58 to 2,620.
 In run 6, two calls timed out from the second in which the leader began to lose packets. Its p99 was also 2,464, 1,862 and 887 in seconds 34 to 36, nine seconds into the CPU fault, with a median of 8.
-That resembles [B700](b700-writes-at-a-slow-replica.md) more than the host, but was not traced.
+That resembles [B700](bugs/b700-writes-at-a-slow-replica.md) more than the host, but was not traced.
 
 ## `writes -rate 180000 -clients 300`
 

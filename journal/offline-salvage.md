@@ -1,7 +1,7 @@
 # An offline salvage in place of `--skip-command`
 
 **Problem.** A skip was each replica's own flag, yet it changed the replicated state. Each fix added a word or a check: B16, B38, B146, B239, B253, B273, B279, B296.
-[B292](b292-changed-words-lose-writes.md) and [B293](b293-lagging-replica-lacks-word.md) still lost a write and answered wrongly, on real processes.
+[B292](bugs/b292-changed-words-lose-writes.md) and [B293](bugs/b293-lagging-replica-lacks-word.md) still lost a write and answered wrongly, on real processes.
 
 | Option | Verdict |
 |---|---|

@@ -31,7 +31,7 @@ At 130 s the machine was half idle. By then the replicas had averaged 7 cores, t
 The cause is not known. Next: print the rate of joining, and profile a replica and a relay. Suspects are the 16 logins that a relay may have at each replica, the two receipts that each token renews every 10 s
 with so short a `--token-ttl`, and renewals, which share a set only under one credential.
 
-**An independent test** found [B620](b620-strangers-share-fills.md), which refused watches once about 7,000 workers had joined two relays. That is as many to a relay as 28,000 on eight, so it fits, but the full size has not been run since.
+**An independent test** found [B620](bugs/b620-strangers-share-fills.md), which refused watches once about 7,000 workers had joined two relays. That is as many to a relay as 28,000 on eight, so it fits, but the full size has not been run since.
 Nothing in the profiles stood out as growing faster than the workers. With the fix, `--workers 8000 --relays 2 --replicas 3` joined, and then **failed both runs**, with a load average of over 100:
 
 | Run | Joined after | Failed calls | Lost leases | Broken watches | Longest pause of the workers |
@@ -50,8 +50,8 @@ That the workers' lack of CPU explains the rest is likely, but not proven.
 | Code | Load average | Cores that the run got during the restarts | Failed calls | Lost leases | Broken watches | Longest call |
 |---|---|---|---|---|---|---|
 | 8f1d38b1, at low priority by mistake | 180 to 220 | about 10 | 268,546 of 497,087 | 40,000 | 18,528 | 32 s |
-| With [B680](b680-stop-fails-calls.md)'s fix | 210 to 260 | about 11 | 159,194 of 474,990 | 18,597 | 0 | 7.5 s |
-| With [B682](b682-repeated-renewals.md)'s and [B683](b683-logins-repeat-bcrypt.md)'s too | 130 to 165 | about 21 | 0 of 396,444 | 0 | 0 | 1.1 s |
+| With [B680](bugs/b680-stop-fails-calls.md)'s fix | 210 to 260 | about 11 | 159,194 of 474,990 | 18,597 | 0 | 7.5 s |
+| With [B682](bugs/b682-repeated-renewals.md)'s and [B683](bugs/b683-logins-repeat-bcrypt.md)'s too | 130 to 165 | about 21 | 0 of 396,444 | 0 | 0 | 1.1 s |
 
 In the second no call failed by a closed connection: they timed out. The workers' 256 threads had the same claim to those few cores as each replica's two loops, which fell seconds behind, and the leader changed about 20 times.
 So the last row differs both in code and in cores, and says nothing of either alone.

@@ -1,6 +1,6 @@
 # A new history begins with a jump in the revision
 
-**Problem.** After a restore with default flags, [a second restore](b254-second-restore.md) or `accept-risk`, real processes gave out the same fencing
+**Problem.** After a restore with default flags, [a second restore](bugs/b254-second-restore.md) or `accept-risk`, real processes gave out the same fencing
 tokens again, and a resumed watch missed a write in silence.
 
 ## Who chooses the revision

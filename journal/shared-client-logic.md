@@ -1,7 +1,7 @@
 # Writing a client's logic once
 
 **Problem.** A relay is a client of the replicas, and so are the simulator's callers. Each had its own code for resuming a watch, and the first two for numbering, repeating and following a call.
-So a bug such as [B97](b97-hedge-narrow-link.md) was fixed twice, and the simulator's seeds ran none of that code.
+So a bug such as [B97](bugs/b97-hedge-narrow-link.md) was fixed twice, and the simulator's seeds ran none of that code.
 
 **Options.** One state machine for a whole call was not built. The client waits out faults for its caller, with a retry budget, logins and a window, while a relay must pass a refusal on and reserve room for results.
 One machine would have been a switch between the two. Instead each rule on which a right answer depends became a small pure type.

@@ -183,7 +183,7 @@ The client is a model of package `client`'s rules.
 - Leases get either 5% drift or one clock jump in 3 s. More than that is outside what they assume.
 - A restart of every replica still loses the leases' clock about one commit's time, so enough of them can prolong a lease past its 2 s of grace.
 - By reasoning, never seen: if every replica with a whole state in memory is lost while the others are copying, those have no
-  donor until they are restarted (since mended: [B228](b228-leader-stuck-copying.md)). And a whole copy must end before the donor forgets a deletion that it needs.
+  donor until they are restarted (since mended: [B228](bugs/b228-leader-stuck-copying.md)). And a whole copy must end before the donor forgets a deletion that it needs.
 
 ## A term that only a copy remembered
 

@@ -30,7 +30,7 @@ The first fix also documented a least size that had never been run.
 On its smallest disk, of 4.72 MB, `TestTheChainLeavesRoomForABase` gets there with 6 of the `-script-seed`s from 73 to 300: the load's own keys bring a base to about 2.28 MB, which leaves
 160 KB for a log that needs 262. Those replicas stay full, and a majority of them stops the cluster. Five of the runs were then given 6.3 MB, and all served again with nothing lost.
 
-**Since then** [the state is kept within the disks](b45-small-disks.md), and a copy may replace the old chain.
+**Since then** [the state is kept within the disks](bugs/b45-small-disks.md), and a copy may replace the old chain.
 
 ## Disks in proportion
 

@@ -41,10 +41,10 @@ Every "never" is in a run with over 200 s of such waiting, so these say little a
 
 ## Fresh seeds
 
-They ran in lots of 2,500 of each of the five kinds, from 910000001, each lot on the newest commit. Of 112,500, nine failed. Seven were late leases: [B430](b430-laggard-holds-expiry.md) twice, [B432](b432-stamp-across-auth.md), and
-[B433](b433-clock-behind-state-loop.md) four times. The timings above are from before B433's fix. Two more, at `2d7e67c`, were not mended then. Neither loses data or answers wrongly.
+They ran in lots of 2,500 of each of the five kinds, from 910000001, each lot on the newest commit. Of 112,500, nine failed. Seven were late leases: [B430](bugs/b430-laggard-holds-expiry.md) twice, [B432](bugs/b432-stamp-across-auth.md), and
+[B433](bugs/b433-clock-behind-state-loop.md) four times. The timings above are from before B433's fix. Two more, at `2d7e67c`, were not mended then. Neither loses data or answers wrongly.
 
-- `TestSeedsWithChangingMembers`, 910009322. Nine members went on changing leader for 30 s after the faults had ended, 60 times, and the members never settled. It was later found to be [B510](b510-every-checkpoint-a-base.md).
+- `TestSeedsWithChangingMembers`, 910009322. Nine members went on changing leader for 30 s after the faults had ended, 60 times, and the members never settled. It was later found to be [B510](bugs/b510-every-checkpoint-a-base.md).
 - `TestSeedsWithRanges`, 910010343. Several flipped bits ruined the identity file and the start of every log file on one disk. The replica refuses that folder by design, and the simulator allows no operator.
 
 After the last fix, at `34fb7ff`, one of 10,000 more failed, and was not mended then: `TestSeedsWithRanges`, 920001262. Five replicas kept changing leader, and a write through one of them got no answer in 30 s. That was B510 too.

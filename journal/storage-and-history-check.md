@@ -11,13 +11,13 @@ The folders were in memory, and the machine had three times as many threads read
 |---|---|---|
 | No hollow value after a crash, a pause or a copy | Kills of one and of all, a clean stop, an emptied folder, compactions just before a kill, other history flags at each start. Over 1,000 lean files. | Held, in about 75,000 past values, 160,000 events and 6,600 pairs of hashes. |
 | A transaction that reads the past is replayed as it ran | One was sent amid lean files, and a replica killed. | No wrong value or divergence. Its retry was not checked. |
-| A salvage can be restored | From whole folders, and from a damaged log, with `--keep-revisions` | Whole folders held. The damaged one gave [B551](b551-hollow-salvage.md), fixed. |
+| A salvage can be restored | From whole folders, and from a damaged log, with `--keep-revisions` | Whole folders held. The damaged one gave [B551](bugs/b551-hollow-salvage.md), fixed. |
 | `accept-risk` brings back a member with a lean chain and a damaged log | One member | Held. |
-| A backup outruns the writes, and holds its history | Saved under load, restored and read | Those that ended were right. Others failed: [B553](b553-bursts-outrun-backup.md), **fixed only in part**. |
-| A page's count is exact | Against the whole range amid large deletions; the random comparison with etcd; reading the code | The runs passed. Reading found [B550](b550-count-misses-markers.md), fixed. |
+| A backup outruns the writes, and holds its history | Saved under load, restored and read | Those that ended were right. Others failed: [B553](bugs/b553-bursts-outrun-backup.md), **fixed only in part**. |
+| A page's count is exact | Against the whole range amid large deletions; the random comparison with etcd; reading the code | The runs passed. Reading found [B550](bugs/b550-count-misses-markers.md), fixed. |
 | A small disk does not fill | Three of 900 MB, with kills, pauses and copies | Held. |
 | A long history is bounded | One compaction and no more, with a budget of 8 GiB | Memory stopped at 3.2 GiB, and the log at 3.1. After a restart the log reached 5.1, within its stated limit. Starts took 22 and 50 s. |
-| A start is bounded | Reading the code | [B552](b552-long-lean-chain.md), fixed. |
+| A start is bounded | Reading the code | [B552](bugs/b552-long-lean-chain.md), fixed. |
 | Memory stays within the budget | That folder, started with 768 MiB | **It took 3 GiB to replay**, and 416 MiB at the next start. A replay may not trim more than the first run did. [The manual](../docs/history.md) now says what to do. |
 | Older folders open whole | `e153f93` and `861b0a1` killed under load | Held, with their histories and hashes. |
 
@@ -31,7 +31,7 @@ The folders were in memory, and the machine had three times as many threads read
 |---|---|---|
 | `TestAPauseDoesNotLengthenTheWaitForAPiece` | No. It passed with its fix removed, since the pieces queued behind the eighth reset the wait. | It also pauses at the first piece, which fails without the fix. |
 | The seeds' path for more credit | No. Credit is offered to streams that never need it, where `END_WINDOW` showed a fetch of over one window. | A piece must be sent after the first credit is spent. |
-| [B434](b434-folder-with-no-owner.md) | Nearly. Flips were counted for the whole run, so one bit was excused after another had long been mended. | Only flips since the log was last written count. |
+| [B434](bugs/b434-folder-with-no-owner.md) | Nearly. Flips were counted for the whole run, so one bit was excused after another had long been mended. | Only flips since the log was last written count. |
 | `TestFiveGiBHoldTwoMillionKeysAtFullSpeed` | Yes. It pins two new fields, and loosens nothing. | Unchanged. |
 
 **Seed 4910030** of `TestSeedsWithChangingMembers`, at `4de96daf`, failed "no divergence". A removed member's disk was older than all 32 marks, and it logged that it could not trace its peer's history.
@@ -48,9 +48,9 @@ A second check, by a model that wrote none of it, of the changes from `8f1d38b1`
 | A peer's log gives the committed entries | A cut-off leader with unanswered puts misses 36 MB and three moves of the leader. In another round the receiver is killed while it fetches. | Every key matched a model, with no copy of the state |
 | A damaged log costs only a copy | A running donor's segments are flipped, or deleted | It warned, and the receiver copied. The rounds with a shortened segment and a killed donor also matched, but that donor's disk was never read. |
 | Nothing confirmed is lost | Three soaks of 200 to 240 s on ext4, against an exact model of the history: 42 power cuts, failing calls, old and empty disks, 70 copies, 229 reads of a peer's log. One had disks of 500 MB. | No difference. One start reported damage, and was repaired. We put that down to the test, which had put back an old folder without a sync, and then cut the power. |
-| Answers are right while disks are emptied, with [catch-up's grace](b437-slow-donor.md) (B437) | Three recorded histories of 150 s on new seeds, 73001 to 73003: 630,545 requests, 82 emptied disks | No violation |
+| Answers are right while disks are emptied, with [catch-up's grace](bugs/b437-slow-donor.md) (B437) | Three recorded histories of 150 s on new seeds, 73001 to 73003: 630,545 requests, 82 emptied disks | No violation |
 | Old folders and backups open whole, with their keys in order | Those of `9e4ca84`, `db2dd87`, `e153f93` and `8f1d38b1`, with and without checkpoints: 40,000 to 65,000 binary keys and keys with long prefixes, range deletes, four kills in the first starts, then more writes | Present and past pages, and their counts, matched |
-| Replicas agree after history is shed | A lone member, with a past read in its log. One of three in 600 MiB, while another is emptied. | The first held. **The second diverged: [B730](b730-shed-history-spreads.md)**, now fixed. |
+| Replicas agree after history is shed | A lone member, with a past read in its log. One of three in 600 MiB, while another is emptied. | The first held. **The second diverged: [B730](bugs/b730-shed-history-spreads.md)**, now fixed. |
 | A backup is one state, no older than its request | Bursts of up to 65 MB a second, tokens of 3 s, and a source that is killed | Eight restores matched exactly. The four that were cut short failed and left no file. One without a user was refused. |
 | Tight disks refuse growth, and go on (B631) | Disks of 400 MiB: overwrites with a peer away, growth to the limit, then a kill of all | Refused at 168 MB, as at `8f1d38b1`. No put took over 2.4 s, and deletes worked. |
 | A quorum's disks may fill | Another program keeps two of three at 30 MiB free, then at none, and both are killed | First puts were refused after 17 s, and a delete worked. Then the cluster stopped. It served within 2 s of having room, with every key. `8f1d38b1` did likewise. |

@@ -1,6 +1,6 @@
 # A watch waits on a relay that reaches no replica
 
-Until [B68](b68-moving-streams.md) and [B98](b98-relay-pause.md), such a relay ended every watch with `Unavailable`. Now a plain gRPC watch waits, in silence, and goes on without a gap once a replica is reached.
+Until [B68](bugs/b68-moving-streams.md) and [B98](bugs/b98-relay-pause.md), such a relay ended every watch with `Unavailable`. Now a plain gRPC watch waits, in silence, and goes on without a gap once a replica is reached.
 A test of those fixes asked whether that is a bug. It is not:
 
 - A member of etcd that is cut off keeps its watches, and says nothing, unless they require a leader.

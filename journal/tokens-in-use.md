@@ -1,7 +1,7 @@
 # A token that is in use does not expire
 
 **Problem.** A client that cannot log in again (a fixed token, or Node's streams) lost its leases and watches when its server stopped, once its token was five minutes old.
-Three tests were expected to fail for it: [B257](b257-fixed-token-loses-leases.md), [B259](b259-blip-ends-fixed-token.md) and [B286](b286-node-token-expiry.md).
+Three tests were expected to fail for it: [B257](bugs/b257-fixed-token-loses-leases.md), [B259](bugs/b259-blip-ends-fixed-token.md) and [B286](bugs/b286-node-token-expiry.md).
 The next server has only the token to go by, so the cluster itself must know that it has been in use.
 
 | Option | Why not |

@@ -6,7 +6,7 @@ It ran in the rows that say so, and saw no wrong answer. "Hashes" are those of e
 
 | Promise | Check | Result |
 |---|---|---|
-| A roll fails no command | Forward, back and forward with authentication on, under load, direct and through an old relay | 0 of 11,502 failed. The roll test under the race detector found [B741](b741-race-on-a-dropped-link.md). |
+| A roll fails no command | Forward, back and forward with authentication on, under load, direct and through an old relay | 0 of 11,502 failed. The roll test under the race detector found [B741](bugs/b741-race-on-a-dropped-link.md). |
 | Old and new work together | Four wipes in a mixed cluster that had checkpoints, under load, with each program on the empty folder; an old learner | Hashes agreed. 4 of 20,593 calls failed, all of etcd's client, on broken connections. Wipes were by SIGKILL. |
 | They compute the same | Grants that name a holder, up to the quota; one named grant sent to both programs and a relay, before and after the finalize | Hashes agreed, and all eight copies got one lease. |
 | A holder is only text | Empty, not UTF-8, 97 bytes, 1 MiB, 3 MiB, cut short, twice, and two wrong wire types, at both versions; then a wipe, a kill, a backup and an export | The oversized and the cut one were refused. Hashes agreed. |
@@ -16,7 +16,7 @@ It ran in the rows that say so, and saw no wrong answer. "Hashes" are those of e
 | Backups suit either until then | Nine restores, mixing who saved, restored and ran, some with an empty member | Held. The old program refuses a later backup, and will not salvage a later folder. |
 | An old program stays out | On a later, an earlier and an empty folder, with some or all of its peers down | It exited with the reason. A later folder was unchanged. With a peer down, the others gained log files, and the new program took them. |
 | `accept-risk` | An old disk from before the finalize and an empty one, with the old program; then a member from after it returned | They went on at version 1, and that member stayed out. |
-| A canary changes nothing | Beside real `e153f93`: peers up, one down, both down, one frozen, `--trust-disk`, two canaries, a newcomer, an empty folder | Every SHA-256 was the same, but for `lock` after a kill, and for the empty folder: [B740](b740-canary-claims-an-empty-folder.md). |
+| A canary changes nothing | Beside real `e153f93`: peers up, one down, both down, one frozen, `--trust-disk`, two canaries, a newcomer, an empty folder | Every SHA-256 was the same, but for `lock` after a kill, and for the empty folder: [B740](bugs/b740-canary-claims-an-empty-folder.md). |
 | A copy may span the finalize | `store.TestAnExportMaySpanTheFinalize`, at every chunk | Held. |
 
 ## The two changed tests

@@ -2,7 +2,7 @@
 
 The aim is half of etcd's CPU time for each. **Of the 35 rows that can be compared, 28 reach it. Values of 100 KB sent straight to a replica over gRPC or by our client, and reads in JSON, do not.**
 
-The figures are microseconds of all the servers' CPU time for each call, in three alternating runs of 1 s, of the build with [B700](b700-writes-at-a-slow-replica.md)'s fixes. Before is `8f1d38b1`. The ratio is of medians. Our client is set beside etcd's gRPC, and a relay beside its gRPC proxy, which was not tried with JSON.
+The figures are microseconds of all the servers' CPU time for each call, in three alternating runs of 1 s, of the build with [B700](bugs/b700-writes-at-a-slow-replica.md)'s fixes. Before is `8f1d38b1`. The ratio is of medians. Our client is set beside etcd's gRPC, and a relay beside its gRPC proxy, which was not tried with JSON.
 Three replicas with `GOMAXPROCS=4` shared eight cores with [the generator](data/width.go.txt), on loopback, with data in memory. There were 64 callers, 24 for 100 KB and 12 for pages. Keys follow Zipf 1.1, every value read was checked, and no call failed.
 The machine's load average was about 100, so runs differ by up to a factor of two or more.
 

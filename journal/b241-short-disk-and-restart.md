@@ -1,31 +1,0 @@
-# B241: with one disk short of room, a restart of another replica stopped all writes
-
-**Found by** an independent test of the operator's tools.
-
-**How it showed.** Another program left one follower of three 5 MB free. The other follower was restarted, and never became ready. Puts, deletes and renewals timed out until there was room.
-
-**Cause.** The short replica takes no entries while its log crowds a checkpoint, unless the leader is [refusing puts](b45-small-disks.md). The leader counted the restarted replica as having room, so it refused none.
-But that one's acknowledgements do not count until it is confirmed, which takes an entry that the short one has to acknowledge. A hung disk in place of the restart did the same.
-
-**Fix** (`replica/room.go`). A voter's room counts only if it can acknowledge: it is admitted, and is not copying state. This matters only while some voter reports having no room.
-The leader [waits a second](b242-short-disk-and-pause.md) before it acts. On real processes, the third restart hung before; now ten in a row took at most 1.3 s each. With 20 MB free, one of ten took 15 s, probably the time that a new shortage has to last before it is reported.
-
-**A hung disk.** A first rule discounted any voter whose syncs took over a second, and [refused puts needlessly](b247-slow-beside-short.md). Now the leader asks whether a quorum needs the short replica:
-it leaves out disks whose sync has taken 3 s, and refuses puts only if the rest are no quorum without one that has stopped taking entries. It goes on refusing until the hang ends, and keeps the history.
-On real processes, with 5 MB free, every write timed out for as long as the other follower's disk hung. Now deletes and renewals go on, whether a follower's disk hangs or the leader's.
-With syncs of 1.2 s, or a hang beside a short replica that still logs, no put is refused.
-
-A later independent test found the rule skipped if the short disk's last sync had taken 3 s, however long ago: a replica that takes no entries makes no syncs, so it counted as hung.
-One that has stopped taking entries for want of room now counts as such whatever its last sync took (`sim.TestAShortDiskWhoseLastSyncWasSlowStillTakesADeleteBesideAHungOne`). On real processes, puts were then refused after 4 s, and no delete or renewal failed.
-
-**Cost.** Such a restart stalls writes for a second, and puts are then refused until the replica is confirmed. A hang stalls them for up to 4 s. A disk whose syncs take over 3 s counts as hung,
-so beside a short one that has stopped logging, puts are refused that might have been served after 3 s or more.
-
-**What remains.** The short replica must be able to log. Writes still stop after such a restart, or in such a hang, if its disk has become quite full (its own increments can do that), or if it is so far behind that it needs a copy, which does not fit.
-Two of three are then out, and the restarted one cannot be confirmed until there is room. An independent test showed the second on real processes, and stalls of 5 to 15 s with 20 to 28 MB free.
-No fix was found. The short replica could make room by giving up its checkpoints, but the leader's would then be the only state that is known to be whole. And a new shortage has to [last 15 s](b45-small-disks.md), or a disk that is full for a moment would fail puts.
-
-**Test.** `sim.TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete`, `sim.TestAHungDiskBesideAShortOneRefusesPutsWhileItLastsAndKeepsTheHistory` and `sim.TestAHungDiskBesideAShortOneThatStillLogsRefusesNoPut`.
-`sim.TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.
-
-**Looked at again** when [the need for room fell](small-disks.md#disks-in-proportion). What remains is unchanged: the short replica can follow only by giving up its checkpoints, while the leader has the one state that is known to be whole.

@@ -1,13 +1,0 @@
-# B435: a leader whose link is a little too narrow stays for 300 ms
-
-**Open.** It began with [spreading every batch](fan-out.md#without-a-flag).
-
-**How it shows.** In `peak-bandwidth-pauses` the leader's link is cut to 400 Mbit/s. It used to be replaced within 75 ms, and now that takes about 300. Recovery takes 300 ms, where it took 100.
-
-**Cause.** A link counts as narrowed at once if it delivers under 60% of what it just did. A leader that spreads sends half as much, so the same cut takes only a quarter away, and the verdict waits for the queue to grow.
-
-**Tried.** A share of 80% gave 89 ms, and made a leader's pause on noisy machines miss its limit. A stricter rule gained nothing.
-
-**A wrong step.** The limit of 75 ms was at first moved to a run with spreading turned off, which hid the miss. It is back on the default settings, as an expected failure.
-
-**Test.** `scenario.TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce`.
