@@ -53,7 +53,7 @@ type PeerFigures struct {
 	RoundTrips latency.Histogram
 }
 
-// A Queue is how full one of the queues in docs/architecture.md is.
+// A Queue is how full one of the queues in docs/queues.md is.
 type Queue struct {
 	Name string
 	Peer uint64 // if there is one of these for each
