@@ -2,18 +2,42 @@
 
 The decisions behind Steadyhand: the problem, the options, what was measured, and what went wrong. An entry's figures are of the
 commit that it names, and [docs/](../docs/architecture.md) describes the code as it is now. *The referee* is an independent load generator
-and checker, which is not part of this repository. [The lab](../docs/lab.md) does the same job here.
+and checker, which is not part of this repository. [The lab](../docs/lab.md) does the same job here. Older entries call a replica's frontend its *door*.
+
+## The ten decisions that matter most
+
+1. [A slow leader is replaced without its help](who-leads.md), on evidence that load cannot produce. Judging by lateness failed, since the busiest replica is always the latest.
+2. [Each client routes by its own measurements](routing.md). When replicas told clients to move, they all moved to the same place.
+3. [Every write has an identity, and runs once](sessions.md). That is what makes it safe to send a late call to a second replica.
+4. [A replica that starts does not trust its disk](rejoin.md). Raft assumes that a disk never goes back in time, and loses a write if one does.
+5. [The core does no I/O](one-loop.md), so a slow disk cannot stop the protocol. When its one loop filled a core, [the store got a second](state-loop.md).
+6. [A simulator runs the real code](simulator.md) under seeded faults, because the worst bugs need several faults within milliseconds.
+7. [Keys and values live in memory, off the Go heap](store-layout.md). Two layouts on Pebble were built, and needed two or three more cores.
+8. [Leases expire by ticks in the log](lease-clock.md), and not by the leader's timers, which would start again at each of the frequent changes of leader.
+9. [Each replica sends its own clients' writes to the others](fan-out.md), since a leader that sent them all filled its link.
+10. [An overload waits in the clients](congestion.md), because a long queue in a replica lowers what it can answer.
+
+## Designs that were built and lost
+
+Their code is kept, in one of two places. The entry that links each has its figures.
+
+- **Patches in [data/](data),** beside the raw results. Each applies to the code of its time: `git log -- journal/data/NAME.patch` finds that.
+- **Commits that a later one undid,** which `git show` displays. These are the largest:
+
+| Design | Commit | Entry |
+|---|---|---|
+| The store on Pebble | `a798801` | [store-layout](store-layout.md#against-pebble) |
+| The native protocol on a gRPC stream | `d4ca8ff` | [native-client](native-client.md#against-a-grpc-stream) |
+| Whole checkpoints, with no chain | `ffcce74` | [checkpoint-chain](checkpoint-chain.md#whole-or-incremental) |
+| Checkpoints that give way to the log | `0d7268b` | [busy-disk](busy-disk.md) |
+| A fixed limit on the leader's silence | `6281042` | [who-leads](who-leads.md) |
+| A home replica and a standby for each client | `c0ad4b1` | [routing](routing.md) |
+| Hiding packet loss, without counting it | `fb7903c` | [retransmission](retransmission.md) |
+| Spacing batches by the queue between replicas | `4c8f266` | [overload](overload.md) |
 
 ## Consensus
 
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
-- [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
-- [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
-- [musts-measured](musts-measured.md): 25 full-size runs of the larger target, and which goals they meet.
-- [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
-- [random-in-zones](random-in-zones.md): five random workloads across zones on a busy machine, of which three missed; loss without the short retransmission timeout.
-- [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
-- [export-to-etcd](export-to-etcd.md): writing a backup as a snapshot of etcd.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
@@ -24,6 +48,10 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
+- [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
+- [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
+- [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
+- [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 
 ## Slowness and load
 
@@ -48,6 +76,13 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [restart-time](restart-time.md): replay and a copy slow a restart, and pacing slows a backup. B610: a skipped step passed.
 - [memory-ceiling](memory-ceiling.md): the store moves records out of sparse pages, the runtime has a memory limit, and watch delivery is sliced by party.
 - [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused and the heap is touched ahead.
+- [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
+- [late-seconds](late-seconds.md): a collection on the leader set off a storm of hedges and dials; replicas now decline hedges that cannot help.
+- [busy-host](busy-host.md): the floor that random pauses set, and the backlog that keeps us above it; declined hedges are refunded after a stall.
+- [forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
+- [command-cost](command-cost.md): every command is priced before it runs; costly ones are deferred and paced.
+- [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
+- [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
 
 ## Clients
 
@@ -64,6 +99,12 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
 - [store-per-command](store-per-command.md): a ring of results for each session, faster exports, prefetching that lost, and the store's split.
 - [session-shares](session-shares.md): whoever exhausts sessions or kept results loses only their own; a command that kills replicas is named and skipped.
+- [watch-pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
+- [shared-client-logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
+- [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
+- [fleet-leases](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
+- [relay-health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
+- [lists-and-mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
 
 ## State and disks
 
@@ -82,6 +123,13 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [lineage](lineage.md): histories have identities, so that those parted by a restore or by `accept-risk` are never merged or served as one.
 - [revision-jump](revision-jump.md): a new history begins with a jump in the revision.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
+- [past-pages](past-pages.md): a page at a past revision is counted from the index, less what has been created and deleted since.
+- [retention](retention.md): the leader logs a revision to trim to, by age, size and the lists under way.
+- [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
+- [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
+- [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
+- [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
+- [offline-salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 
 ## etcd's API, and operators
 
@@ -94,11 +142,14 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
+- [export-to-etcd](export-to-etcd.md): writing a backup as a snapshot of etcd.
+- [tokens-in-use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
+- [jwt](jwt.md): who checks what, and why the log holds a claim.
+- [http2-limits](http2-limits.md): the HTTP/2 server passes all of h2spec, and charges what a call holds to its caller.
 
 ## Evidence
 
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
-- [http2-limits](http2-limits.md): the HTTP/2 server passes all of h2spec, and charges what a call holds to its caller.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
 - [simulated-load](simulated-load.md): with processors and links of limited capacity, the simulator shows a fault at peak and a noisy machine.
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
@@ -117,36 +168,26 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
+- [single-loop-performance](single-loop-performance.md): the figures that the manual once gave, TLS and long runs among them.
+- [sweep-cells](sweep-cells.md): every one of the 126 faults, for two earlier designs and for etcd.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [machines-with-spreading](machines-with-spreading.md): separate machines with and without spreading, three zones, and 40,000 clients.
-- [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
-- [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
-- [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
-- [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
-- [command-cost](command-cost.md): every command is priced before it runs; costly ones are deferred and paced.
-- [past-pages](past-pages.md): a page at a past revision is counted from the index, less what has been created and deleted since.
-- [retention](retention.md): the leader logs a revision to trim to, by age, size and the lists under way.
-- [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
 - [test-changes](test-changes.md): every changed test, and its separate review.
-- [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
-- [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
-- [late-seconds](late-seconds.md): a collection on the leader set off a storm of hedges and dials; replicas now decline hedges that cannot help.
-- [busy-host](busy-host.md): the floor that random pauses set, and the backlog that keeps us above it; declined hedges are refunded after a stall.
-- [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
-- [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
-- [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
-- [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
-- [B760](bugs/b760-limit-sought-too-often.md): checkpoints sought the disk's limit every three seconds.
-- [B761](bugs/b761-log-touches-new-memory.md): a growing log waited for new memory.
-- [watch pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
-- [shared client logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
-- [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
+- [discard-excused-damage](discard-excused-damage.md): the simulator excused too much damage.
+- [width](width.md): every kind of call beside etcd, and JSON without decoding.
+- [idle-and-width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
+- [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
+- [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
+- [random-in-zones](random-in-zones.md): five random workloads across zones on a busy machine, of which three missed; loss without the short retransmission timeout.
+- [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
+- [musts-measured](musts-measured.md): 25 full-size runs of the larger target, and which goals they meet.
+- [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
 
 ## Bugs
 
@@ -406,6 +447,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B631](machines-in-zones.md#why-commands-failed): on a small and busy disk, a base ran out of room and stopped the log.
 - [B632](machines-in-zones.md#again-after-those-two-were-mended): on small disks, a short fault cost a copy of the whole state.
 - [B633](bugs/b633-rejoins-pile-up.md): a leader whose state loop had stalled logged rejoin entries without limit.
+- [B760](bugs/b760-limit-sought-too-often.md): checkpoints sought the disk's limit every three seconds.
+- [B761](bugs/b761-log-touches-new-memory.md): a growing log waited for new memory.
 - [B770](bugs/b770-wait-outlives-the-stall.md): the wait between those entries outlived the stall.
 - [B771](bugs/b771-a-path-reached-by-luck.md): the simulator ended a process during a deletion only by luck.
 - [B772](bugs/b772-hasty-attempts-counted.md): the lab counted its own hang-ups as failed commands.
@@ -436,7 +479,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B621](bugs/b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](bugs/b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](bugs/b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
-- [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
 - [B440](bugs/b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
 - [B441](bugs/b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
 - [B425](bugs/b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
@@ -473,8 +515,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B283](bugs/b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.
 - [B284](bugs/b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
 - [B285](bugs/b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
-- [Tokens in use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
-- [Relay health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
 - [B286](bugs/b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired.
 - [B287](bugs/b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
 - [B288](bugs/b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.
@@ -483,8 +523,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B291](bugs/b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
 - [B292](bugs/b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
 - [B293](bugs/b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
-- [Offline salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
-- [Discarded checkpoints](discard-excused-damage.md): the simulator excused too much damage.
 - [B294](bugs/b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
 - [B295](bugs/b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait.
 - [B296](bugs/b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
@@ -502,15 +540,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B313](bugs/b313-proxy-deadlock.md): puts of 64 KB stalled behind HAProxy.
 - [B315](bugs/b315-raised-limits.md): raised limits on requests stopped the program.
 - [B318](bugs/b318-contradictory-evidence.md): a verdict's evidence contradicted it.
-- [JWTs](jwt.md): who checks what, and why the log holds a claim.
 - [B312, B316, B317](bugs/b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
 - [B314](bugs/b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
 - [B319](bugs/b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
 - [B500](bugs/b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.
-- [Forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
 - [B530](bugs/b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
-- [Lists and mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
 - [B700](bugs/b700-writes-at-a-slow-replica.md): writes timed out at a replica that had become slow.
-- [Width](width.md): every kind of call beside etcd, and JSON without decoding.
-- [Idle and width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
 - [B437](bugs/b437-slow-donor.md): a copy never ended if a piece was slow to make.

@@ -26,7 +26,7 @@ With etcd's own client at 15,000 a second, leaving a slow leader took up to 4 s 
 
 The table is from commit `0e7de42`, on a virtual machine whose host was fairly quiet. Failover, routing and admission have been redesigned since, and have [runs of their own](who-leads.md#the-latest-runs). No command fails at peak load, and most faults are got over in 0.2 s. But **a busy host stalls for as long as before, or longer**, and a few faults missed the 5 s while the host took five cores or more. **The figures need a machine that really has its cores.** On a busier host, four of six runs with two replicas out missed the 5 s,
 and one failed 1,851 commands (`9794db4`). Even on this host, one late second made two earlier commits miss it once each in a rebuild, and nothing was changed for that. On an overloaded host p99 was 100 ms or far worse, though no answer was wrong.
-[journal/baseline.md](baseline.md#every-workload-three-times-on-the-final-code) has every run, and [docs/sweep.md](../docs/sweep.md) has milder and harsher faults beside etcd.
+[journal/baseline.md](baseline.md#every-workload-three-times-on-the-final-code) has every run, and [sweep-cells.md](sweep-cells.md) has milder and harsher faults beside etcd.
 
 ## Limits that single runs showed
 

@@ -35,5 +35,5 @@ The verdict now also reads as an operator would want: "loses 0.9% of packets aga
 load had dropped, and so was the next. Loss is therefore not counted during a surge, or on a new leader's links for half a second.
 A link that is full all the time still draws verdicts, and only `health.Patience` slows them.
 
-**CUBIC in place of BBR** came with it, because BBR was the suspect in one cell of [the sweep](../docs/sweep.md). It was not measured
+**CUBIC in place of BBR** came with it, because BBR was the suspect in one cell of [the sweep](sweep-cells.md). It was not measured
 alone. Between virtual machines, followers were still judged 80 ms behind now and then afterwards, so BBR was not the whole cause there.

@@ -38,7 +38,7 @@ Kernel TLS would have needed the session's keys, which Go does not give out.
 
 ## What it cost
 
-[performance.md](../docs/performance.md#tls-and-authentication) has the figures: about 0.4 ms and a fifth more CPU. The secure run's p99 over the whole run was
+[single-loop-performance.md](single-loop-performance.md#tls-and-authentication) has the figures: about 0.4 ms and a fifth more CPU. The secure run's p99 over the whole run was
 far worse, from two stalls of about 300 ms. In both runs the log shows a replica judged slow, by 30 to 70 ms, just as it ends a checkpoint; in the secure run that once
 fell on the leader, and deposed it. The last chunk holds every session and is written in one step. The owners add a pass to it: for 80,000 sessions, 2.8 MB
 against 2.0, and times between 3 and 47 ms either way, too noisy to tell apart. It has not been sliced.

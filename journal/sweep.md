@@ -1,6 +1,6 @@
 # What the sweep found in the new design
 
-**The first [sweep](../docs/sweep.md) since [the redesign](who-leads.md) found two regressions, and both are mended.** Two hung disks kept their clients after the leader had stopped sending them entries.
+**The first [sweep](sweep-cells.md) since [the redesign](who-leads.md) found two regressions, and both are mended.** Two hung disks kept their clients after the leader had stopped sending them entries.
 And a millisecond of delay on two replicas doubled p99 without a verdict. **Even so, the next pass was worse than the old code:** on busy hosts 17 cells missed the 5 s, against 8.
 That led to [a third](#every-store-grows-at-once), a burst of page faults on all replicas at once. With it mended, and on quieter hosts, 4 cells missed against 5.
 
@@ -94,7 +94,7 @@ So spreading gains 5 to 9 points by itself. Random growth was not kept: its gain
 **Wrong guess.** That collections recurred every 6 s. They come every 4 s on a follower and every 2 s on the leader. A larger heap does hide the bursts, and we did not establish why.
 A small one gives pages back, which the host may unmap before the store takes them. It was not chosen, since it costs 560 MiB a replica, and gained nothing clear once the faults were spread.
 
-[The third pass](../docs/sweep.md) then had 4 misses against 5, and no high seconds. Its hosts took half as much as the second's, and steal rose by half a core in only 8 and 4 cells, against 26 and 24.
+[The third pass](sweep-cells.md) then had 4 misses against 5, and no high seconds. Its hosts took half as much as the second's, and steal rose by half a core in only 8 and 4 cells, against 26 and 24.
 **So it does not show that the bursts explain all of 17 against 8.** Its driver was also written anew, with the same program for touching memory.
 
 ## What is still wrong

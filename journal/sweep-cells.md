@@ -1,6 +1,6 @@
 # Slow disks, CPUs and networks, from mild to frozen
 
-These are the 126 cells of [`steadyhand lab sweep`](lab.md), for Steadyhand at `c43858b` and, before [its redesign](slowness.md), at `9e4ca84`, each with its own client;
+These are the 126 cells of [`steadyhand lab sweep`](../docs/lab.md), for Steadyhand at `c43858b` and, before [its redesign](../docs/slowness.md), at `9e4ca84`, each with its own client;
 and for etcd 3.7.4 with etcd's client and default flags. Each cell is **one run** on a fresh cluster of five:
 8 s of healthy load, then 12 s of the fault. An intermittent fault is on for 500 ms (1 s, if that is the CPU's period) and off for 1 s.
 `both` is the leader and one follower.
@@ -33,7 +33,7 @@ Each is held to twice its own healthy p99. No fault on a follower alone changed 
 
 A cell whose host becomes busy after its healthy seconds cannot get back to their p99. That fits two of the four misses, and all five of the old code's.
 In the other two, over a core was stolen throughout: 5 ms of intermittent delay on both changed no leader, and a follower with half a core a second ended with two seconds of 100 ms.
-These are the cells by the cores that were stolen in the last 7 s of the fault ([raw](../journal/data/sweep-paced.txt)).
+These are the cells by the cores that were stolen in the last 7 s of the fault ([raw](data/sweep-paced.txt)).
 
 | Cores stolen, of 8 | `c43858b`: cells | Missed the 5 s | Settled p99, median | `9e4ca84`: cells | Missed | Settled p99 |
 |---|--:|--:|--:|--:|--:|--:|
@@ -45,8 +45,8 @@ These are the cells by the cores that were stolen in the last 7 s of the fault (
 Do not read the lower settled p99 as a gain. Much of it is the old code's last second, in which its store takes a burst of page faults and its generator collects garbage.
 At like steal the new design still uses 6% more CPU, and its p50 is 4% higher.
 
-**The pass before this one was worse:** at `a096621`, on hosts that took twice as much, 17 cells missed against 8, and at like steal the settled p99 was 12 to 26% higher ([raw](../journal/data/sweep-record.txt)).
-[The journal](../journal/sweep.md#every-store-grows-at-once) has the cause that was found since. These hosts were quieter, so this pass does not show that the difference in misses is gone on such busy ones.
+**The pass before this one was worse:** at `a096621`, on hosts that took twice as much, 17 cells missed against 8, and at like steal the settled p99 was 12 to 26% higher ([raw](data/sweep-record.txt)).
+[The journal](sweep.md#every-store-grows-at-once) has the cause that was found since. These hosts were quieter, so this pass does not show that the difference in misses is gone on such busy ones.
 
 A millisecond of delay is the hardest fault to find on a busy host, since the margin for it widens with the noise. `9e4ca84` changed its leader in all four such cells that include the leader, and `c43858b` in two. All eight recovered.
 
@@ -78,7 +78,7 @@ Peers also went from TCP's BBR to CUBIC, which was not measured alone.
 
 ## Every cell
 
-Times are in ms, and [the lab's manual](lab.md#figures) defines the columns. A recovery over 5 s is in bold. A p99 of `never` means that over 1% failed.
+Times are in ms, and [the lab's manual](../docs/lab.md#figures) defines the columns. A recovery over 5 s is in bold. A p99 of `never` means that over 1% failed.
 *Stolen* is the CPU-seconds that the host took during the run, of about 180.
 
 | Fault | On | Mode | `c43858b`: healthy p99 | Recovery | Settled p99 | Stalled | Leader changes | Stolen | `9e4ca84`: healthy p99 | Recovery | Settled p99 | Stalled | Leader changes | Stolen | etcd: recovery | Settled p99 | Failed |
