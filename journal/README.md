@@ -29,7 +29,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 | The store on Pebble | `a798801` | [store-layout](store-layout.md#against-pebble) |
 | The native protocol on a gRPC stream | `d4ca8ff` | [native-client](native-client.md#against-a-grpc-stream) |
 | Whole checkpoints, with no chain | `ffcce74` | [checkpoint-chain](checkpoint-chain.md#whole-or-incremental) |
-| Checkpoints that give way to the log | `0d7268b` | [busy-disk](busy-disk.md) |
+| Replicas that take turns at checkpoints | `0d7268b` | [busy-disk](busy-disk.md) |
 | A fixed limit on the leader's silence | `6281042` | [who-leads](who-leads.md) |
 | A home replica and a standby for each client | `c0ad4b1` | [routing](routing.md) |
 | Hiding packet loss, without counting it | `fb7903c` | [retransmission](retransmission.md) |
