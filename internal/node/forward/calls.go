@@ -23,7 +23,7 @@ func (s *Switch) Submit(call *service.Call) {
 		c.divert(diverted)
 	case status.Serving && !status.Forwarding:
 		if c.mayBeLent(status) {
-			c.lent = s.lender.lend(status.Applied)
+			c.lent = s.lender.lend(call.Party, status.Applied)
 			c.lent.stamp(call.Command)
 		}
 		s.calls.add(c)

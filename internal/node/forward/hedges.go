@@ -8,6 +8,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -26,7 +28,7 @@ const (
 	releasedAWrite = 256
 )
 
-// A lender gives out the identities of one session.
+// A lender gives out identities. Its sessions share one sequence.
 type lender struct {
 	session uint64
 
@@ -39,12 +41,20 @@ func newLender() *lender { return &lender{session: rand.Uint64() | 1} }
 
 type identity struct{ session, sequence, lowest, born uint64 }
 
-func (l *lender) lend(born uint64) identity {
+func (l *lender) lend(to share.Party, born uint64) identity {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	sequence := l.numbers.Begin()
 	l.released = min(l.numbers.Lowest(), l.released+releasedAWrite)
-	return identity{session: l.session, sequence: sequence, lowest: l.released, born: born}
+	return identity{session: l.sessionOf(to), sequence: sequence, lowest: l.released, born: born}
+}
+
+// sessionOf differs between users, since the store lets only one have each session.
+func (l *lender) sessionOf(party share.Party) uint64 {
+	if party.IsUser() {
+		return splitmix.Hash(l.session, uint64(party)) | 1
+	}
+	return l.session
 }
 
 func (l *lender) settle(id identity) {
@@ -58,10 +68,11 @@ func (id identity) stamp(c *api.Command) {
 	c.LowestUnanswered, c.Born = id.lowest, id.born
 }
 
-// mayBeLent is false with authentication on, when a session has one user and a refusal is not kept.
+// mayBeLent is false for a caller whom this replica does not recognize, since it may turn out to be any user.
 func (c *localCall) mayBeLent(status *service.Status) bool {
 	isOrdinary := len(c.command.Body) <= maxHedgedBytes && c.call.Room == nil && !c.call.Lasting
-	return isOrdinary && c.command.Session == 0 && !status.AuthEnabled && c.isEverydayWrite()
+	isKnown := !status.AuthEnabled || c.call.Party.IsUser()
+	return isOrdinary && isKnown && c.command.Session == 0 && c.isEverydayWrite()
 }
 
 func (c *localCall) isLent() bool { return c.lent.session != 0 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
 func TestAMovedWatchOutlivesACompactionThatTookNothingOfIts(t *testing.T) {
@@ -131,5 +132,28 @@ func TestAWriteWhoseLentSessionIsForgottenIsSubmittedWithoutIt(t *testing.T) {
 	put()
 	if calls := r.replica.calls; len(calls) != 3 || calls[1].Command.Session != 0 || calls[2].Command.LowestUnanswered != 2 {
 		t.Errorf("the replica got %v", calls)
+	}
+}
+
+func TestEachUsersWritesAreHedgedInASessionOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	r.replica.status.AuthEnabled = true
+	for _, party := range []share.Party{share.User(1), share.User(2), share.User(1), share.Strangers} {
+		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT, Credential: []byte{byte(party)}}, Party: party})
+	}
+	r.DivertWrites(true)
+	r.setBehind(false)
+	var sessions []uint64
+	for i, hedge := range r.peers.calls {
+		if first := r.replica.calls[i].Command; !proto.Equal(hedge.Command, first) {
+			t.Errorf("%v was hedged by %v", first, hedge.Command)
+		}
+		sessions = append(sessions, hedge.Command.Session)
+	}
+	if len(sessions) != 3 || sessions[0] != sessions[2] || sessions[0] == sessions[1] {
+		t.Errorf("the hedges have the sessions %v", sessions)
+	}
+	if strangers := r.replica.calls[3].Command; strangers.Session != 0 {
+		t.Errorf("a stranger's write became %v", strangers)
 	}
 }
