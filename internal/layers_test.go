@@ -36,7 +36,7 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue rawtcp idle pace admission background",
-	"routing epoll idmap",
+	"routing epoll idmap callstats",
 	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
 
@@ -46,8 +46,8 @@ var onlyImports = map[string]string{
 	"checker": "",
 	"poll":    "api queue rawtcp epoll",
 	"lab":     "api client checker secure chart heap",
-	"etcdapi": "api service queue poll share h2",
-	"h2":      "api service queue poll share",
+	"etcdapi": "api service queue poll share h2 callstats",
+	"h2":      "api service queue poll share callstats",
 	"native":  "api service queue poll share hedge idle",
 }
 

@@ -203,6 +203,7 @@ func (n *node) figuresAge() (age time.Duration, taken bool) {
 func (n *node) Figures() *service.Figures {
 	f := *n.monitor.latest.Load()
 	f.Age, _ = n.figuresAge()
+	f.PeerTraffic = n.transport.Traffic()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
 	if o := n.cfg.LogOutput; o != nil {
@@ -210,6 +211,7 @@ func (n *node) Figures() *service.Figures {
 	}
 	if s := n.monitor.servers.Load(); s != nil {
 		f.Relays = s.native.Relays()
+		f.GRPCCalls = s.etcd.Calls()
 		f.Queues = slices.Concat(f.Queues, s.native.Queues(), s.native.FullestQueues(), s.etcd.FullestQueues())
 	}
 	return &f

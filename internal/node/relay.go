@@ -55,7 +55,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	gateway.AddProbes(mux, r)
 	gateway.AddProbes(etcdServer.Probes(), r)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
-	mux.Handle("GET /metrics", metrics.RelayHandler(r))
+	mux.Handle("GET /metrics", metrics.RelayHandler(r, etcdServer.Calls))
 	if cfg.EnablePprof {
 		addProfiles(mux)
 	}

@@ -53,12 +53,11 @@ func (t *Transport) use(ctx context.Context, l *link, to *route, lane wire.Lane)
 // sendBack carries a lane's messages on the connection that the peer made, if there is one, until ctx ends.
 // So a member that can call but cannot be called still takes part.
 func (t *Transport) sendBack(ctx context.Context, to *route, lane wire.Lane) {
-	outbox := to.lanes[lane]
-	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
+	to.discard(lane) // whatever is still wanted will be sent again, and more up to date
 	for pause(ctx, sendBackAfter); ctx.Err() == nil; pause(ctx, redialEvery) {
 		l := to.accepted[lane].Load()
 		if l == nil {
-			outbox.Take(nil)
+			to.discard(lane)
 			continue
 		}
 		sent := make(chan struct{})

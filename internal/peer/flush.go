@@ -56,6 +56,7 @@ func (s *sender) tryWrite() bool {
 	clear(s.taken)
 	s.buffer = frames[:0]
 	l.flow.sentWhole(len(frames))
+	s.traffic.sentBytes.Add(uint64(len(frames)))
 	if written := l.socket.TryWrite(frames); written < len(frames) {
 		go l.finishWrite(bytes.Clone(frames[written:]))
 		return true

@@ -29,6 +29,7 @@ type route struct {
 	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
 	senders   [wire.Lanes]atomic.Pointer[sender]
 	packets   [wire.Lanes]packetCount
+	traffic   traffic
 	ended     atomic.Bool
 
 	// The connections in use that this replica made, and the latest that the peer did.

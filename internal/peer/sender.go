@@ -27,6 +27,7 @@ type sender struct {
 
 	working sync.Mutex // Its goroutine holds this, except while it has nothing to send.
 	packets packetCounter
+	traffic *traffic
 	taken   []*wire.Message // by tryWrite, for its memory
 	buffer  []byte          // frames that have yet to be written
 	// held are the messages that came during a long one, and may not pass it.
@@ -36,7 +37,7 @@ type sender struct {
 
 // send writes a lane's messages to l, until it fails or ctx ends. It stops between frames unless it fails.
 func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane) error {
-	s := &sender{link: l, outbox: to.lanes[lane], limit: laneBytes[lane]}
+	s := &sender{link: l, outbox: to.lanes[lane], limit: laneBytes[lane], traffic: &to.traffic}
 	s.packets = packetCounter{total: &to.packets[lane], socket: l.raw}
 	if l.raw != nil {
 		s.packets.last, _ = readCounts(l.raw)
@@ -157,6 +158,7 @@ func (s *sender) flush() error {
 		return nil
 	}
 	err := s.link.writeFrames(s.buffer)
+	s.traffic.sentBytes.Add(uint64(len(s.buffer)))
 	s.buffer = s.buffer[:0]
 	if cap(s.buffer) > 8*writeBytes {
 		s.buffer = nil

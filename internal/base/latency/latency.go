@@ -35,6 +35,12 @@ type Histogram struct {
 
 // Add counts one duration.
 func (h *Histogram) Add(d time.Duration) {
+	h.Counts[BucketOf(d)]++
+	h.Seconds += float64(d) * 1e-9
+}
+
+// BucketOf returns the index in Counts for a duration.
+func BucketOf(d time.Duration) int {
 	low, high := 0, len(bounds)
 	for low < high {
 		if middle := (low + high) / 2; d <= bounds[middle] {
@@ -43,8 +49,7 @@ func (h *Histogram) Add(d time.Duration) {
 			low = middle + 1
 		}
 	}
-	h.Counts[low]++
-	h.Seconds += float64(d) * 1e-9
+	return low
 }
 
 // Merge adds counts, as taken from another Histogram, ignoring any that are too many.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
@@ -20,6 +21,9 @@ type Figures struct {
 	Traffic
 	Syncs latency.Histogram // of the log
 	Peers []PeerFigures
+
+	PeerTraffic []PeerTraffic
+	GRPCCalls   []callstats.Totals
 
 	// DiskDelay is the latest sync, or the one in progress if that is longer.
 	DiskDelay, LoopDelay time.Duration
@@ -51,6 +55,13 @@ type Traffic struct {
 type PeerFigures struct {
 	ID         uint64
 	RoundTrips latency.Histogram
+}
+
+// PeerTraffic counts what has passed between a replica and another.
+type PeerTraffic struct {
+	ID                       uint64
+	SentBytes, ReceivedBytes uint64
+	Undeliverable            uint64 // messages, for want of a connection
 }
 
 // A Queue is how full one of the queues in docs/queues.md is.

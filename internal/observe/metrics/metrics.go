@@ -54,6 +54,8 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	figures := source.Figures()
 	s := scrape{out, status, figures}
 	s.asEtcd()
+	s.peerTraffic()
+	s.grpcCalls(figures.GRPCCalls)
 	s.versions()
 	s.traffic()
 	s.alarms()

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 )
 
 // Local returns a way to call the services from within the process. A call runs the very
@@ -45,20 +46,21 @@ type method struct {
 // add offers a service both over gRPC and to local callers.
 func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 	desc = g.guarded(desc)
-	add := func(name string, m method) {
+	add := func(shortName, kind string, m method) {
 		m.server = g.Server
-		name = "/" + desc.ServiceName + "/" + name
+		name := "/" + desc.ServiceName + "/" + shortName
 		remote := g.offer(name, m)
+		remote.Stats = g.calls.Method(callstats.Name{Service: desc.ServiceName, Method: shortName, Type: kind}, isTimed(name))
 		if slices.Contains(alternating, name) {
 			remote = g.outOfStep(remote)
 		}
 		g.methods[name], g.remote[name] = m, remote
 	}
 	for _, m := range desc.Methods {
-		add(m.MethodName, method{service: service, unary: m.Handler})
+		add(m.MethodName, "unary", method{service: service, unary: m.Handler})
 	}
 	for _, s := range desc.Streams {
-		add(s.StreamName, method{service: service, stream: s.Handler})
+		add(s.StreamName, typeOfStream(s), method{service: service, stream: s.Handler})
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
@@ -40,6 +41,7 @@ var errTryElsewhere = status.Error(codes.Unavailable, "there is no connection av
 // A Server answers etcd clients. Its methods are safe for concurrent use.
 type Server struct {
 	probes http.ServeMux
+	calls  callstats.Table
 
 	backend service.Backend
 	log     *slog.Logger

@@ -35,6 +35,7 @@ type conn struct {
 
 	poller  *poll.Poller[*conn]
 	flusher *poll.Flusher[*conn]
+	serial  uint
 
 	etcdClient, seenOff atomic.Bool // see Farewell
 	proxied             atomic.Bool // see Stream.Proxied

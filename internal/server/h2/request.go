@@ -115,8 +115,10 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.deadline = time.Now().Add(timeout)
 	}
 	s.hasLength, s.lengthLeft = r.hasLength, r.length
+	s.stats = method.Stats.Begin(c.serial)
 	passOn := c.passesOn(s)
 	if passOn && method.Renews || !c.admit(s, r.decoded) {
+		s.stats.End(refusedOutcome)
 		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
@@ -47,6 +48,8 @@ type Method struct {
 	// once, by itself, on the client's next connection, or on this one if it has no other. It must not block.
 	// Unless the method Renews, the refusal waits for the first request.
 	PassOn func(*Stream) bool
+	// Stats, unless nil, counts its calls.
+	Stats *callstats.Method
 }
 
 // Limits bound what clients can cost.
@@ -117,6 +120,7 @@ type Server struct {
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
+	served  uint // connections, ever
 	leaving bool
 	drained chan struct{}
 }
@@ -147,6 +151,8 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 	}
 	c.poller, c.flusher = s.shards.Assign(c.raw)
 	s.conns[c] = struct{}{}
+	c.serial = s.served
+	s.served++
 	s.running.Add(1)
 	s.mu.Unlock()
 	defer s.running.Done()

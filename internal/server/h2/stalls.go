@@ -100,7 +100,10 @@ func (s *Stream) giveWay() {
 
 // drop ends a call that is harmless to repeat, amid a response. Trailers cannot follow half a message, and this is the one
 // reset that gRPC reports as Unavailable, after which clients resume. It needs the connection's mutex.
-func (s *Stream) drop() { s.reset(http2.ErrCodeRefusedStream) }
+func (s *Stream) drop() {
+	s.stats.End(refusedOutcome)
+	s.reset(http2.ErrCodeRefusedStream)
+}
 
 // countStall needs the connection's mutex.
 func (s *Stream) countStall(most int) {

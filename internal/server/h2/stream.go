@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
@@ -49,6 +50,7 @@ type Stream struct {
 	repeatable        bool
 	cancel            context.CancelFunc
 	onEnd             func(unavailable bool)
+	stats             callstats.Call
 	account
 
 	handler     Handler // nil unless it has one that is yet to be closed
@@ -302,6 +304,7 @@ func (s *Stream) interrupt() {
 	if s.cancel != nil {
 		s.cancel()
 	}
+	s.stats.End(callstats.Outcome(s.code()))
 	s.reportEnd()
 	s.changed.Broadcast()
 	s.wake(poll.Background)
@@ -340,6 +343,7 @@ func (s *Stream) nextMessage() (n int, whole bool) {
 func (s *Stream) consume(n int) (message []byte) {
 	message, s.unread = s.unread[messageHeadBytes:n:n], s.unread[n:]
 	s.consumed += n
+	s.stats.Received(len(message))
 	if s.consumed+cap(s.unread) > 2*max(n, smallMessageBytes) {
 		message = bytes.Clone(message) // A small message must not keep a large array alive,
 	}
@@ -425,6 +429,7 @@ func sizeOf(parts [][]byte) int {
 // queue adds a response for which room has been made.
 func (s *Stream) queue(parts [][]byte) {
 	length := sizeOf(parts) - messageHeadBytes
+	s.stats.Sent(length)
 	var head []byte
 	if s.unsentBytes == 0 {
 		s.takenAt = s.conn.server.seconds.Load()

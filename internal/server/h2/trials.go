@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 )
 
 // Sending a client away helps one that has other endpoints, and strands one that has not. Neither says which it is, so it
@@ -79,7 +81,11 @@ func (s *Stream) Untried() bool {
 func (s *Stream) MayTry(name uint64) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return s.follow(name)
+	onTrial := s.follow(name)
+	if onTrial {
+		s.stats.End(callstats.Trial)
+	}
+	return onTrial
 }
 
 // follow reports whether a call is on trial, or is from now on. It needs the connection's mutex.
