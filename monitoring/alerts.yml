@@ -89,7 +89,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.queue }} on {{ $labels.instance }} is over 80% full"
-          description: docs/architecture.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
+          description: docs/queues.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
 
       - alert: SteadyhandWritesRefused
         expr: max by (job, type) (steadyhand_alarm) == 1

@@ -26,11 +26,21 @@ spec:
         - --key-file=/etc/steadyhand/tls/tls.key
         - --trusted-ca-file=/etc/steadyhand/tls/ca.crt
         - --client-cert-auth
+        # The kubelet has no certificate to show. This port serves no keys.
+        - --listen-metrics-urls=http://127.0.0.1:23791
       ports:
         - {name: client, containerPort: 23790}
-      # The kubelet has no certificate with which to ask /readyz.
+        - {name: metrics, containerPort: 23791}
+      # /livez waits for a replica, and no restart of a relay would mend those. /version needs only the relay.
+      livenessProbe:
+        httpGet: {host: 127.0.0.1, path: /version, port: metrics}
+        periodSeconds: 10
+        timeoutSeconds: 6
+        failureThreshold: 6
       readinessProbe:
-        tcpSocket: {host: 127.0.0.1, port: client}
+        httpGet: {host: 127.0.0.1, path: /readyz, port: metrics}
+        periodSeconds: 2
+        timeoutSeconds: 6
       resources:
         requests: {cpu: 500m, memory: 512Mi}
       securityContext:

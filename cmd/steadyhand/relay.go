@@ -49,6 +49,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it")
 	f.StringVar(&files.KeyFile, "key", "", "the key of --cert")
 	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:23790"}, "where to listen for clients")
+	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve only /metrics and the probes, such as /readyz")
 	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/")
 	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")

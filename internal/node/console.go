@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/native"
-	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
 // stuckAfter is how old the loop's news may be before the console says that it has none.
@@ -40,33 +38,19 @@ func (n *node) serveConsole() (stop func(), err error) {
 	if len(n.cfg.ListenMetricsURLs) == 0 {
 		return func() {}, nil
 	}
-	listeners, err := ports.Listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs, n.keys.clients)
-	if err != nil {
-		ports.CloseAll(listeners)
-		return nil, err
-	}
 	board, mux := new(console.Board), http.NewServeMux()
 	board.Register(mux, "")
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
-	server := ports.NewHTTPServer(mux)
-	server.IdleTimeout = time.Minute // Its room is small, and browsers and scrapers repeat a GET.
-	server.Protocols, server.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxConcurrentStreams: 4, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // Any TLS has been taken off by then.
+	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)
+	if err != nil {
+		return nil, err
+	}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
-	running.Go(func() {
-		ports.Accept(ctx, listeners, ports.ConsoleRoom(), func(l net.Listener, socket net.Conn) {
-			if conn := ports.Handshake(ctx, l, socket); conn != nil {
-				ports.ServeHTTP(server, conn)
-			}
-		})
-		server.Close()
-	})
-	return func() { cancel(); running.Wait() }, nil
+	return func() { cancel(); stopServing(); running.Wait() }, nil
 }
 
 // report describes the cluster as this replica sees it.

@@ -20,7 +20,7 @@ import (
 )
 
 // RunRelay serves clients as a replica does, but from a relay, until ctx ends. Of cfg it uses what
-// concerns clients' connections, the name and the log.
+// concerns clients' connections, the metrics URLs, the name and the log.
 func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	upstream.Log = cfg.Log
 	upstream.Idle = cfg.Idle
@@ -48,17 +48,19 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
 		}
 	}
-	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
+	nativeServer, etcdServer := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log)
 	nativeServer.RestWith(cfg.Idle)
 	nativeServer.LimitRequests(upstream.RequestBytes)
 	etcdServer.LimitRequests(upstream.RequestBytes)
-	gateway.AddProbes(mux, r)
 	gateway.AddProbes(etcdServer.Probes(), r)
-	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
-	mux.Handle("GET /metrics", metrics.RelayHandler(r, etcdServer.Calls))
-	if cfg.EnablePprof {
-		addProfiles(mux)
+	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, cfg.EnablePprof))
+	if err != nil {
+		nativeServer.Close()
+		etcdServer.Close()
+		return err
 	}
+	mux := relayDiagnostics(r, etcdServer, cfg.EnablePprof)
+	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
 	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, mux))
 
 	// The relay outlives its servers, so that the calls which they hold are answered.
@@ -76,7 +78,19 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	})
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nil, nativeServer, etcdServer, httpServer)
+	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil
+}
+
+// relayDiagnostics is what both a relay's client URLs and its metrics URLs serve.
+func relayDiagnostics(r *relay.Relay, etcdServer *etcdapi.Server, profiles bool) *http.ServeMux {
+	mux := http.NewServeMux()
+	gateway.AddProbes(mux, r)
+	mux.Handle("GET /metrics", metrics.RelayHandler(r, etcdServer.Calls))
+	if profiles {
+		addProfiles(mux)
+	}
+	return mux
 }
 
 // relayName is the one given, or else the host's with the first port.

@@ -4,7 +4,6 @@ package packaging
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -75,8 +74,7 @@ type containerSpec struct {
 }
 
 type probeSpec struct {
-	HTTP struct{ Path, Port, Scheme string } `yaml:"httpGet"`
-	TCP  struct{ Host, Port string }         `yaml:"tcpSocket"`
+	HTTP struct{ Host, Path, Port string } `yaml:"httpGet"`
 }
 
 type probes struct{ startup, liveness, readiness func() error }
@@ -163,26 +161,19 @@ func (p podSpec) container(t *testing.T, name, host string, volumes map[string]s
 	return c
 }
 
-// probe asks as the kubelet does: it neither checks a certificate nor shows one. A probe that is not set passes.
+// probe asks as the kubelet does, without a certificate. A probe that is not set passes.
 func (c containerSpec) probe(p *probeSpec, host string) func() error {
 	ports := map[string]string{}
 	for _, port := range c.Ports {
 		ports[port.Name] = port.Number
 	}
-	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	transport := &http.Transport{DisableKeepAlives: true}
 	kubelet := http.Client{Transport: transport, Timeout: 10 * time.Second}
 	return func() error {
 		if p == nil {
 			return nil
 		}
-		if p.TCP.Port != "" {
-			conn, err := net.Dial("tcp", net.JoinHostPort(cmp.Or(p.TCP.Host, host), ports[p.TCP.Port]))
-			if err != nil {
-				return err
-			}
-			return conn.Close()
-		}
-		response, err := kubelet.Get(cmp.Or(p.HTTP.Scheme, "HTTP") + "://" + net.JoinHostPort(host, ports[p.HTTP.Port]) + p.HTTP.Path)
+		response, err := kubelet.Get("http://" + net.JoinHostPort(cmp.Or(p.HTTP.Host, host), ports[p.HTTP.Port]) + p.HTTP.Path)
 		if err != nil {
 			return err
 		}

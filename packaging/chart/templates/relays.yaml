@@ -35,6 +35,7 @@ spec:
             - --name=$(POD_NAME)
             - --endpoints={{ include "steadyhand.endpoints" (list . "replica") }}
             - --listen-client-urls={{ $scheme }}://0.0.0.0:2379
+            - --listen-metrics-urls=http://0.0.0.0:2381
             {{- if $tls.secret }}
             - --cert-file=/etc/steadyhand/tls/tls.crt
             - --key-file=/etc/steadyhand/tls/tls.key
@@ -55,22 +56,16 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
           ports:
             - {name: client, containerPort: 2379}
-          {{- if $tls.clientCertAuth }}
-          # A relay has only this port, and the kubelet has no certificate to show there.
-          readinessProbe:
-            tcpSocket: {port: client}
-            periodSeconds: 2
-          {{- else }}
+            - {name: metrics, containerPort: 2381}
           # /livez waits for a replica, and no restart of a relay would mend those. /version needs only the relay.
           livenessProbe:
-            httpGet: {path: /version, port: client, scheme: {{ upper $scheme }}}
+            httpGet: {path: /version, port: metrics}
             periodSeconds: 10
             timeoutSeconds: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: client, scheme: {{ upper $scheme }}}
+            httpGet: {path: /readyz, port: metrics}
             periodSeconds: 2
             timeoutSeconds: 6
-          {{- end }}
           resources: {{ toJson .Values.relays.resources }}
       {{- if $tls.secret }}
           volumeMounts:
@@ -90,6 +85,7 @@ spec:
   selector: {{- include "steadyhand.labels" $relay | nindent 4 }}
   ports:
     - {name: client, port: 2379}
+    - {name: metrics, port: 2381}
 ---
 {{ include "steadyhand.budget" $relay }}
 {{- end }}
