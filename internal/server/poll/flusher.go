@@ -18,13 +18,18 @@ const (
 	Paced
 	// Background is for whatever else can wait for answers.
 	Background
-	// Prompt is for answers.
+	// Newcomer is for answers on connections that may be part of a crowd.
+	Newcomer
+	// Prompt is for other answers.
 	Prompt
 )
 
 // backgroundTurn is how many writes of each lower urgency come between two looks for prompt ones. If there
 // were more of those, it is as many, so that answers cannot starve events.
 const backgroundTurn = 4
+
+// newcomersTurn is the same for Newcomer. It is longer, since those answers have deadlines.
+const newcomersTurn = 64
 
 // A FlushFunc sends what a connection has queued, as far as its socket takes it at once. It must not block.
 type FlushFunc[C any] func(C, Urgency)
@@ -111,7 +116,8 @@ func (f *Flusher[C]) run() {
 		answers := f.waiting(Prompt)
 		f.turn(Prompt, answers)
 		share := max(answers, backgroundTurn)
-		others := f.waiting(Background)
+		others := f.waiting(Newcomer) + f.waiting(Background)
+		f.turn(Newcomer, max(share, newcomersTurn))
 		f.turn(Background, share)
 		f.behind.Store(answers+others >= swampedSockets)
 		postponed := f.postponedTurn(review)
@@ -122,6 +128,7 @@ func (f *Flusher[C]) run() {
 		case <-f.stop:
 			return
 		case <-f.queues[Prompt].Ready():
+		case <-f.queues[Newcomer].Ready():
 		case <-f.queues[Background].Ready():
 		case <-f.queues[Paced].Ready():
 		case <-f.queues[Postponed].Ready():
@@ -141,12 +148,12 @@ func (f *Flusher[C]) waiting(u Urgency) int {
 	return len(r.tasks) - r.done
 }
 
-// turn does up to so many of a round's tasks.
+// turn does up to so many of a round's tasks. Answers never give way: on a busy core, that forfeits the thread's whole slice.
 func (f *Flusher[C]) turn(u Urgency, most int) {
 	r := &f.rounds[u]
 	for end := min(r.done+most, len(r.tasks)); r.done < end; r.done++ {
 		f.do(r.tasks[r.done], u)
-		if u != Prompt {
+		if u < Newcomer {
 			giveWay(r.done)
 		}
 	}

@@ -40,7 +40,7 @@ func (s *Socket) AnswerUrgency() Urgency {
 	if s == nil || s.established.Load() {
 		return Prompt
 	}
-	return Background
+	return Newcomer
 }
 
 // An Input is what one read took from a socket. Its memory is the poller's, and is used again for the next.

@@ -90,8 +90,8 @@ func (s *Shards[C]) AwaitFlushed() {
 	var barriers []<-chan struct{}
 	s.mu.Lock()
 	for _, shard := range s.shards {
-		if shard.flusher != nil {
-			barriers = append(barriers, shard.flusher.barrier(Prompt), shard.flusher.barrier(Background))
+		if f := shard.flusher; f != nil {
+			barriers = append(barriers, f.barrier(Prompt), f.barrier(Newcomer), f.barrier(Background))
 		}
 	}
 	s.mu.Unlock()

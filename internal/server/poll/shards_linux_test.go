@@ -51,7 +51,7 @@ func TestAwaitFlushedWaitsForEveryShard(t *testing.T) {
 		})
 		for conn := range conns {
 			_, flusher := s.Assign(nil)
-			flusher.Schedule(conn, new(Listing), Background+Urgency(conn%2))
+			flusher.Schedule(conn, new(Listing), Background+Urgency(conn%3))
 		}
 		s.AwaitFlushed()
 		if n := flushed.Load(); n != conns {
@@ -78,6 +78,36 @@ func TestAnAnswerOvertakesABroadcast(t *testing.T) {
 		s.AwaitFlushed()
 		if place := slices.Index(order, Prompt); place < 0 || place > backgroundTurn {
 			t.Errorf("the answer was written in place %d", place)
+		}
+	})
+}
+
+func TestNewcomersAreAnsweredAheadOfEventsAndBehindOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 1000
+		var order []string
+		s := startShards(t, 1, nil, func(conn string, _ Urgency) {
+			order = append(order, conn)
+			time.Sleep(time.Second)
+		})
+		_, flusher := s.Assign(nil)
+		for range crowd {
+			flusher.Schedule("event", new(Listing), Background)
+		}
+		synctest.Wait()
+		newcomer := new(Socket)
+		for range crowd {
+			flusher.Schedule("newcomer", new(Listing), newcomer.AnswerUrgency())
+		}
+		flusher.Schedule("last newcomer", new(Listing), newcomer.AnswerUrgency())
+		time.Sleep(10 * time.Second)
+		flusher.Schedule("bystander", new(Listing), Prompt)
+		s.AwaitFlushed()
+		if place := slices.Index(order, "bystander"); place < 0 || place > crowd/10 {
+			t.Errorf("the bystander was answered in place %d", place)
+		}
+		if events := slices.Index(order, "last newcomer") - crowd; events < crowd/50 || events > crowd/10 {
+			t.Errorf("%d events were written before the last newcomer's answer", events)
 		}
 	})
 }
