@@ -30,6 +30,15 @@ type reader struct {
 	request request // whose headers are arriving, if its stream is not 0
 }
 
+// receiveOpening handles what has come with a client's first bytes: as a rule, the rest of the preface and its settings.
+// Those then need no turn of the poller, where a crowd would wait twice.
+func (c *conn) receiveOpening() (open bool) {
+	const openingBytes = 128
+	opening := make([]byte, openingBytes)
+	n := c.raw.TryRead(opening)
+	return c.receiveSealed(opening[:n], new([]byte))
+}
+
 // park leaves the reading to the poller, if it can.
 func (c *conn) park() bool {
 	c.mu.Lock() // so that the socket is open, and its removal is still to come

@@ -160,7 +160,7 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 	if len(socket.Received) == 0 {
 		c.wake() // for our settings, which otherwise wait for the rest of the preface
 	}
-	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && (c.turnIsOver() || !c.park()) {
+	if c.receive(socket.Received) && c.receiveOpening() && (c.turnIsOver() || !c.park()) {
 		s.running.Go(c.resume)
 	}
 	return true

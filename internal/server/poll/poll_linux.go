@@ -292,6 +292,14 @@ func (s *Socket) TryWrite(p []byte) (n int) {
 	return n
 }
 
+// TryRead returns how much of p the socket filled at once. Its end, and errors, are left for the next read to find.
+func (s *Socket) TryRead(p []byte) (n int) {
+	if s != nil {
+		_ = s.control.Control(func(fd uintptr) { n, _ = dial.Transfer(unix.SYS_RECVFROM, fd, p, 0) })
+	}
+	return n
+}
+
 // giveWay is told how many writes of a run have been made, and now and then lets other threads have
 // this one's core. In a virtual machine the kernel may queue a thread that it wakes behind a busy
 // one while cores are idle, and leave it there for milliseconds.

@@ -18,4 +18,5 @@ func (*Poller[C]) Close()                  {}
 
 func NewSocket(net.Conn) *Socket    { return nil }
 func (*Socket) TryWrite([]byte) int { return 0 }
+func (*Socket) TryRead([]byte) int  { return 0 }
 func giveWay(int)                   {}
