@@ -57,8 +57,23 @@ One machine cannot say: five replicas and their load need more than its cores an
 
 **The smallest cluster that answers it** has five replicas with 32 GB of memory, and so 8 cores, and [three generators of 8](machines-in-zones.md). A machine has about 24 GB of free disk, so the most that fits is 7.5 GB, in 6 million keys.
 
+One run of 300 s at `69d81463`, with `lab load` and `lab check`: 1,000 clients, 60,000 mixed commands a second, the default history, and a raised quota ([raw](data/large-on-machines.txt)).
+A TCP echo took 2 to 3 ms, and hosts took at most 0.1 cores from a replica on average. **None of 18 million commands failed, no answer was wrong, and no lease was lost. p99 missed 25 ms.**
+
+| Seconds | Faults | Serving again after | The median second's p50, p99, ms | The worst second's p99 |
+|---|---|--:|--:|--:|
+| 1 to 31 | none | | 12, 26 | 60 |
+| 32 to 148 | The leader's disk does 10 operations a second, and a follower is wiped. | 104 s, for 10.8 GB with history | 23, 58 | 149 |
+| 157 to 252 | The next leader loses 10% of the packets that it sends, and another is wiped. | 103 s, for 12.5 GB | 18, 50 | 200 |
+| 264 to 300 | The third leader is killed and started again. | 30 s, of which 24 to read 14 GB | 16, 50 | 217 |
+
+A replica took at most 13.5 GiB of memory, and ended with 13 to 16 GiB on disk.
+
+Two things looked wrong in the logs, and are left. The verdict on a replica that is copying alternates between `behind` and `network`, with a warning each time.
+And when a third replica paused, the one that was copying twice lost its verdict for 150 ms, since only a minority can have one, and one that is behind is pardoned first.
+
 ## Left
 
 - The restart at 15 GB has not been profiled. Nor has one from a cold disk, which at 250 MB/s must take over a minute.
-- 15 GB with the default history, and with five replicas, needs separate machines.
+- 15 GB with the default history, or with five replicas, needs larger disks than we had.
 - A restore loads everything and then writes it, at 1.8 s a GB. The two could overlap.
