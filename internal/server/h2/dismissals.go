@@ -1,6 +1,6 @@
 package h2
 
-// Dismissals returns a function for each client, which does for it what DismissMobile does. Those that seem to have no other endpoint come last.
+// Dismissals returns a function for each client, which sends it away and recalls its calls. Those that seem to have no other endpoint come last.
 func (s *Server) Dismissals(err error) []func() {
 	var first, last []func()
 	for _, c := range s.list(false) {

@@ -201,13 +201,20 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 	if !s.anyMobile.Swap(false) {
 		return
 	}
+	var dismissed []*conn
 	for _, c := range s.list(false) {
-		if c.isMobile() {
-			c.farewell(before)
-			c.goAway()
-			c.recall(err, false)
+		if !c.isMobile() {
+			continue
 		}
+		if !c.dismissed.Load() {
+			c.raw.CapBackoff()
+			dismissed = append(dismissed, c)
+		}
+		c.farewell(before)
+		c.goAway()
+		c.recall(err, false)
 	}
+	awaitLastCalls(dismissed, err)
 }
 
 // AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with

@@ -300,6 +300,28 @@ func (s *Socket) TryRead(p []byte) (n int) {
 	return n
 }
 
+// Unacknowledged is how many of the bytes written may not have reached the other machine. It does not block.
+func (s *Socket) Unacknowledged() int {
+	var n uint32
+	if s != nil {
+		_ = s.control.Control(func(fd uintptr) { n, _ = unix.IoctlGetUint32(int(fd), unix.SIOCOUTQ) })
+	}
+	return int(n)
+}
+
+// tcpMaxRetransmitTimeout is a socket option of Linux 6.15, in milliseconds.
+const tcpMaxRetransmitTimeout = 44
+
+// CapBackoff has lost packets sent again at least once a second, if the kernel can. The connection then fails after about 15 s with no acknowledgement.
+func (s *Socket) CapBackoff() {
+	const leastAllowed = 1000
+	if s != nil {
+		_ = s.control.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpMaxRetransmitTimeout, leastAllowed)
+		})
+	}
+}
+
 // giveWay is told how many writes of a run have been made, and now and then lets other threads have
 // this one's core. In a virtual machine the kernel may queue a thread that it wakes behind a busy
 // one while cores are idle, and leave it there for milliseconds.

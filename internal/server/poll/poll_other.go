@@ -19,4 +19,6 @@ func (*Poller[C]) Close()                  {}
 func NewSocket(net.Conn) *Socket    { return nil }
 func (*Socket) TryWrite([]byte) int { return 0 }
 func (*Socket) TryRead([]byte) int  { return 0 }
+func (*Socket) Unacknowledged() int { return 0 }
+func (*Socket) CapBackoff()         {}
 func giveWay(int)                   {}

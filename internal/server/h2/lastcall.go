@@ -1,0 +1,52 @@
+package h2
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// Where packets are lost, a call may wait in its client's kernel for many seconds, since each retransmission waits twice as long as
+// the last. Only this side's wait can be capped. So a client that was sent away, and has not hung up, gets a second GOAWAY, which
+// names the last call that was read. gRPC takes the later ones to another endpoint.
+//
+// Invariants:
+//   - No call that has started is disturbed.
+//   - gRPC cannot repeat a large request. So a client that sends those is left alone, and so is one that may not have the first GOAWAY.
+
+// lastCallEvery is how long calls that crossed the first GOAWAY have to arrive, and how often a connection is looked at after that.
+const lastCallEvery = 500 * time.Millisecond
+
+// awaitLastCalls does not block. Calls of etcd's Go client that have only partly arrived end with err.
+func awaitLastCalls(dismissed []*conn, err error) {
+	if len(dismissed) == 0 {
+		return
+	}
+	time.AfterFunc(lastCallEvery, func() {
+		left := slices.DeleteFunc(dismissed, func(c *conn) bool { return c.nameLastCall(err) })
+		awaitLastCalls(left, err)
+	})
+}
+
+// nameLastCall reports false if it is too soon.
+func (c *conn) nameLastCall(err error) (done bool) {
+	if c.sendsLarge() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.final {
+		return true
+	}
+	if undelivered := c.writing || len(c.control) > 0 || c.raw.Unacknowledged() > 0; undelivered {
+		return false
+	}
+	for _, s := range c.streams {
+		if s.etcdClient && !s.started {
+			s.end(trailersOf(err))
+		}
+	}
+	c.sayLastStream(http2.ErrCodeNo)
+	return true
+}

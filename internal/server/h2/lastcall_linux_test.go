@@ -1,0 +1,79 @@
+package h2
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// dismissAll takes every client for one that has been served elsewhere, and sends it away.
+func (f *fixture) dismissAll() {
+	for _, c := range f.list(false) {
+		c.mu.Lock()
+		c.trial.mobile = true
+		c.mu.Unlock()
+	}
+	f.anyMobile.Store(true)
+	f.DismissMobile(func(net.Addr, bool) {}, status.Error(codes.Unavailable, "elsewhere"))
+}
+
+func TestADismissedClientIsToldWhichOfItsCallsNeverArrived(t *testing.T) {
+	t.Parallel()
+	f := start(t, testLimits, true)
+	etcdHeaders := appendField(headersFor("/t/Hold"), "client-api-version", "3.6")
+	client := f.play(t, opening().call(1, "/t/Hold", nil).frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 3, etcdHeaders).ping("are you?"))
+	running := <-f.held
+	next[*http2.PingFrame](t, client)
+	f.dismissAll()
+	for _, want := range []uint32{maxStreamID, 3} {
+		if got := next[*http2.GoAwayFrame](t, client).LastStreamID; got != want {
+			t.Fatalf("a GOAWAY names stream %d, want %d", got, want)
+		}
+	}
+	if ended := next[*http2.HeadersFrame](t, client); ended.StreamID != 3 || !ended.StreamEnded() {
+		t.Fatalf("got %v, and not the end of the call whose request is missing", ended)
+	}
+	running.Reply([]byte("done"))
+	if answer := next[*http2.DataFrame](t, client); answer.StreamID != 1 {
+		t.Errorf("got %v, and not the answer to the call that had started", answer)
+	}
+}
+
+func TestAClientThatHasYetToGetItsDismissalIsStillRead(t *testing.T) {
+	t.Parallel()
+	f := start(t, testLimits, true)
+	client := f.play(t, opening().ping("are you?"))
+	next[*http2.PingFrame](t, client)
+	for served := f.list(false)[0].raw; served.Unacknowledged() == 0; time.Sleep(100 * time.Millisecond) {
+		served.TryWrite(make([]byte, 256<<10)) // which the client never reads
+	}
+	f.dismissAll()
+	time.Sleep(2 * lastCallEvery)
+	_, _ = client.Write(script{}.call(1, "/t/Hold", nil))
+	select {
+	case <-f.held:
+	case <-time.After(10 * time.Second):
+		t.Error("its call was dropped, though it might have been too large for gRPC to repeat")
+	}
+}
+
+func TestADismissedClientsLostPacketsAreSentAgainEachSecond(t *testing.T) {
+	const tcpMaxRetransmitTimeout = 44
+	f := start(t, testLimits, true)
+	next[*http2.PingFrame](t, f.play(t, opening().ping("are you?")))
+	f.dismissAll()
+	socket, err := f.list(false)[0].raw.SyscallConn()
+	must(t, err)
+	must(t, socket.Control(func(fd uintptr) {
+		millis, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpMaxRetransmitTimeout)
+		if isOldKernel := errors.Is(err, unix.ENOPROTOOPT); !isOldKernel && millis != 1000 {
+			t.Errorf("it may wait for %d ms: %v", millis, err)
+		}
+	}))
+}
