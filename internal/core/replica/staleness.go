@@ -3,12 +3,14 @@ package replica
 import "time"
 
 const (
-	// A replica is behind once it has lacked for behindAfter an entry that a quorum has applied.
+	// A replica is behind once it has lacked for behindAfter an entry that a quorum has applied, and then for as long as it lags.
 	behindAfter = time.Second
 	// It is lagging after laggingAfter. A write that it takes then waits for all that it lacks, which may come at a tenth of the speed.
 	laggingAfter = 200 * time.Millisecond
 	// It stays either for behindAtLeast after it has caught up, since moving its watches is not free.
 	behindAtLeast = time.Second
+	// One that is behind stays so for unheardLasts without hearing a quorum. A starved or lossy one often goes that long.
+	unheardLasts = 2 * time.Second
 	// sampleQuorumEvery is how often a replica that keeps up takes a new target.
 	sampleQuorumEvery = 50 * time.Millisecond
 )
@@ -23,6 +25,7 @@ type staleness struct {
 	until     time.Duration
 	target    uint64 // a quorum had applied this entry
 	targetAt  time.Duration
+	heardAt   time.Duration // when a quorum last showed it to be behind
 }
 
 // update reports whether behind has changed.
@@ -34,11 +37,24 @@ func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func()
 	if applied >= s.target && now-s.targetAt >= sampleQuorumEvery {
 		s.target, s.targetAt = quorumApplied(), now
 	}
-	overdue := applied < s.target && now-s.targetAt >= behindAfter
-	if overdue && quorumApplied() <= applied { // That quorum has gone, or its history has.
-		s.target, overdue = 0, false
+	var lag time.Duration
+	if applied < s.target {
+		lag = now - s.targetAt
 	}
-	if applied < s.target && now-s.targetAt >= laggingAfter {
+	overdue := false
+	if s.behind || lag >= behindAfter {
+		switch ofQuorum := quorumApplied(); {
+		case ofQuorum == 0: // It may have gone.
+			lag = 0
+			overdue = s.behind && now-s.heardAt < unheardLasts
+		case ofQuorum <= applied: // The target was reached, or its history has gone.
+			s.target, lag = 0, 0
+		case lag >= laggingAfter:
+			s.heardAt = now
+			overdue = true
+		}
+	}
+	if lag >= laggingAfter {
 		s.lagsUntil = now + behindAtLeast
 	}
 	endingACopy := s.behind && stage == lifeUnconfirmed
