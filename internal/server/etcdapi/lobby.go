@@ -13,7 +13,7 @@ const (
 	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
 	// free when it dials again.
 	lobbyPatience = 19 * time.Second
-	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once, but may wait to be accepted.
+	// placeKept is how long a Slow server expects a client that it has sent away, once it has accepted all that have dialled again.
 	placeKept = 5 * time.Second
 	// mostDoubted is the most guests that one dial has let in. With more, newcomers would keep bringing a crowd back.
 	mostDoubted = 8
@@ -30,6 +30,7 @@ type lobby struct {
 	waiting    []guest // oldest first
 	admittedAt time.Time
 	openAt     time.Time // when all were last due to be admitted
+	queuedAt   time.Time // when expected clients may last have been waiting to be accepted
 	expectedAt map[netip.Addr]time.Time
 }
 
@@ -53,6 +54,9 @@ func (l *lobby) expect(remote net.Addr) {
 	l.expectedAt[hostOf(remote)] = time.Now()
 }
 
+// noteQueue says that expected clients may be waiting to be accepted.
+func (l *lobby) noteQueue() { l.queuedAt = time.Now() }
+
 // enter reports whether there was a place.
 func (l *lobby) enter(socket h2.Socket) bool {
 	host := hostOf(socket.RemoteAddr())
@@ -61,6 +65,7 @@ func (l *lobby) enter(socket h2.Socket) bool {
 	}
 	l.places[host]--
 	l.expectedAt[host] = time.Now()
+	l.noteQueue()
 	l.waiting = append(l.waiting, guest{socket, time.Now()})
 	return true
 }
@@ -92,7 +97,7 @@ func (l *lobby) admit() []h2.Socket {
 func (l *lobby) admitOverdue(patience time.Duration) []h2.Socket {
 	now := time.Now()
 	for host, at := range l.expectedAt {
-		if now.Sub(at) >= placeKept {
+		if now.Sub(at) >= placeKept && now.Sub(l.queuedAt) >= placeKept {
 			delete(l.places, host)
 			delete(l.expectedAt, host)
 		}

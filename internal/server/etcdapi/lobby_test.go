@@ -6,9 +6,11 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 func TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns(t *testing.T) {
@@ -31,4 +33,41 @@ func TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns(t *testing.T) {
 	if err := <-put; err != nil {
 		t.Error(err)
 	}
+}
+
+type connFrom struct {
+	net.Conn
+	host byte
+}
+
+func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host)} }
+
+func TestAPlaceIsKeptWhileItsClientMayBeWaitingToBeAccepted(t *testing.T) {
+	s := start(t).server
+	s.usher.adopt(Starved)
+	s.goodbyes = make(chan struct{})
+	defer func() { s.lobby = lobby{} }()
+	synctest.Test(t, func(t *testing.T) {
+		s.starvedAt = time.Now()
+		for host := range byte(3) {
+			s.expectBack(connFrom{host: host}.RemoteAddr(), true)
+		}
+		for host, c := range []struct {
+			after time.Duration
+			why   string
+			kept  bool
+		}{
+			{GoodbyeTime + time.Second, "nobody was being accepted", true},
+			{placeKept - time.Second, "others were still being accepted", true},
+			{placeKept + time.Second, "nobody had come for long", false},
+		} {
+			for began := time.Now(); time.Since(began) < c.after; time.Sleep(50 * time.Millisecond) {
+				s.PutsOffAccepting()
+				s.Adopt(Starved)
+			}
+			if kept := s.lobby.enter(h2.Socket{Conn: connFrom{host: byte(host)}}); kept != c.kept {
+				t.Errorf("%s, and kept is %v", c.why, kept)
+			}
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/h2"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 // A Stance is how a server treats its clients, given its replica's health. Bringing thousands of
@@ -125,6 +126,17 @@ func (s *Server) Goodbyes() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.goodbyes
+}
+
+// PutsOffAccepting reports whether new connections should be left in the listener's queue for now. Their places in the lobby are then kept.
+func (s *Server) PutsOffAccepting() bool {
+	if !poll.Closing() && !s.Preoccupied() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lobby.noteQueue()
+	return true
 }
 
 // Preoccupied reports whether the server has just become Starved, and still owes goodbyes, or answers to writes,

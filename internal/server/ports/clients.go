@@ -11,7 +11,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
 	"github.com/quarrystone/steadyhand/internal/server/unread"
 )
 
@@ -25,7 +24,7 @@ func AcceptClients(
 ) {
 	clients := &headcount{limit: limit, native: nativeServer}
 	all := clientRoom(limit)
-	all.busy = func() bool { return poll.Closing() || etcdServer.Preoccupied() }
+	all.busy = etcdServer.PutsOffAccepting
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {
