@@ -2,7 +2,7 @@
 image: ""
 imagePullSecrets: []
 
-# 3, 5 or 7. Five stay fast with two slow or dead. It cannot be changed after the install.
+# 3, 5 or 7, or 1 for development. Five stay fast with two slow or dead. It cannot be changed after the install.
 replicas: 5
 # Set this once the cluster has served. Replicas that have all lost their volumes then wait, and found no empty cluster.
 founded: false

@@ -31,7 +31,7 @@ const (
 func TestTheChartRefusesBadValues(t *testing.T) {
 	for values, want := range map[string]string{
 		"image=":                           "set image",
-		"replicas=1":                       "replicas",
+		"replicas=2":                       "replicas",
 		"replicaCount=3":                   "replicaCount",
 		"relays.count=-1":                  "count",
 		"resources.limits.memory=null":     "memory",
@@ -100,6 +100,20 @@ func TestAFoundedClusterIsNotFoundedAgainOnEmptyVolumes(t *testing.T) {
 	replicas, _ := install(t, newNetwork(t), "replicas=3,founded=true", nil)
 	start(t, replicas...)
 	expectWaiting(t, replicas...)
+}
+
+func TestAClusterOfOneKeepsItsDataWhenItsPodIsReplaced(t *testing.T) {
+	replicas, relays := install(t, newNetwork(t), "replicas=1", nil)
+	all, sole := slices.Concat(replicas, relays), replicas[0]
+	start(t, all...)
+	awaitReady(t, all...)
+	client := connect(t, nil, urls("http", relays...)...)
+	must(t, put(t, client, "a"))
+	must(t, sole.stop(t, "TERM"))
+	sole.empty(t, runtimeVolume)
+	start(t, sole)
+	expectKeys(t, client, 1)
+	sole.awaitHealth(t)
 }
 
 func TestTheChartWithTLSAndAHostPath(t *testing.T) {

@@ -4,9 +4,13 @@
 {{- $scheme := include "steadyhand.scheme" . }}
 {{- $tls := .Values.tls }}
 {{- $token := .Values.clusterToken | default (printf "%s.%s" .Release.Namespace .Release.Name) }}
+{{- /* A sole member whose peer port others can reach would wait for `steadyhand init`. */}}
+{{- $alone := eq (int .Values.replicas) 1 }}
+{{- $peerURL := printf "%s://%s:2380" $scheme (ternary "127.0.0.1" (print "$(POD_NAME)." $domain) $alone) }}
 {{- $members := list }}
 {{- range until (int .Values.replicas) }}
-{{- $members = append $members (printf "%s-%d=%s://%s-%d.%s:2380" $set . $scheme $set . $domain) }}
+{{- $pod := printf "%s-%d" $set . }}
+{{- $members = append $members (print $pod "=" (replace "$(POD_NAME)" $pod $peerURL)) }}
 {{- end -}}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -52,11 +56,11 @@ spec:
             - --data-dir=/var/lib/steadyhand/data
             - --runtime-dir=/run/steadyhand
             - --listen-client-urls={{ $scheme }}://0.0.0.0:2379
-            - --listen-peer-urls={{ $scheme }}://0.0.0.0:2380
+            - --listen-peer-urls={{ $scheme }}://{{ ternary "127.0.0.1" "0.0.0.0" $alone }}:2380
             # The kubelet has no certificate to show, so the probes have a port without TLS.
             - --listen-metrics-urls=http://0.0.0.0:2381
             - --advertise-client-urls={{ $scheme }}://$(POD_NAME).{{ $domain }}:2379
-            - --initial-advertise-peer-urls={{ $scheme }}://$(POD_NAME).{{ $domain }}:2380
+            - --initial-advertise-peer-urls={{ $peerURL }}
             - --initial-cluster={{ join "," $members }}
             - --initial-cluster-state={{ ternary "existing" "new" .Values.founded }}
             - {{ print "--initial-cluster-token=" $token | quote }}
