@@ -72,8 +72,7 @@ func (n *network) add(t *testing.T, containers ...*container) {
 				t.Logf("%s:\n%s", c.name, log)
 			}
 			if c.running != nil {
-				run(t, "runc", "delete", "--force", c.id())
-				_ = c.running.Wait() // It was killed.
+				_ = c.stop(t, "KILL") // which is how it ends
 			}
 		})
 	}
