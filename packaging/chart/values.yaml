@@ -7,6 +7,7 @@ replicas: 5
 # Set this once the cluster has served. Replicas that have all lost their volumes then wait, and found no empty cluster.
 founded: false
 # Give a new one to found a cluster afresh under a name that has been used. By default, the namespace and the name.
+# It cannot be changed after the install.
 clusterToken: ""
 
 # The memory budget is nine tenths of the limit: see docs/overload.md. A limit on CPU would make replicas slow.
@@ -15,7 +16,7 @@ resources:
     cpu: "1"
   limits:
     memory: 2Gi
-# Three times the data, plus 0.7 GB: see docs/disks.md.
+# Three times the data, plus 0.7 GB: see docs/disks.md. Kubernetes refuses a later change, so enlarge each claim instead.
 storage:
   size: 10Gi
   className: ""

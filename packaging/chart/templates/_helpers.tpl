@@ -6,6 +6,10 @@
 http{{ if .Values.tls.secret }}s{{ end }}
 {{- end }}
 
+{{- define "steadyhand.token" -}}
+{{ .Values.clusterToken | default (printf "%s.%s" .Release.Namespace .Release.Name) }}
+{{- end }}
+
 {{/* The rest take a list of the chart's context and a component, which is "replica" or "relay". */}}
 
 {{/* The name of a component's StatefulSet, headless Service and disruption budget. */}}

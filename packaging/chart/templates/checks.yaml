@@ -28,4 +28,8 @@
 {{- if ne (get .metadata.annotations "steadyhand/scheme") (include "steadyhand.scheme" $) }}
 {{- fail "TLS cannot be turned on or off after the install: the peers would not reach each other" }}
 {{- end }}
+{{- $token := get .metadata.annotations "steadyhand/token" }}
+{{- if and $token (ne $token (include "steadyhand.token" $)) }}
+{{- fail (printf "clusterToken must stay %q: with another, a replica that loses its volume cannot rejoin" $token) }}
+{{- end }}
 {{- end }}

@@ -3,7 +3,7 @@
 {{- $domain := include "steadyhand.domain" $replica }}
 {{- $scheme := include "steadyhand.scheme" . }}
 {{- $tls := .Values.tls }}
-{{- $token := .Values.clusterToken | default (printf "%s.%s" .Release.Namespace .Release.Name) }}
+{{- $token := include "steadyhand.token" . }}
 {{- /* A sole member whose peer port others can reach would wait for `steadyhand init`. */}}
 {{- $alone := eq (int .Values.replicas) 1 }}
 {{- $peerURL := printf "%s://%s:2380" $scheme (ternary "127.0.0.1" (print "$(POD_NAME)." $domain) $alone) }}
@@ -18,6 +18,7 @@ metadata: {{- include "steadyhand.metadata" $replica | nindent 2 }}
   annotations:
     steadyhand/members: {{ quote .Values.replicas }}
     steadyhand/scheme: {{ $scheme }}
+    steadyhand/token: {{ quote $token }}
 spec:
   replicas: {{ .Values.replicas }}
   serviceName: {{ $set }}
