@@ -102,6 +102,39 @@ func TestAFoundedClusterIsNotFoundedAgainOnEmptyVolumes(t *testing.T) {
 	expectWaiting(t, replicas...)
 }
 
+func TestAFoundedClusterOutlivesALostVolumeAndThenALostMember(t *testing.T) {
+	ca, given := secrets(t)
+	n := newNetwork(t)
+	replicas, _ := install(t, n, withTLS+",replicas=3", given)
+	start(t, replicas...)
+	awaitReady(t, replicas...)
+	client := connect(t, ca.Trusting(), urls("https", replicas[0])...)
+	must(t, put(t, client, "a"))
+	replicas[0].awaitHealth(t)
+
+	lost := replicas[0]
+	must(t, lost.stop(t, "TERM"))
+	lost.empty(t, dataVolume)
+	lost.empty(t, runtimeVolume)
+	lost.args[slices.Index(lost.args, "--initial-cluster-state=new")] = "--initial-cluster-state=existing"
+	n.configure(t, lost)
+	start(t, lost)
+	awaitReady(t, lost)
+	expectKeys(t, client, 1)
+	lost.awaitHealth(t)
+
+	t.Log("Every pod is replaced, and one never returns.")
+	for _, c := range replicas {
+		must(t, c.stop(t, "TERM"))
+		c.empty(t, runtimeVolume)
+	}
+	start(t, replicas[:2]...)
+	awaitAlive(t, replicas[:2]...)
+	replicas[1].await(t, "accept-risk", "--yes")
+	awaitReady(t, replicas[:2]...)
+	expectKeys(t, client, 1)
+}
+
 func TestAClusterOfOneKeepsItsDataWhenItsPodIsReplaced(t *testing.T) {
 	replicas, relays := install(t, newNetwork(t), "replicas=1", nil)
 	all, sole := slices.Concat(replicas, relays), replicas[0]

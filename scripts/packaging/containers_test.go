@@ -65,7 +65,7 @@ func (n *network) add(t *testing.T, containers ...*container) {
 			n.connect(t, c)
 		}
 		c.bundle = t.TempDir()
-		must(t, os.WriteFile(filepath.Join(c.bundle, "config.json"), c.spec(t, n.image), 0o600))
+		n.configure(t, c)
 		t.Cleanup(func() {
 			if t.Failed() {
 				log, _ := os.ReadFile(c.logFile()) // It may never have started.
@@ -76,6 +76,11 @@ func (n *network) add(t *testing.T, containers ...*container) {
 			}
 		})
 	}
+}
+
+// configure applies a container's fields to its next start.
+func (n *network) configure(t *testing.T, c *container) {
+	must(t, os.WriteFile(filepath.Join(c.bundle, "config.json"), c.spec(t, n.image), 0o600))
 }
 
 func (n *network) connect(t *testing.T, c *container) {
@@ -149,11 +154,17 @@ func (c *container) stop(t *testing.T, signal string) error {
 	return err
 }
 
-// awaitHealth runs `steadyhand status` in the container, with no flags, until it succeeds.
 func (c *container) awaitHealth(t *testing.T) {
 	t.Helper()
-	eventually(t, "status in "+c.name, func() error {
-		if out, err := exec.Command("runc", "exec", c.id(), "steadyhand", "status").CombinedOutput(); err != nil {
+	c.await(t, "status")
+}
+
+// await runs the program in the container until it succeeds.
+func (c *container) await(t *testing.T, args ...string) {
+	t.Helper()
+	command := append([]string{"exec", c.id(), "steadyhand"}, args...)
+	eventually(t, args[0]+" in "+c.name, func() error {
+		if out, err := exec.Command("runc", command...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
 		return nil
