@@ -90,8 +90,12 @@ func TestPrometheusSeesASlowDisk(t *testing.T) {
 	for _, file := range []string{monitoring + "/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		must(t, err)
-		for _, name := range regexp.MustCompile(`\b(steadyhand|etcd)_\w+`).FindAllString(string(text), -1) {
-			must(t, has(`{__name__=~"`+name+`(_count)?"}`))
+		for _, name := range regexp.MustCompile(`\b(steadyhand|etcd|grpc_server)_\w+`).FindAllString(string(text), -1) {
+			if strings.HasSuffix(name, "_") { // a prefix with no meaning here
+				must(t, has(`absent({__name__=~"`+name+`.+"})`))
+			} else {
+				must(t, has(`{__name__=~"`+name+`(_count)?"}`))
+			}
 		}
 	}
 
