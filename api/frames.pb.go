@@ -34,9 +34,10 @@ const (
 	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
 	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command has a credential, and as its body the secret of FolderProofName; the answer has no body
 	// A ping that has an ID gets an empty answer in place of the notice, which shows how far the connection has been read.
-	Kind_KIND_PING  Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
-	Kind_KIND_TAKE  Kind = 6 // Request with only the ID of an answer that has been offered, which is then sent
-	Kind_KIND_FORGO Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place; or with the ID of a login, which may then be refused unchecked
+	Kind_KIND_PING     Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
+	Kind_KIND_TAKE     Kind = 6 // Request with only the ID of an answer that has been offered, which is then sent
+	Kind_KIND_FORGO    Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place; or with the ID of a login, which may then be refused unchecked
+	Kind_KIND_ACTIVITY Kind = 8 // Request whose command has root's credential, and an ActivityRequest as its body; the answer's body is an Activity
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
 	Kind_KIND_NOTICE     Kind = 17 // Notice
@@ -56,6 +57,7 @@ var (
 		5:  "KIND_PING",
 		6:  "KIND_TAKE",
 		7:  "KIND_FORGO",
+		8:  "KIND_ACTIVITY",
 		16: "KIND_ANSWER",
 		17: "KIND_NOTICE",
 		18: "KIND_WATCH_DATA",
@@ -71,6 +73,7 @@ var (
 		"KIND_PING":          5,
 		"KIND_TAKE":          6,
 		"KIND_FORGO":         7,
+		"KIND_ACTIVITY":      8,
 		"KIND_ANSWER":        16,
 		"KIND_NOTICE":        17,
 		"KIND_WATCH_DATA":    18,
@@ -188,6 +191,8 @@ type Request struct {
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
 	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
 	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
+	// From a relay: its client's address, in the binary form of netip.AddrPort. It is only shown to people, beside the sender's own.
+	RelayedFor []byte `protobuf:"bytes,530,opt,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
 	// From a relay, with a renewal: how long that has waited there. Leases are spared for as long. It is ignored from anyone else.
 	RelayWaitMs uint32 `protobuf:"varint,247,opt,name=relay_wait_ms,json=relayWaitMs,proto3" json:"relay_wait_ms,omitempty"`
 	// In a relay's regular ping: the session of its renewals. If the pings stop, the leases that it renewed are spared for a while.
@@ -293,6 +298,13 @@ func (x *Request) GetOrigin() uint32 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Request) GetRelayedFor() []byte {
+	if x != nil {
+		return x.RelayedFor
+	}
+	return nil
 }
 
 func (x *Request) GetRelayWaitMs() uint32 {
@@ -1274,7 +1286,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xa6\x04\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xc8\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1285,7 +1297,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
-	"\x06origin\x18& \x01(\rR\x06origin\x12#\n" +
+	"\x06origin\x18& \x01(\rR\x06origin\x12 \n" +
+	"\vrelayed_for\x18\x92\x04 \x01(\fR\n" +
+	"relayedFor\x12#\n" +
 	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
 	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x122\n" +
 	"\x05relay\x18\x9b\x03 \x01(\v2\x1b.steadyhand.api.RelayReportR\x05relay\x12\x1c\n" +
@@ -1384,7 +1398,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xf7\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\x8a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +
@@ -1394,7 +1408,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tKIND_PING\x10\x05\x12\r\n" +
 	"\tKIND_TAKE\x10\x06\x12\x0e\n" +
 	"\n" +
-	"KIND_FORGO\x10\a\x12\x0f\n" +
+	"KIND_FORGO\x10\a\x12\x11\n" +
+	"\rKIND_ACTIVITY\x10\b\x12\x0f\n" +
 	"\vKIND_ANSWER\x10\x10\x12\x0f\n" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +

@@ -25,6 +25,7 @@ var layers = []string{
 	"lab sim local",
 	"node",
 	"console metrics ports heap logqueue cpuquota runrecord forward",
+	"top activity",
 	"survey salvage etcdexport",
 	"relay client checker budget",
 	"feeds renewals",

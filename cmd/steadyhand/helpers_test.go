@@ -26,6 +26,9 @@ func TestMain(m *testing.M) {
 	if death := os.Getenv(deathVariable); death != "" {
 		servePoisonable(death)
 	}
+	if endpoint := os.Getenv(workerVariable); endpoint != "" {
+		holdLockForever(endpoint)
+	}
 	localtest.Main(m)
 }
 

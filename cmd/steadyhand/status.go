@@ -1,13 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,8 +15,7 @@ func init() { root.AddCommand(statusCommand()) }
 
 type statusFlags struct {
 	clusterFlags
-	json, watch bool
-	interval    time.Duration
+	display displayFlags
 }
 
 func statusCommand() *cobra.Command {
@@ -43,67 +38,15 @@ interrupted. Give every member's endpoint: one that is cut off may be serving a 
 			if err := s.check(); err != nil {
 				return err
 			}
-			if s.watch {
-				return s.keepShowing(cmd.Context(), cmd.OutOrStdout())
-			}
-			healthy, err := s.show(cmd.Context(), cmd.OutOrStdout())
-			if err == nil && !healthy {
-				err = errors.New("the cluster is not in full health")
-			}
-			return err
+			return s.display.run(cmd, s.show, errors.New("the cluster is not in full health"))
 		},
 	}
 	s.register(cmd, 500*time.Millisecond)
-	cmd.Flags().BoolVar(&s.json, "json", false, "print each report as one line of JSON")
-	cmd.Flags().BoolVarP(&s.watch, "watch", "w", false, "keep looking until interrupted")
-	cmd.Flags().DurationVar(&s.interval, "interval", 500*time.Millisecond, "the time between looks, with --watch")
+	s.display.register(cmd, 500*time.Millisecond)
 	return cmd
 }
 
 func (s *statusFlags) show(ctx context.Context, out io.Writer) (healthy bool, err error) {
 	report := survey.Summarize(survey.Glance(ctx, s.endpoints, s.access(), s.timeout))
-	if s.json {
-		return report.Healthy, json.NewEncoder(out).Encode(report)
-	}
-	return report.Healthy, report.WriteText(out)
-}
-
-// keepShowing redraws a terminal, and appends to anything else.
-func (s *statusFlags) keepShowing(ctx context.Context, out io.Writer) error {
-	const clearScreen = "\x1b[H\x1b[J"
-	if s.interval <= 0 {
-		return errors.New("--interval must be positive")
-	}
-	separator := "\n"
-	if isTerminal(out) {
-		separator = clearScreen
-	}
-	ticker := time.NewTicker(s.interval)
-	defer ticker.Stop()
-	for {
-		var frame bytes.Buffer
-		if !s.json {
-			fmt.Fprintf(&frame, "%s%s\n", separator, time.Now().Format(time.DateTime))
-		}
-		if _, err := s.show(ctx, &frame); err != nil || ctx.Err() != nil {
-			return err
-		}
-		if _, err := frame.WriteTo(out); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-	}
-}
-
-func isTerminal(w io.Writer) bool {
-	file, ok := w.(*os.File)
-	if !ok {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
+	return report.Healthy, s.display.write(out, report)
 }

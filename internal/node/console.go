@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/observe/console"
 	"github.com/quarrystone/steadyhand/internal/observe/metrics"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
+	"github.com/quarrystone/steadyhand/internal/observe/top"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/native"
 )
@@ -40,6 +44,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	}
 	board, mux := new(console.Board), http.NewServeMux()
 	board.Register(mux, "")
+	(&console.ActivityPanel{Ask: n.publicActivity, ForAnyone: n.cfg.ConsoleShowsKeys}).Register(mux)
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)
@@ -64,4 +69,33 @@ func (n *node) report() *survey.Report {
 		answer.Status, answer.Err = nil, fmt.Errorf("%s has been stuck for %s; try another replica's console", n.cfg.Name, latency.Text(age))
 	}
 	return survey.Summarize([]survey.Answer{answer})
+}
+
+// publicActivity returns the members' activity, if they would tell it to a client with no credential or certificate.
+func (n *node) publicActivity() ([]top.Answer, error) {
+	if n.cfg.Security.Clients.TrustedCAFile != "" {
+		return nil, errors.New("clients need a certificate")
+	}
+	if !slices.ContainsFunc(n.clientListeners, func(l net.Listener) bool { return l.Addr().Network() == "tcp" }) {
+		return nil, errors.New("clients need access to a Unix socket")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stuckAfter)
+	defer cancel()
+	switch users, err := n.CurrentAuth(ctx); {
+	case err != nil:
+		return nil, errors.New("this replica cannot tell whether authentication is on")
+	case users.Enabled():
+		return nil, errors.New("authentication is on")
+	}
+	own, err := n.Activity(ctx, nil, nil)
+	answers := []top.Answer{{Endpoint: n.cfg.Name, Activity: own, Err: err}}
+
+	var others []string
+	status, _ := n.Status()
+	for _, m := range status.Members {
+		if m.ID != status.MemberID && m.Slow != "silent" && len(m.ClientURLs) > 0 {
+			others = append(others, m.ClientURLs[0])
+		}
+	}
+	return append(answers, top.Ask(context.Background(), others, survey.Access{}, "", stuckAfter)...), nil
 }

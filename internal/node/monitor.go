@@ -88,6 +88,7 @@ func (m *monitor) annotate(s *service.Status, now time.Duration) {
 
 // takeFigures runs on the loop.
 func (n *node) takeFigures(now time.Duration) {
+	n.recorder.Advance(now)
 	if n.cfg.StoreBytes != nil {
 		n.cfg.StoreBytes.Store(n.replica.StoreBytes())
 	}
@@ -204,6 +205,8 @@ func (n *node) Figures() *service.Figures {
 	f := *n.monitor.latest.Load()
 	f.Age, _ = n.figuresAge()
 	f.PeerTraffic = n.transport.Traffic()
+	totals := n.recorder.Totals()
+	f.Calls, f.SlowCalls, f.CostlyCalls = n.recorder.Calls(n.auth.Load(), n.now()), totals.Slow, totals.Costly
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
 	if o := n.cfg.LogOutput; o != nil {

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -29,6 +31,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/node/forward"
+	"github.com/quarrystone/steadyhand/internal/observe/activity"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
@@ -78,6 +81,9 @@ type node struct {
 	looping atomic.Bool // the loop is running, so what is asked of it will be done
 	writer  *writer
 	monitor *monitor
+
+	recorder  activity.Recorder
+	reporting *semaphore.Weighted // see Activity
 
 	noInodes atomic.Bool // on the data folder's disk
 
@@ -147,6 +153,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
+	n.reporting = semaphore.NewWeighted(1)
 	n.tokenUses = n.newTokenUses()
 	n.readiness = newReadiness(n.log)
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
@@ -257,7 +264,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
-		ReadLog: oldLog.read, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
+		ReadLog: oldLog.read, Recorder: &n.recorder, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
 		return errors.Join(err, files.Close())

@@ -43,7 +43,8 @@ type frontend struct {
 	waiting [laneCount]share.Turns[*call]
 	passes  int // see passesAResult
 
-	request api.Request // scratch space
+	request api.Request                   // scratch space
+	sender  [service.MaxAddressBytes]byte // likewise
 
 	// Writes from etcd's own clients have no identity. The relay lends them one, so that it can
 	// send them again.
@@ -321,6 +322,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	c.route.Describe(&r.request, c.Command, &c.Fate)
 	further := r.request.Repeat
 	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
+	r.request.RelayedFor = c.From.AppendClient(r.sender[:0])
 	r.request.TimeoutMs = uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond)
 	if further {
 		r.request.Command = r.furtherCopy(c)

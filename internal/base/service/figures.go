@@ -13,6 +13,10 @@ import (
 // Figures is a snapshot of what a replica has counted since it started, and of what it holds.
 // Nobody modifies it once it is published.
 type Figures struct {
+	// Calls has only the calls of an Activity, of which the totals count every slow and every costly one.
+	Calls                  *api.Activity
+	SlowCalls, CostlyCalls uint64
+
 	Relays []*api.RelayReport // that report to it
 
 	// Age is the time since the loop took the snapshot. It grows if the loop is stuck.
@@ -34,6 +38,7 @@ type Figures struct {
 	Pending                       int // writes taken and not answered
 	Compacted                     int64
 	Leases                        int
+	Expired                       uint64 // leases
 	WatchStreams, LaggingWatchers int
 	Copying                       bool // state, from a peer
 	CopiedBytes                   int64

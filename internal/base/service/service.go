@@ -67,6 +67,8 @@ type Call struct {
 	// falls on the greedy.
 	Party  share.Party
 	Client uint64
+	// From is for people, and is zero for the process's own calls.
+	From Sender
 	// Repeat says that an earlier copy of the command may have run.
 	Repeat bool
 	// Scope, unless zero, has been given to KeepReceipt, and this is one of the calls that it was kept for.

@@ -29,6 +29,14 @@ func User(id uint32) Party { return userKind | Party(id) }
 // IsUser reports whether p came from User.
 func (p Party) IsUser() bool { return p&ipv6Kind == userKind }
 
+// UserID undoes User. It is 0 for any other party.
+func (p Party) UserID() uint32 {
+	if !p.IsUser() {
+		return 0
+	}
+	return uint32(p)
+}
+
 // Address returns the party of a connection's remote address. An IPv6 host can choose freely among
 // the addresses of its network, so only the network counts.
 func Address(remote net.Addr) Party {

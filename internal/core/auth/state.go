@@ -133,12 +133,15 @@ func (s *State) User(name string) *User {
 }
 
 // HasID reports whether the user with an ID still exists.
-func (s *State) HasID(id uint32) bool {
+func (s *State) HasID(id uint32) bool { return s.UserByID(id) != nil }
+
+// UserByID returns that user, or nil.
+func (s *State) UserByID(id uint32) *User {
 	if s == nil {
-		return false
+		return nil
 	}
-	_, ok := s.byID.Get(id)
-	return ok
+	u, _ := s.byID.Get(id)
+	return u
 }
 
 func (s *State) role(name string) *role {

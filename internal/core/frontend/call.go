@@ -32,6 +32,7 @@ type call struct {
 	deferred    bool      // it is in frontend.costly
 	turn        pace.Turn // from there, until it has run
 	resultBytes int       // the room that its result is to have
+	cost        int64     // as in service.Expense
 }
 
 func answered(c *call) bool { return c.Call == nil }
@@ -64,5 +65,12 @@ func (f *Frontend) answerCopy(c *call, a service.Answer) {
 		f.admission.Drop(c.ticket, f.view.Now)
 	}
 	f.countAnswer(c, a.Outcome)
+	f.record(request, a, f.view.Now-c.takenAt, c.cost)
 	request.Done(a)
+}
+
+func (f *Frontend) record(request *service.Call, a service.Answer, took time.Duration, cost int64) {
+	if f.cfg.Recorder != nil {
+		f.cfg.Recorder.Record(request, service.Expense{Took: took, ResponseBytes: len(a.Body), Cost: cost, Failed: a.Outcome != service.Final})
+	}
 }

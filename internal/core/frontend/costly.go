@@ -44,6 +44,7 @@ func (f *Frontend) noteCost(c *call, excess int64) {
 	var turn pace.Turn
 	if c != nil {
 		turn, c.turn = c.turn, pace.Turn{}
+		c.cost += excess
 	}
 	if excess > 0 || turn.Granted() {
 		f.costly.Spent(turn, excess, f.view.Now)

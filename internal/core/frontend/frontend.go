@@ -41,6 +41,7 @@ type Config struct {
 	MaxCost      int64
 	CostUnit     int64 // from which allowances derive
 	Effects      Effects
+	Recorder     service.Recorder // may be nil
 }
 
 // Effects is what a frontend wants done. Only Forward may call it back.
@@ -148,7 +149,9 @@ func (f *Frontend) refuse(request *service.Call, why error) {
 	now := f.view.Now
 	full := f.view.Serving && !f.Overloaded(now) && !f.Swamped(now)
 	stayAway := f.admission.StayAway(classOf(request), now)
-	request.Done(service.Answer{Err: why, Outcome: service.Refused, RetryAfter: stayAway, Full: full, Index: f.view.Applied})
+	refusal := service.Answer{Err: why, Outcome: service.Refused, RetryAfter: stayAway, Full: full, Index: f.view.Applied}
+	f.record(request, refusal, 0, 0)
+	request.Done(refusal)
 }
 
 // admit counts a call against the limits until it is answered, or returns why it is refused.

@@ -160,6 +160,7 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 	f.view = v
 	c := result.Caller.(*call)
 	f.noteCost(c, result.Excess)
+	c.cost += result.SlicedCost
 	denied := c.stale && service.IsDenial(result.Err)
 	// The lack of a credential needs no quorum: that is how probes come.
 	mayLackRight := denied && result.Err != rpctypes.ErrGRPCUserEmpty

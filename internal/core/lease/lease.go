@@ -67,10 +67,11 @@ func (l *Lease) span() int64 {
 	return l.TTL*1000 + UsualTickMillis + gain + int64(l.Reprieves)*reprieveMillis
 }
 
-func (l *Lease) renewedAt() int64 { return l.Deadline - l.span() }
+// RenewedAt is when it was last renewed, or else granted.
+func (l *Lease) RenewedAt() int64 { return l.Deadline - l.span() }
 
 // SecondsLeft is what remains of the TTL at a time, rounded down.
-func (l *Lease) SecondsLeft(clock int64) int64 { return max(l.renewedAt()+l.TTL*1000-clock, 0) / 1000 }
+func (l *Lease) SecondsLeft(clock int64) int64 { return max(l.RenewedAt()+l.TTL*1000-clock, 0) / 1000 }
 
 func (l *Lease) hash() uint64 {
 	extras := uint64(l.Owner)*uint64(l.ID) + l.Renewal.Sender*(2*l.Renewal.Sequence+1)

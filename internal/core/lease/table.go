@@ -85,6 +85,9 @@ func (t *Table) Has(id int64) bool {
 	return found
 }
 
+// IDAt returns that of one of the Len leases. Their order differs between replicas, and changes when one is removed.
+func (t *Table) IDAt(i int) int64 { return t.records.at(int32(i)).ID }
+
 // Get returns a lease.
 func (t *Table) Get(id int64) (_ Lease, found bool) {
 	slot, found := t.slots.Lookup(id)
@@ -106,7 +109,7 @@ func (t *Table) Add(l Lease, keyed bool) {
 	t.slots.Set(l.ID, slot)
 	t.count(t.records.at(slot), 1)
 	t.file(slot)
-	if l.renewedAt() == t.clock {
+	if l.RenewedAt() == t.clock {
 		t.recent = append(t.recent, l.ID)
 	}
 }
@@ -195,7 +198,7 @@ func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
 		}
 		t.displaced.add(Displaced{id, l.Renewal})
 	}
-	if l.renewedAt() != t.clock {
+	if l.RenewedAt() != t.clock {
 		t.recent = append(t.recent, id)
 	}
 	l.Renewal, l.Scaled = stamp, scaled
@@ -223,7 +226,7 @@ func (t *Table) Advance(millis int64) {
 	}
 	if excess := millis - UsualTickMillis; excess > 0 {
 		for _, id := range t.recent {
-			if slot, found := t.slots.Lookup(id); found && t.records.at(slot).renewedAt() == t.clock {
+			if slot, found := t.slots.Lookup(id); found && t.records.at(slot).RenewedAt() == t.clock {
 				l := t.records.at(slot).Lease
 				l.Deadline += excess
 				t.prolong(slot, l)

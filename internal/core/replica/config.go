@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/health"
@@ -53,6 +54,8 @@ type Config struct {
 	Uplink func() uplink.Sample
 	// Unread, if not nil, returns how long clients' input has been waiting to reach Submit. It must not block.
 	Unread func() time.Duration
+	// Recorder, if not nil, is told of every call that is answered or refused.
+	Recorder service.Recorder
 	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
 	// the replica's own work, for its peers to compare with theirs.
 	Stopwatch func() time.Duration

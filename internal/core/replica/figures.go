@@ -22,7 +22,7 @@ func (r *Replica) Figures() *service.Figures {
 	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
 		Traffic: traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
-		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases,
+		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
 		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,

@@ -26,6 +26,7 @@ func (r *Replica) startFrontend() {
 		CallTimeout:  l.CallTimeout,
 		MaxCost:      l.MaxCost,
 		CostUnit:     r.costUnit(),
+		Recorder:     r.cfg.Recorder,
 		Effects: frontend.Effects{
 			Forward:  r.forward,
 			AskIndex: r.askIndex,

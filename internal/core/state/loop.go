@@ -193,3 +193,8 @@ func (l *Loop) OpenWatch(sink service.WatchSink) *watch.Stream {
 	}
 	return l.watches.Open(sink)
 }
+
+// Leases gives a Task a look at the leases, which it must not keep. There is none while the store is not whole.
+func (l *Loop) Leases() (_ store.LeaseView, ok bool) {
+	return l.store.LeaseView(), !l.conditions.Importing && l.store.Whole()
+}

@@ -52,6 +52,8 @@ type ReadResult struct {
 	Err     error
 	Excess  int64
 	Refused bool // it was dropped, for the reason in Err
+	// SlicedCost is about what a long read cost after its first step. Unlike Excess, it is not rationed.
+	SlicedCost int64
 }
 
 // A reader runs reads, taking their holders in turn. A long one is cut into slices.
@@ -185,7 +187,8 @@ func (q *reader) advance(r *running, budget int, now time.Duration) (done bool) 
 		q.spending.Spent(pace.Turn{}, excess, now)
 	}
 	if done {
-		q.finish(ReadResult{Caller: r.Caller, Body: result.Body, Err: result.Err, Excess: r.excess})
+		sliced := store.CostOfVisiting(r.slices * longReadBudget)
+		q.finish(ReadResult{Caller: r.Caller, Body: result.Body, Err: result.Err, Excess: r.excess, SlicedCost: sliced})
 	}
 	return done
 }

@@ -21,6 +21,7 @@ type Summary struct {
 	Compacted   int64
 	Clock       int64
 	Leases      int
+	Expired     uint64
 
 	Lineage  lineage.Lineage
 	JumpDue  bool
@@ -76,7 +77,7 @@ func (l *Loop) Summary() Summary { return summarize(l.store, l.applier.sparedMil
 func summarize(s *store.Store, sparedMillis int64) Summary {
 	index, term := s.Applied()
 	return Summary{
-		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(),
+		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.Expired(),
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),

@@ -57,6 +57,9 @@ type meter struct {
 	over  error // what it means to pass the limit
 }
 
+// CostOfVisiting is that of looking at so many keys.
+func CostOfVisiting(keys int) int64 { return int64(keys) * visitCost }
+
 // FreeCost is what a command with a body of some size may cost without any allowance. No result is larger than its cost.
 func FreeCost(bodyBytes int) int { return freeCost + freeCostPerByte*bodyBytes }
 

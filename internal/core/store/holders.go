@@ -22,8 +22,12 @@ type Holder struct {
 // Holder returns that of a lease. One that was granted before version.LeaseHolders has none.
 func (s *Store) Holder(lease int64) (_ Holder, found bool) {
 	encoded := s.leases.Holder(lease)
+	return decodeHolder(encoded), encoded != ""
+}
+
+func decodeHolder(encoded string) Holder {
 	d := codec.NewDecoder([]byte(encoded))
-	return Holder{User: string(d.Blob()), Client: string(d.Blob())}, encoded != ""
+	return Holder{User: string(d.Blob()), Client: string(d.Blob())}
 }
 
 // recordHolder is for the lease that the running command has been granted.

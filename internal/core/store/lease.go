@@ -259,6 +259,7 @@ func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
 		if s.leases.Reprieve(id, t.SilentRelays, lag) {
 			continue
 		}
+		s.noteExpiry(id)
 		s.endLease(id)
 		if s.nextSeq >= lastSeq {
 			return

@@ -102,6 +102,7 @@ type Store struct {
 
 	omissions []Omission
 	observer  func(Place, *api.Command)
+	expiries  expiries
 	position  uint64 // of the latest command, in its entry
 	skipping  bool   // that command is not to be run
 

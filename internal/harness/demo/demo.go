@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/observe/console"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
+	"github.com/quarrystone/steadyhand/internal/observe/top"
 )
 
 const (
@@ -131,6 +132,9 @@ func (d *Demo) serve(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	d.board.Register(mux, script)
+	(&console.ActivityPanel{Ask: func() ([]top.Answer, error) {
+		return top.Ask(ctx, d.Cluster.Endpoints(), survey.Access{}, "", askTimeout), nil
+	}}).Register(mux)
 	mux.HandleFunc("GET /demo/faults", d.listFaults)
 	mux.HandleFunc("POST /demo/{replica}/{action}", d.act)
 	// Other sites' pages may not press the buttons.

@@ -1,5 +1,5 @@
-// Package console serves a live page about a cluster. It is read-only, shows no keys or values,
-// and loads nothing from anywhere else.
+// Package console serves a live page about a cluster. It is read-only, shows no values, shows keys only in an
+// ActivityPanel, and loads nothing from anywhere else.
 //
 // A Board takes a look a few times a second and remembers the last minutes. Browsers are served
 // from that memory, so however many are watching, the replicas do no more work for it.
@@ -92,9 +92,7 @@ func (b *Board) Register(mux *http.ServeMux, script string) {
 	}
 	serve := func(pattern, contentType string, write func(io.Writer, *http.Request)) {
 		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Type", contentType+"; charset=utf-8")
-			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
-			w.Header().Set("Cache-Control", "no-store")
+			setHeaders(w, contentType)
 			write(w, r)
 		})
 	}
@@ -105,6 +103,12 @@ func (b *Board) Register(mux *http.ServeMux, script string) {
 	serve("/console.css", "text/css", fixed(chart.Style()+file("console.css")))
 	serve("/console.js", "text/javascript", fixed(chart.Script()+file("console.js")+script))
 	serve("/console.json", "application/json", b.writeState)
+}
+
+func setHeaders(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType+"; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
+	w.Header().Set("Cache-Control", "no-store")
 }
 
 // writeState gives the latest look, the timeline, and the points since the time in "after".

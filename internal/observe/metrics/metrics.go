@@ -58,6 +58,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	s.grpcCalls(figures.GRPCCalls)
 	s.versions()
 	s.traffic()
+	s.activity()
 	s.alarms()
 	s.members()
 	s.queues()

@@ -44,6 +44,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 		Command: command,
 		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
+		From:    senderOf(ctx),
 		Done:    func(a service.Answer) { done(s.expiredInstead(command, a)) },
 		Lasting: locks.NeedsOutcome(ctx),
 	}

@@ -170,7 +170,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	c := &remoteCommand{request: request, generation: g, stream: s, shape: shapeOfCall(ctx, op, body)}
 	c.command = api.Command{Op: op, Body: body, Credential: g.credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
-	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
+	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
 	c.Repeat = request.resubmitted                                  // so that it does not count as new demand
 	if op == api.Op_OP_AUTHENTICATE || c.Party == share.Strangers { // who may have been recognized since
 		c.Party = service.PartyOf(g.backend, &c.command, AddressOf(ctx))

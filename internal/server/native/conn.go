@@ -213,7 +213,7 @@ func readFailure(err error) error {
 func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 	for {
 		kind, message, rest, ok := api.CutFrame(data)
-		if !ok || kind == api.Kind_KIND_ACCEPT_RISK {
+		if !ok || kind == api.Kind_KIND_ACCEPT_RISK || kind == api.Kind_KIND_ACTIVITY {
 			return data, nil
 		}
 		c.mu.Lock()
@@ -277,6 +277,8 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 		err = c.settleOffer(message, kind == api.Kind_KIND_TAKE)
 	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK, api.Kind_KIND_PING:
 		err = c.administer(kind, message, w)
+	case api.Kind_KIND_ACTIVITY:
+		err = c.reportActivity(message)
 	default:
 		err = errors.New("no such kind")
 	}
@@ -335,6 +337,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Command:  &call.command,
 		Party:    party,
 		Client:   c.clientFor(c.request.Origin),
+		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
 		Repeat:   c.request.Repeat,
 		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		HeldBack: c.request.HeldBack,

@@ -1,4 +1,5 @@
 const pollMs = 250, patienceMs = 2000, shownSeconds = 90;
+const activityPollMs = 1000, activityPatienceMs = 6000;
 const byId = id => document.getElementById(id);
 const clock = ms => new Date(ms).toLocaleTimeString("en-GB");
 
@@ -177,4 +178,27 @@ async function poll() {
   showTimeline(state.events ?? []);
 }
 
+// showActivity keeps each table's frame, and so how far a reader has scrolled it.
+function showActivity({ tables, remarks }) {
+  const row = (tag, cells) => el("tr", "", ...cells.map(text => el(tag, "", text)));
+  const parent = byId("activity");
+  if (tables.map(t => "top-" + t.name).join() !== [...parent.children].map(frame => frame.id).join()) {
+    parent.replaceChildren(...tables.map(t => Object.assign(el("div", "scrolls", el("h3", "", t.title), el("table")), { id: "top-" + t.name })));
+  }
+  tables.forEach(t => byId("top-" + t.name).lastChild.replaceChildren(row("th", t.columns), ...t.rows.map(cells => row("td", cells))));
+  byId("remarks").replaceChildren(...remarks.map(remark => el("li", "", remark)));
+}
+
+async function pollActivity() {
+  const selection = getSelection(), copying = !selection.isCollapsed && byId("activity").contains(selection.anchorNode);
+  if (copying) byId("remarks").replaceChildren(el("li", "", "Paused while text is selected."));
+  try {
+    if (!copying && !document.hidden) showActivity(await (await fetch("activity.json", { signal: AbortSignal.timeout(activityPatienceMs) })).json());
+  } catch {
+    showActivity({ tables: [], remarks: ["No answer."] });
+  }
+  setTimeout(pollActivity, activityPollMs);
+}
+
 poll();
+pollActivity();

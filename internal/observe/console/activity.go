@@ -1,0 +1,79 @@
+package console
+
+import (
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/observe/top"
+)
+
+const (
+	activityRows = 5
+	// activityLasts is how long one look at the activity serves all browsers.
+	activityLasts = time.Second
+)
+
+var errNotLocal = errors.New("this browser is not on the replica's machine, and --console-shows-keys is not set")
+
+// An ActivityPanel serves what `steadyhand top` shows. That has keys and names, and is gathered only while a browser asks.
+type ActivityPanel struct {
+	// Ask returns the replicas' answers, or why they must be withheld.
+	Ask func() ([]top.Answer, error)
+	// ForAnyone lets browsers on other machines see them.
+	ForAnyone bool
+
+	mu       sync.Mutex // held while asking, so that browsers share one look
+	latest   activityView
+	latestAt time.Time
+}
+
+type activityView struct {
+	Tables  []top.Table `json:"tables"`
+	Remarks []string    `json:"remarks"`
+}
+
+// Register adds what the Board's page loads.
+func (p *ActivityPanel) Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET /activity.json", func(w http.ResponseWriter, r *http.Request) {
+		view := withheld(errNotLocal)
+		// The name matters too, since a proxy or another site's page can have a request come from this machine.
+		if p.ForAnyone || isLoopback(r.RemoteAddr) && isLoopback(r.Host) {
+			view = p.view()
+		}
+		setHeaders(w, "application/json")
+		_ = json.NewEncoder(w).Encode(view)
+	})
+}
+
+func isLoopback(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func (p *ActivityPanel) view() activityView {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.latestAt) >= activityLasts {
+		p.latest = p.look()
+		p.latestAt = time.Now()
+	}
+	return p.latest
+}
+
+func (p *ActivityPanel) look() activityView {
+	answers, err := p.Ask()
+	if err != nil {
+		return withheld(err)
+	}
+	report := top.Summarize(answers, activityRows)
+	return activityView{report.Tables(), report.Remarks()}
+}
+
+func withheld(why error) activityView {
+	return activityView{[]top.Table{}, []string{"Clients, keys, leases and locks are withheld: " + why.Error() + ". Use `steadyhand top`."}}
+}
