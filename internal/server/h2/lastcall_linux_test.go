@@ -50,7 +50,7 @@ func TestAClientThatHasYetToGetItsDismissalIsStillRead(t *testing.T) {
 	f := start(t, testLimits, true)
 	client := f.play(t, opening().ping("are you?"))
 	next[*http2.PingFrame](t, client)
-	for served := f.list(false)[0].raw; served.Unacknowledged() == 0; time.Sleep(100 * time.Millisecond) {
+	for served := f.list(false)[0].raw; served.Unacknowledged() < 128<<10; time.Sleep(100 * time.Millisecond) {
 		served.TryWrite(make([]byte, 256<<10)) // which the client never reads
 	}
 	f.dismissAll()
