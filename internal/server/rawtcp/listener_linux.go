@@ -58,14 +58,7 @@ func Listen(address string) (net.Listener, error) {
 		l.waits.release()
 		return nil, err
 	}
-	delayAcknowledgements(int(l.socket.fd))
 	return l, nil
-}
-
-// delayAcknowledgements has a client's greeting acknowledged by the answer to it, and not by a segment of its own.
-// Accepted sockets inherit that, but only if it is set after listen. A kernel that refuses costs only that segment.
-func delayAcknowledgements(listening int) {
-	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 }
 
 func duplicate(open *net.TCPListener) (_ int32, err error) {

@@ -60,15 +60,6 @@ func TestAConnHasItsAddressesAndOptions(t *testing.T) {
 	})
 }
 
-func TestAGreetingIsNotAcknowledgedAtOnce(t *testing.T) {
-	_, accepted := connect(t)
-	control(t, accepted, func(fd int) {
-		if quick, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK); quick != 0 || err != nil {
-			t.Errorf("TCP_QUICKACK is %d: %v", quick, err)
-		}
-	})
-}
-
 // registrations counts the process's epoll instances that have c's socket.
 func registrations(t *testing.T, c net.Conn) (n int) {
 	var socket unix.Stat_t
