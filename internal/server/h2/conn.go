@@ -175,6 +175,13 @@ func (c *conn) recall(err error, others bool) {
 	}
 }
 
+// endHandshake comes before the connection is marked as greeted or closed. It needs c.mu.
+func (c *conn) endHandshake() {
+	if c.greetedAt.IsZero() && !c.closed {
+		c.flusher.EndHandshake(c.servedAt)
+	}
+}
+
 // close may be called many times, from anywhere.
 func (c *conn) close() {
 	c.mu.Lock()
@@ -182,6 +189,7 @@ func (c *conn) close() {
 		c.mu.Unlock()
 		return
 	}
+	c.endHandshake()
 	c.closed, c.final, c.control = true, true, nil
 	c.ending, c.brief, c.ready = streamQueue{}, streamQueue{}, streamQueue{}
 	c.dischargeControl()

@@ -52,3 +52,26 @@ func TestANewcomersPostponableCallWaitsForACrowd(t *testing.T) {
 		}
 	})
 }
+
+func TestAPostponableCallWaitsUntilACrowdHasRepliedOrGone(t *testing.T) {
+	acknowledgement := script{}.frame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	for name, proceed := range map[string]func(rawClient){
+		"replies": func(c rawClient) { _, _ = c.Write(acknowledgement) },
+		"goes":    func(c rawClient) { _ = c.Close() },
+	} {
+		bubbled(t, testLimits, func(t *testing.T, f *fixture) {
+			later := f.methods["/t/Step"]
+			later.Postponable = true
+			f.methods["/t/Later"] = later
+			for range 300 * poll.ShardCount() {
+				c := f.pipe(opening())
+				time.AfterFunc(time.Second, func() { proceed(c) })
+			}
+			began := time.Now()
+			next[*http2.DataFrame](t, f.pipe(opening().open(1, "/t/Later").send(1, 0, 0)))
+			if took := time.Since(began); took.Round(time.Second) != time.Second {
+				t.Errorf("beside a crowd that %s after a second, the call took %v", name, took)
+			}
+		})
+	}
+}

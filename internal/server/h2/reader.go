@@ -303,6 +303,7 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 		return http2.ErrCodeFrameSize
 	case ack:
 		if c.unacknowledged--; c.greetedAt.IsZero() {
+			c.endHandshake()
 			c.greetedAt = time.Now()
 		}
 		if c.tableDropped && c.unacknowledged == 0 {

@@ -150,6 +150,7 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 		return false
 	}
 	c.poller, c.flusher = s.shards.Assign(c.raw)
+	c.flusher.BeginHandshake(c.servedAt)
 	s.conns[c] = struct{}{}
 	c.serial = s.served
 	s.served++

@@ -44,10 +44,12 @@ type Flusher[C any] struct {
 	poller  atomic.Pointer[Poller[C]] // of its shard, once there is one
 	behind  atomic.Bool               // see swampedSockets
 
+	epoch      time.Time
+	handshakes handshakes
+
 	// Its goroutine's.
-	rounds       [Prompt + 1]round[C]
-	pacer        pacer
-	postponement postponement
+	rounds [Prompt + 1]round[C]
+	pacer  pacer
 }
 
 // A round is all that was in a queue at one time.
@@ -60,10 +62,11 @@ type round[C any] struct {
 type task[C any] struct {
 	conn    C
 	reached chan struct{}
+	since   time.Duration // when it was Postponed, by the flusher's clock
 }
 
 func newFlusher[C any](flush FlushFunc[C], stop <-chan struct{}) *Flusher[C] {
-	f := &Flusher[C]{flush: flush, stop: stop}
+	f := &Flusher[C]{flush: flush, stop: stop, epoch: time.Now()}
 	for u := range f.queues {
 		f.queues[u] = queue.New[task[C]](0)
 	}
@@ -85,9 +88,6 @@ func (l *Listing) covers(u Urgency) bool {
 	return slices.Contains(l[u:], true)
 }
 
-// Swamped reports whether the shard is behind with a crowd, so that newcomers' work that can wait should be Postponed.
-func (f *Flusher[C]) Swamped() bool { return f.behind.Load() || f.poller.Load().isBehind() }
-
 // Schedule has conn flushed.
 func (f *Flusher[C]) Schedule(conn C, listed *Listing, u Urgency) {
 	if u == Paced && !listed.covers(Background) && f.unpaced.spend(time.Now()) {
@@ -97,7 +97,11 @@ func (f *Flusher[C]) Schedule(conn C, listed *Listing, u Urgency) {
 		return
 	}
 	listed[u] = true
-	f.queues[u].Force(task[C]{conn: conn})
+	t := task[C]{conn: conn}
+	if u == Postponed {
+		t.since = time.Since(f.epoch)
+	}
+	f.queues[u].Force(t)
 }
 
 // barrier returns a channel that is closed once all that is now in one queue has been flushed.
@@ -179,16 +183,17 @@ func (f *Flusher[C]) pacedTurn(most int, rested *time.Timer) bool {
 
 // postponedTurn is like pacedTurn.
 func (f *Flusher[C]) postponedTurn(review *time.Timer) bool {
-	if f.waiting(Postponed) == 0 {
-		f.postponement.done()
-		return false
+	r := &f.rounds[Postponed]
+	done := 0
+	for ; done < backgroundTurn && f.waiting(Postponed) > 0; done++ {
+		waited := time.Since(f.epoch) - r.tasks[r.done].since
+		if holds(waited, f.Swamped()) {
+			review.Reset(postponementReview)
+			break
+		}
+		f.turn(Postponed, 1)
 	}
-	if f.postponement.holds(time.Now(), f.Swamped()) {
-		review.Reset(postponementReview)
-		return false
-	}
-	f.turn(Postponed, backgroundTurn)
-	return true
+	return done > 0
 }
 
 func (f *Flusher[C]) do(t task[C], u Urgency) {

@@ -11,22 +11,20 @@ const (
 	postponementReview = 2 * time.Millisecond
 )
 
-// A postponement says when a shard does its Postponed work.
+// holds reports whether Postponed work must go on waiting.
 //
 // Invariants:
 //   - That waits only while the shard is swamped.
-//   - Once some has been waiting for longestPostponement, none waits until it is all done.
-type postponement struct {
-	ends time.Time // zero while there is no such work
+//   - Each piece waits for longestPostponement at most, and then for its turn. Later ones are not let go with it.
+func holds(waited time.Duration, swamped bool) bool { return swamped && waited < longestPostponement }
+
+// Swamped reports whether the shard is behind with a crowd, or is about to be, so that newcomers' work that can wait should be Postponed.
+func (f *Flusher[C]) Swamped() bool {
+	return f.behind.Load() || f.poller.Load().isBehind() || f.handshakes.count(time.Since(f.epoch)) >= arrivingSockets
 }
 
-// holds is told how things stand before each turn, and reports whether the work must go on waiting.
-func (p *postponement) holds(now time.Time, swamped bool) bool {
-	if p.ends.IsZero() {
-		p.ends = now.Add(longestPostponement)
-	}
-	return swamped && now.Before(p.ends)
-}
+// BeginHandshake is told when a client is greeted that will make no call before it has replied.
+func (f *Flusher[C]) BeginHandshake(at time.Time) { f.handshakes.begin(at.Sub(f.epoch)) }
 
-// done is told that none is left.
-func (p *postponement) done() { p.ends = time.Time{} }
+// EndHandshake is told, once, that such a client has replied or gone.
+func (f *Flusher[C]) EndHandshake(began time.Time) { f.handshakes.end(began.Sub(f.epoch)) }

@@ -30,3 +30,60 @@ func TestPostponedWorkWaitsForACrowdButNotForEver(t *testing.T) {
 		})
 	}
 }
+
+// postponedFor returns how long each piece of work waits, one of which is postponed after each step, a second apart.
+func postponedFor(t *testing.T, steps int, step func(f *Flusher[time.Time])) (waits []time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		stop := make(chan struct{})
+		defer close(stop)
+		f := newFlusher(func(since time.Time, _ Urgency) { waits = append(waits, time.Since(since).Round(time.Second)) }, stop)
+		go f.run()
+		for range steps {
+			step(f)
+			f.Schedule(time.Now(), new(Listing), Postponed)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+	})
+	return waits
+}
+
+func TestPostponedWorkWaitsForACrowdsHandshakes(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		clients int
+		take    time.Duration
+		want    []time.Duration
+	}{
+		"a few":                   {arrivingSockets - 1, s, []time.Duration{0}},
+		"a crowd":                 {arrivingSockets, s, []time.Duration{s}},
+		"one that keeps arriving": {arrivingSockets, time.Minute, []time.Duration{3 * s, 3 * s, 3 * s, 3 * s, 3 * s}},
+	} {
+		got := postponedFor(t, len(c.want), func(f *Flusher[time.Time]) {
+			began := time.Now()
+			for range c.clients {
+				f.BeginHandshake(began)
+				time.AfterFunc(c.take, func() { f.EndHandshake(began) })
+			}
+		})
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the work waited %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAHandshakeThatTakesLongIsForgotten(t *testing.T) {
+	for _, later := range []time.Duration{2 * handshakePeriod, time.Hour} {
+		var h handshakes
+		h.begin(0)
+		if n := h.count(handshakePeriod); n != 1 {
+			t.Errorf("%d are counted after one period", n)
+		}
+		h.begin(later)
+		before := h.count(later)
+		h.end(0)
+		if after := h.count(later); before != 1 || after != 1 {
+			t.Errorf("after %v, %d are counted before it ends, and %d afterwards", later, before, after)
+		}
+	}
+}
