@@ -39,17 +39,18 @@ func (c *conn) fitProxyWindow() {
 	case c.proxyWindow == narrow && limits.Bytes.Total() < limits.Bytes.Capacity()/widenPart:
 		c.proxyWindow = wide
 		c.changeSetting(http2.SettingInitialWindowSize, limits.wideWindow())
+		c.wakeLocked()
 	case c.proxyWindow == wide && limits.Bytes.Total() > limits.Bytes.Capacity()/narrowPart:
 		c.proxyWindow = narrow
 		c.changeSetting(http2.SettingInitialWindowSize, requestWindow)
+		c.wakeLocked()
 	}
 }
 
-// changeSetting needs c.mu.
+// changeSetting has a setting go with the next write. It needs c.mu.
 func (c *conn) changeSetting(id http2.SettingID, value int) {
 	c.unacknowledged++
 	c.control = appendSettings(c.control, http2.Setting{ID: id, Val: uint32(value)})
-	c.wakeLocked()
 }
 
 // wideWindow holds any request.
