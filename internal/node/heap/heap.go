@@ -36,11 +36,11 @@ const (
 // The runtime starts each collection itself. A goroutine that asks for one also sweeps, beside the runtime's
 // own sweeper, and the two together take half of a small machine for a twentieth of a second.
 func Manage(ctx context.Context, gate *idle.Gate, garbageBytes int) {
-	manage(ctx, gate, garbageBytes, func() int { return garbageBytes })
+	manage(ctx, gate, garbageBytes, func(sizes) int { return garbageBytes })
 }
 
 // manage asks at each check how much growth is enough.
-func manage(ctx context.Context, gate *idle.Gate, garbageBytes int, enough func() int) {
+func manage(ctx context.Context, gate *idle.Gate, garbageBytes int, enough func(sizes) int) {
 	addProcessors()
 	if os.Getenv("GOGC") != "" {
 		return
@@ -50,7 +50,7 @@ func manage(ctx context.Context, gate *idle.Gate, garbageBytes int, enough func(
 	percent := 0
 	everyCheck(ctx, gate, func(heap sizes) {
 		ground.prepare()
-		growth := max(min(growthPerScannedByte*heap.scanned, enough(), garbageBytes), garbageBytes/leastGrowthShare)
+		growth := max(min(growthPerScannedByte*heap.scanned, enough(heap), garbageBytes), garbageBytes/leastGrowthShare)
 		// Setting it stops every goroutine for a moment, so small changes are let be.
 		wanted := 100 * growth / max(heap.live, leastLiveBytes)
 		if wanted > percent+percent/8 || wanted < percent-percent/8 {

@@ -8,17 +8,25 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 )
 
-// leanInterval is about the least time between two collections that ManageLean saves memory by.
-const leanInterval = 2 * time.Second
+const (
+	// leanInterval is about the least time between two collections that ManageLean saves memory by.
+	leanInterval = 2 * time.Second
+	// Clients that have left are expected back for about returnTime. They then allocate returnFactor times what they keep.
+	returnTime   = 20 * time.Second
+	returnFactor = 3
+)
 
 // ManageLean is Manage for a process whose heap is mostly connections at rest. Its garbage is no more than it makes
-// in leanInterval, so it stays small unless it is passing on much data.
+// in leanInterval, so it stays small unless it is passing on much data. But when a crowd has left there is room for its return,
+// which collections would otherwise slow just when its calls are late.
 func ManageLean(ctx context.Context, gate *idle.Gate, garbageBytes int) {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var recent recentBytes
-	manage(ctx, gate, garbageBytes, func() int {
+	var lost lostBytes
+	manage(ctx, gate, garbageBytes, func(heap sizes) int {
 		metrics.Read(sample)
-		return recent.update(int(sample[0].Value.Uint64()))
+		allocated := recent.update(int(sample[0].Value.Uint64()))
+		return max(allocated, returnFactor*lost.update(heap.live))
 	})
 }
 
@@ -32,4 +40,14 @@ func (r *recentBytes) update(total int) int {
 	}
 	r.total = total
 	return r.recent
+}
+
+// lostBytes estimates by how much the live heap has shrunk in the last returnTime.
+type lostBytes struct{ peak int }
+
+// update is told at each check how much is live.
+func (l *lostBytes) update(live int) int {
+	faded := l.peak - (l.peak-live)/int(returnTime/checkEvery)
+	l.peak = max(faded, live)
+	return l.peak - live
 }

@@ -17,3 +17,19 @@ func TestRecentBytesFollowTheRateOfAllocation(t *testing.T) {
 		}
 	}
 }
+
+func TestLostBytesLastUntilTheyReturnOrFade(t *testing.T) {
+	const mib, checks = 1 << 20, int(returnTime / checkEvery)
+	var l lostBytes
+	for _, step := range []struct{ live, checks, least, most int }{
+		{80, checks, 0, 0}, {20, checks / 10, 50, 60}, {80, 1, 0, 0}, {20, 5 * checks, 0, 1},
+	} {
+		got := 0
+		for range step.checks {
+			got = l.update(step.live*mib) / mib
+		}
+		if got < step.least || got > step.most {
+			t.Errorf("%+v: got %d MiB", step, got)
+		}
+	}
+}
