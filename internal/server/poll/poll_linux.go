@@ -34,6 +34,8 @@ const (
 //   - However many sockets are connecting or hanging up, an established one waits for only a few of those in each round.
 //     The others are deferred: epoll stops reporting them, and they are read in turn.
 //   - Those have as many reads as the established ones, if they want them.
+//   - A new socket is edge-triggered, so deferring it takes no system call. It becomes level-triggered for good once it is
+//     established or muted, and before any input or its end could be left unread.
 type Poller[C any] struct {
 	receive  func(C, Input)
 	sockets  *epoll.Set
@@ -51,6 +53,7 @@ type entry[C any] struct {
 	socket          *Socket
 	conn            C
 	deferred, muted bool
+	edgeTriggered   bool
 	hungUp          bool // when it was found ready
 }
 
@@ -79,8 +82,8 @@ func (p *Poller[C]) Add(s *Socket, conn C) (ok bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ok = p.sockets.Add(s.fd, readable) == nil; ok {
-		p.entries[s.fd] = entry[C]{socket: s, conn: conn}
+	if ok = p.sockets.Add(s.fd, readable|unix.EPOLLET) == nil; ok {
+		p.entries[s.fd] = entry[C]{socket: s, conn: conn, edgeTriggered: true}
 	}
 	return ok
 }
@@ -100,7 +103,16 @@ func (p *Poller[C]) Remove(s *Socket) {
 // Mute says whether to leave a socket unread until it fails. It does nothing to one that the poller does not have.
 func (p *Poller[C]) Mute(s *Socket, muted bool) {
 	if p != nil && s != nil {
-		p.update(s, func(e *entry[C]) { e.muted = muted })
+		p.update(s, func(e *entry[C]) {
+			e.muted = muted
+			e.edgeTriggered = false
+		})
+	}
+}
+
+func (p *Poller[C]) makeLevelTriggered(e entry[C]) {
+	if e.edgeTriggered {
+		p.update(e.socket, func(e *entry[C]) { e.edgeTriggered = false })
 	}
 }
 
@@ -115,6 +127,7 @@ func (p *Poller[C]) update(s *Socket, change func(*entry[C])) {
 	change(&e)
 	p.entries[s.fd] = e
 	switch {
+	case e.edgeTriggered:
 	case e.deferred:
 		p.sockets.Change(s.fd, unix.EPOLLONESHOT) // A failure is always reported, but then only once.
 	case e.muted:
@@ -160,6 +173,9 @@ func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
 	established, others := 0, 0
 	for i, e := range ready[:len(events)] {
 		e.hungUp = events[i].Events&unix.EPOLLRDHUP != 0
+		if events[i].Events != unix.EPOLLIN {
+			p.makeLevelTriggered(e)
+		}
 		switch {
 		case e.socket == nil || e.deferred:
 		case !e.hungUp && e.socket.isEstablished(now):
@@ -189,7 +205,12 @@ func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
 		return
 	}
 	e.socket.firstRead = cmp.Or(e.socket.firstRead, now)
-	if data, ok := r.read(e.socket); ok {
+	data, ok := r.read(e.socket)
+	mayHaveMore := len(data) == len(r.buffer)
+	if mayHaveMore || e.socket.established.Load() {
+		p.makeLevelTriggered(e)
+	}
+	if ok {
 		p.receive(e.conn, Input{Data: data, HungUp: e.hungUp, Scratch: &r.scratch})
 	}
 }

@@ -179,3 +179,58 @@ func TestAnEstablishedSocketIsReadAheadOfACrowdThatComesOrGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestNewSocketsAreReadToTheirEnds(t *testing.T) {
+	const crowd = 4 * othersTurn
+	for name, client := range map[string]struct {
+		bytes                    int
+		endsAtOnce, endsDeferred bool
+	}{
+		"more than one read": {bytes: readBytes + 1},
+		"ends at once":       {bytes: 1, endsAtOnce: true},
+		"ends when deferred": {bytes: 1, endsDeferred: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var p *Poller[*Socket]
+			var clients []net.Conn
+			hangUp := sync.OnceFunc(func() {
+				for _, near := range clients {
+					near.Close()
+				}
+			})
+			ends := client.endsAtOnce || client.endsDeferred
+			read, finished := map[*Socket]int{}, make(chan struct{}, crowd)
+			p = New(func(s *Socket, in Input) {
+				if client.endsDeferred {
+					hangUp()
+				}
+				read[s] += len(in.Data)
+				if read[s] == client.bytes && (!ends || len(in.Data) == 0) {
+					p.Remove(s)
+					finished <- struct{}{}
+				}
+			})
+			for range crowd {
+				near, far := connect(t)
+				_ = far.Conn.(*net.TCPConn).SetReadBuffer(4 * readBytes)
+				near.Write(make([]byte, client.bytes))
+				clients = append(clients, near)
+				p.Add(far, far)
+			}
+			if client.endsAtOnce {
+				hangUp()
+			}
+			var running sync.WaitGroup
+			running.Go(p.Run)
+			defer running.Wait()
+			defer p.Close()
+			for n := range crowd {
+				select {
+				case <-finished:
+				case <-time.After(10 * time.Second):
+					t.Fatalf("only %d of %d sockets were", n, crowd)
+				}
+			}
+		})
+	}
+}
