@@ -165,6 +165,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
 - [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
 - [upgrade-check](upgrade-check.md): an attempt to break rolling upgrades, the finalize and canaries.
+- [promises-checked](promises-checked.md): each promise, its check and the result, on the final code.
 - [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
@@ -456,6 +457,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B561](bugs/b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](bugs/b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
 - [B551](bugs/b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
+- [B870](bugs/b870-salvage-runs-refused-write.md): a salvage ran a write that had been refused, and did not list it.
 - [B552](bugs/b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
 - [B590](bugs/b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
 - [B591](bugs/b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.

@@ -225,6 +225,10 @@ func TestASalvageKeepsLaterWritesOrListsThem(t *testing.T) {
 		must(t, err)
 		_, err = cli.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(key), "=", put.Header.Revision)).Then(clientv3.OpPut(key, "swapped")).Commit()
 		must(t, err)
+		for _, endpoint := range c.Endpoints()[1:] { // A leader logs a revision only once it has applied it.
+			_, err = connect(t, endpoint).Get(patient(t), key)
+			must(t, err)
+		}
 	}
 	want, err := cli.Get(patient(t), "key of 4")
 	must(t, err)

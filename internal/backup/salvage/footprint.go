@@ -67,6 +67,8 @@ type footprint struct {
 	writes, reads []keyRange
 	// beyondKeys says that it may change something else, such as a lease or a user.
 	beyondKeys bool
+	// refusable says that writes to other keys can make it fail: by trimming what it reads, or filling its lease or the quota.
+	refusable bool
 }
 
 // footprintOf avoids the store's own parser, which the command may kill.
@@ -95,6 +97,7 @@ func (f *footprint) addDelete(del *pb.DeleteRangeRequest) {
 func (f *footprint) addPut(put *pb.PutRequest) {
 	key := keyRange{key: string(put.Key)}
 	f.writes = append(f.writes, key)
+	f.refusable = f.refusable || put.Lease != 0
 	if put.IgnoreValue || put.IgnoreLease || put.PrevKv {
 		f.reads = append(f.reads, key)
 	}
@@ -115,6 +118,7 @@ func (f *footprint) addTxn(txn *pb.TxnRequest) {
 			f.addDelete(request.RequestDeleteRange)
 		case *pb.RequestOp_RequestRange:
 			f.reads = append(f.reads, keyRange{string(request.RequestRange.Key), string(request.RequestRange.RangeEnd)})
+			f.refusable = f.refusable || request.RequestRange.Revision > 0
 		case *pb.RequestOp_RequestTxn:
 			f.addTxn(request.RequestTxn)
 		}

@@ -35,6 +35,8 @@ type replay struct {
 	rosters   []*wire.Roster // under which the end of the log may have been committed
 	lastGuess store.Place    // since a leader's revision was last compared
 	overshot  bool
+
+	missingBytes int64 // the most that the omitted commands, and those that rest on them, took of the quota
 }
 
 // maxPasses is how many passes may overshoot before no more is guessed of later writes.
@@ -101,6 +103,10 @@ func (r *replay) apply(raw *raftpb.Entry) {
 		leases = r.store.Leases()
 		c := b.Commands[i]
 		s := step{place: here, op: c.GetOp(), footprint: footprintOf(c), omitted: r.noteOmission(here), err: result.Err, rules: e.GetRules()}
+		s.refusable = s.refusable || r.store.Quota()-r.store.Bytes() < r.missingBytes
+		if s.omitted || r.tracer.mayBeUndone(s) {
+			r.missingBytes += int64(len(c.GetBody()))
+		}
 		idle := !s.omitted && r.store.Revision() == before
 		if idle && r.tracer.mayBeUndone(s) && r.guesses.allow(here) {
 			r.store.UseUpRevisions(before + 1)

@@ -34,6 +34,8 @@ type firstRun struct {
 	entries   []*raftpb.Entry
 	revisions []int64 // after each entry, from entry 0
 	places    []store.Place
+
+	quotaBytes, historyBytes int64 // that its ticks set, unless zero
 }
 
 func newFirstRun() *firstRun { return &firstRun{Store: store.New(), revisions: []int64{1}} }
@@ -43,7 +45,8 @@ func (r *firstRun) log(inFlight int, commands ...*api.Command) {
 	index, applied := uint64(len(r.entries)+1), max(len(r.entries)-inFlight, 0)
 	e := &wire.Entry{
 		Rules: version.Rules, LeaderApplied: uint64(applied), LeaderRevision: r.revisions[applied],
-		Batches: []*wire.Batch{{Boot: 1, Commands: commands}}, Tick: &wire.Tick{FromMs: r.Clock(), ElapsedMs: 400},
+		Batches: []*wire.Batch{{Boot: 1, Commands: commands}},
+		Tick:    &wire.Tick{FromMs: r.Clock(), ElapsedMs: 400, QuotaBytes: r.quotaBytes, HistoryBytes: r.historyBytes},
 	}
 	data, _ := e.MarshalVT()
 	r.entries = append(r.entries, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data})

@@ -21,6 +21,8 @@ type step struct {
 	revision        int64
 }
 
+func (s step) mayHaveBeenRefused() bool { return s.refusable && len(s.writes) > 0 }
+
 func (s step) write(note string) Write {
 	w := Write{Place: s.place.String(), Op: s.op.String(), Revision: s.revision, Note: note}
 	for _, keys := range s.writes {
@@ -46,6 +48,7 @@ const (
 // A key is tainted once its value, lease, version or revisions may differ from the first run's, and stays so.
 // A command that depends on no tainted key does what it first did. Its revision is the same too if the stretch
 // between two comparisons begins and ends level, and has at most one step that may differ: two could cancel out.
+// A write that was first refused for a limit, and now runs, shows as one revision too many, unless it follows such a step.
 type tracer struct {
 	stretch []step // since the last comparison
 	ahead   bool   // at that comparison
@@ -77,7 +80,7 @@ func (t *tracer) settle(end comparison) {
 	if first := slices.IndexFunc(steps, t.mayRenumber); first >= 0 && !renumbered {
 		t.judge(steps[first], false)
 		steps = steps[first+1:]
-		renumbered = end == unknown || slices.ContainsFunc(steps, t.mayRenumber)
+		renumbered = end == unknown || slices.ContainsFunc(steps, t.mayRenumber) || slices.ContainsFunc(steps, step.mayHaveBeenRefused)
 	}
 	for _, s := range steps {
 		t.judge(s, renumbered)
@@ -117,6 +120,8 @@ func (t *tracer) judge(s step, renumbered bool) {
 		t.beyondKeys = t.beyondKeys || s.beyondKeys
 	case doubt != "":
 		t.mayDiffer = append(t.mayDiffer, s.write(doubt))
+	case renumbered && s.mayHaveBeenRefused():
+		t.mayDiffer = append(t.mayDiffer, s.write("may have another revision, or have been refused before"))
 	case renumbered && len(s.writes) > 0:
 		t.mayDiffer = append(t.mayDiffer, s.write("may have another revision"))
 	default:
