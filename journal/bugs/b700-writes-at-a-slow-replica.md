@@ -21,7 +21,11 @@ The last two failures were not slow writes at any replica, and were not traced. 
 For the hedge, `forward` gives each ordinary write an identity in a session of its own, as a relay does. Two other ways were weighed, and not built. Sending a copy under the frontend's identity could run it twice, if the copy opened that session.
 Only looking up its result at a peer leaves out the writes that a lagging frontend has yet to send.
 
-**Still open.** With authentication on there is no hedge, since a session has one user and a refusal is not kept. The relay has the rules for that. The hedge's cost at a healthy replica, which is a mutex twice and a second parse of a transaction, was not measured.
+**With authentication** there was at first no hedge, since a session has one user and the refusal of a token is not kept. Each user now has a session, as at a relay.
+The refusal needed no new rule: an error is believed only if both copies end with it. The cost is that a write whose token is revoked just as its leader changes may end with an unknown outcome, and not the refusal.
+`forward.TestEachUsersWritesAreHedgedInASessionOfItsOwn` fails without this. It was not measured under a fault.
+
+**Still open.** The hedge's cost at a healthy replica, which is a mutex twice and a second parse of a transaction, was not measured.
 The change to making way has no test.
 
 **Tests.** `forward.TestALaggingReplicaTakesNoWriteThatThePeersWill`, `forward.TestAWriteThatALaggingReplicaHasTakenIsHedgedUnderOneIdentity` and
