@@ -79,6 +79,7 @@ type Activity struct {
 	Slow            []*SampledCall         `protobuf:"bytes,6,rep,name=slow,proto3" json:"slow,omitempty"`
 	Costly          []*SampledCall         `protobuf:"bytes,7,rep,name=costly,proto3" json:"costly,omitempty"`
 	HasState        bool                   `protobuf:"varint,8,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"` // or else the replica's state could not be read, and the rest is missing
+	Stale           bool                   `protobuf:"varint,13,opt,name=stale,proto3" json:"stale,omitempty"`                      // that state may be far behind the cluster's
 	Expired         []*LeaseReport         `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`                    // newest first
 	Locks           []*LockReport          `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
 	LocksIncomplete bool                   `protobuf:"varint,11,opt,name=locks_incomplete,json=locksIncomplete,proto3" json:"locks_incomplete,omitempty"` // there may be others
@@ -175,6 +176,13 @@ func (x *Activity) GetCostly() []*SampledCall {
 func (x *Activity) GetHasState() bool {
 	if x != nil {
 		return x.HasState
+	}
+	return false
+}
+
+func (x *Activity) GetStale() bool {
+	if x != nil {
+		return x.Stale
 	}
 	return false
 }
@@ -533,7 +541,7 @@ const file_api_activity_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/activity.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"%\n" +
 	"\x0fActivityRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\fR\x04lock\"\xdb\x03\n" +
+	"\x04lock\x18\x01 \x01(\fR\x04lock\"\xf1\x03\n" +
 	"\bActivity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -544,7 +552,8 @@ const file_api_activity_proto_rawDesc = "" +
 	"\asamples\x18\x05 \x03(\v2\x1b.steadyhand.api.SampledCallR\asamples\x12/\n" +
 	"\x04slow\x18\x06 \x03(\v2\x1b.steadyhand.api.SampledCallR\x04slow\x123\n" +
 	"\x06costly\x18\a \x03(\v2\x1b.steadyhand.api.SampledCallR\x06costly\x12\x1b\n" +
-	"\thas_state\x18\b \x01(\bR\bhasState\x125\n" +
+	"\thas_state\x18\b \x01(\bR\bhasState\x12\x14\n" +
+	"\x05stale\x18\r \x01(\bR\x05stale\x125\n" +
 	"\aexpired\x18\t \x03(\v2\x1b.steadyhand.api.LeaseReportR\aexpired\x120\n" +
 	"\x05locks\x18\n" +
 	" \x03(\v2\x1a.steadyhand.api.LockReportR\x05locks\x12)\n" +

@@ -185,10 +185,13 @@ func TestTopWorksWithoutAQuorum(t *testing.T) {
 	_, address, _ := startWorker(t, c.Endpoints()[0])
 	c.Kill(1)
 	c.Kill(2)
-	stdout, _, code := steadyhand(t, "top", endpointsFlag(c), "--timeout=1m", "--lock", workersLock)
-	if code != 1 || !strings.Contains(stdout, "holds  "+address) || !strings.Contains(stdout, c.Endpoints()[2]) {
-		t.Errorf("top gave exit code %d and said %s", code, stdout)
-	}
+	eventually(t, func() error {
+		stdout, _, code := steadyhand(t, "top", endpointsFlag(c), "--timeout=1m", "--lock", workersLock)
+		if code != 1 || !strings.Contains(stdout, "holds  "+address) || !strings.Contains(stdout, c.Endpoints()[2]) {
+			t.Fatalf("top gave exit code %d and said %s", code, stdout)
+		}
+		return holds(stdout, "Leases and locks may be out of date")
+	})
 	mustRefuse(t, "--limit must be positive", "top", endpointsFlag(c), "--limit=0")
 }
 

@@ -30,6 +30,7 @@ func (n *node) Activity(ctx context.Context, credential []byte, request *api.Act
 	report := n.recorder.Calls(n.auth.Load(), n.now())
 	report.ClusterId, report.Member = status.ClusterID, status.Label(status.MemberID)
 	report.Applied = status.Applied
+	report.Stale = status.Behind || status.CutOff || status.Leader == 0
 	for _, m := range status.Members {
 		report.Members = append(report.Members, status.Label(m.ID))
 	}

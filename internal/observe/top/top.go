@@ -83,7 +83,7 @@ func Summarize(answers []Answer, limit int) *Report {
 	r.Slow = worstOf(slow, limit, func(c *api.SampledCall) int64 { return c.Took })
 	r.Costly = worstOf(costly, limit, func(c *api.SampledCall) int64 { return int64(c.Work) })
 	r.Expired = expiredOf(expired, limit)
-	newest := newestState(activities)
+	newest := r.newestState(activities)
 	r.Locks = locksOf(newest.GetLocks(), limit)
 	switch {
 	case newest == nil && len(activities) > 0:
@@ -103,7 +103,7 @@ type LockReport struct {
 // SummarizeLock makes a report with up to limit places of the queue.
 func SummarizeLock(answers []Answer, limit int) *LockReport {
 	r := new(LockReport)
-	newest := newestState(slices.DeleteFunc(r.accept(answers), (*api.Activity).GetLocksIncomplete))
+	newest := r.newestState(slices.DeleteFunc(r.accept(answers), (*api.Activity).GetLocksIncomplete))
 	r.Locks = locksOf(newest.GetLocks(), limit)
 	switch {
 	case newest == nil:
@@ -115,11 +115,14 @@ func SummarizeLock(answers []Answer, limit int) *LockReport {
 }
 
 // newestState returns nil if none has any.
-func newestState(activities []*api.Activity) (newest *api.Activity) {
+func (r *Sources) newestState(activities []*api.Activity) (newest *api.Activity) {
 	for _, a := range activities {
 		if a.HasState && (newest == nil || a.Applied > newest.Applied) {
 			newest = a
 		}
+	}
+	if newest.GetStale() {
+		r.Notes = append(r.Notes, "Leases and locks may be out of date: "+word(newest.Member)+" is behind, or has no leader.")
 	}
 	return newest
 }
