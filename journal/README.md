@@ -142,6 +142,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
+- [on-call](on-call.md): a fixed sample of calls, half by work and half by number, names who causes load.
 - [export-to-etcd](export-to-etcd.md): writing a backup as a snapshot of etcd.
 - [tokens-in-use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
 - [jwt](jwt.md): who checks what, and why the log holds a claim.
