@@ -233,7 +233,8 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 	for i := len(r.connected) - 1; i >= 0; i-- {
 		e := r.connected[i]
 		e.surplus = i >= want
-		if !e.surplus || e.kept || e.state == Healthy && e.outstanding > 0 && e.race.id == 0 {
+		owesAnswers := e.state == Healthy && e.outstanding > 0 && e.race.id == 0
+		if !e.surplus || e.kept || owesAnswers || r.worthAwaiting(e) {
 			continue
 		}
 		if e.state >= Leaderless {
@@ -258,6 +259,13 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 			plan.Close = append(plan.Close, e)
 		}
 	}
+}
+
+// worthAwaiting reports whether e is catching up while another replica is slow. The few that are left then carry
+// the whole fleet. An open connection tells at once when e can take its share, and costs e less than further dials.
+func (r *Router[T]) worthAwaiting(e *Endpoint[T]) bool {
+	another := func(member uint64) bool { return member != e.member }
+	return e.state == NotServing && slices.ContainsFunc(r.verdicts, another)
 }
 
 func (r *Router[T]) healthy() int {
@@ -297,6 +305,9 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 
 	open, promising := len(r.connected), 0
 	for _, e := range r.endpoints {
+		if e.surplus && r.worthAwaiting(e) {
+			open--
+		}
 		if e.phase == dialing {
 			open++
 			if r.pending(e.dialedAt+wait, now) {

@@ -232,3 +232,48 @@ func TestAnOverloadOfAllCausesNoStormOfDials(t *testing.T) {
 		}
 	}
 }
+
+// B831: with two replicas slow, the other two carried all the clients for many seconds after the fifth had caught up.
+func TestAReplicaThatIsCatchingUpIsAwaitedOnlyWhileAnotherIsSlow(t *testing.T) {
+	for _, stillSlow := range []bool{true, false} {
+		r := newRig()
+		returning := r.endpoints[2]
+		verdict := Notice{HasLeader: true, Slow: []uint64{r.member(0)}}
+		r.tell(1, verdict)
+		r.now += replaceSpread
+		if !slices.Contains(r.tell(1, verdict).Dial, returning) {
+			t.Fatal("the third choice was not dialled")
+		}
+		r.Noticed(returning, Notice{Member: r.member(2)}, r.now)
+		r.complete(r.Plan(r.now))
+		if r.healthy() != 2 {
+			t.Fatalf("the client has %d healthy connections while it waits", r.healthy())
+		}
+
+		want := Healthy
+		if !stillSlow {
+			r.tell(1, Notice{HasLeader: true})
+			want = Absent
+		}
+		r.now += time.Second
+		r.tell(2, Notice{HasLeader: true})
+		if returning.State() != want || len(r.connected) != 2 {
+			t.Errorf("with a verdict %v, its state is %v among %d connections; want %v among 2", stillSlow, returning.State(), len(r.connected), want)
+		}
+	}
+}
+
+func TestAwaitedReplicasDoNotKeepAHealthyOneFromBeingDialled(t *testing.T) {
+	r := newRig()
+	verdict := Notice{HasLeader: true, Slow: []uint64{r.member(0)}}
+	r.tell(1, verdict)
+	r.now += replaceSpread
+	for _, place := range []int{2, 3} {
+		r.tell(1, verdict)
+		r.Noticed(r.endpoints[place], Notice{Member: r.member(place)}, r.now)
+		r.earnDial(r.now)
+	}
+	if !slices.Contains(r.Plan(r.now).Dial, r.endpoints[4]) {
+		t.Error("the last healthy replica was not dialled")
+	}
+}
