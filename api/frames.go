@@ -106,7 +106,7 @@ func appendFrameStart(buf []byte, kind Kind, m Message, moreBytes int) []byte {
 type FrameReader struct {
 	in       *bufio.Reader
 	maxBytes int
-	borrowed bool // the last message lies in the buffer
+	borrowed bool // the last message lies in a buffer that will be used again
 }
 
 // NewFrameReader returns a reader of frames whose messages are at most maxBytes long.
@@ -164,17 +164,26 @@ func (r *FrameReader) peek() (Kind, uint32, error) {
 
 // Next returns the next frame's kind and message. The message is valid until the next call; see
 // Keep. The error is io.EOF only if the stream ended between frames.
-func (r *FrameReader) Next() (Kind, []byte, error) {
+func (r *FrameReader) Next() (Kind, []byte, error) { return r.NextInto(nil) }
+
+// NextInto is like Next, but allocates nothing for a message that fits in spare. That is then valid only while spare is left alone.
+func (r *FrameReader) NextInto(spare []byte) (Kind, []byte, error) {
 	kind, size, err := r.peek()
 	if err != nil {
 		return 0, nil, err
 	}
 	_, _ = r.in.Discard(headerBytes) // Peeked bytes can always be discarded.
 	var message []byte
-	if r.borrowed = size <= readBufferBytes; r.borrowed {
+	r.borrowed = true
+	switch {
+	case size <= readBufferBytes:
 		message, err = r.in.Peek(int(size))
 		_, _ = r.in.Discard(len(message))
-	} else {
+	case int(size) <= cap(spare):
+		message = spare[:size]
+		_, err = io.ReadFull(r.in, message)
+	default:
+		r.borrowed = false
 		message, err = r.readLarge(int(size))
 	}
 	if err != nil {

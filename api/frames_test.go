@@ -86,3 +86,25 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeptMessageOutlivesTheSpareThatItWasReadInto(t *testing.T) {
+	sizes := []int{2 * readBufferBytes, 5 * readBufferBytes, 3 * readBufferBytes, 1}
+	var stream []byte
+	for i, size := range sizes {
+		stream = AppendFrame(stream, Kind_KIND_ANSWER, &Answer{Body: bytes.Repeat([]byte{byte(i)}, size)})
+	}
+	frames := NewFrameReader(iotest.HalfReader(bytes.NewReader(stream)), MaxServerFrameBytes)
+	spare := make([]byte, 0, 4*readBufferBytes)
+	answers := make([]Answer, len(sizes))
+	for i := range answers {
+		_, message, err := frames.NextInto(spare)
+		if err != nil || answers[i].UnmarshalVTUnsafe(frames.Keep(message)) != nil {
+			t.Fatalf("frame %d: %v", i, err)
+		}
+	}
+	for i, size := range sizes {
+		if !bytes.Equal(answers[i].Body, bytes.Repeat([]byte{byte(i)}, size)) {
+			t.Errorf("frame %d was not kept intact", i)
+		}
+	}
+}

@@ -16,11 +16,11 @@ import (
 )
 
 // echo answers every request without allocating, so that a benchmark counts only the client.
-func echo(conn net.Conn, congested bool) {
+func echo(conn net.Conn, body []byte, congested bool) {
 	defer conn.Close()
 	io.CopyN(io.Discard, conn, int64(len(api.Preface)))
 	out := api.AppendFrame(nil, api.Kind_KIND_NOTICE, &api.Notice{Serving: true, Leader: 1})
-	request, answer := new(api.Request), &api.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1}})}
+	request, answer := new(api.Request), &api.Answer{Body: body}
 	for frames := api.NewFrameReader(conn, api.MaxClientFrameBytes); ; {
 		if !frames.Buffered() {
 			conn.Write(out)
@@ -43,7 +43,9 @@ func BenchmarkPutRequiringALeader(b *testing.B) {
 	benchmarkPut(clientv3.WithRequireLeader(context.Background()), b)
 }
 
-func echoClient(b *testing.B, congested bool) *clientv3.Client {
+var putResponse = &pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1}}
+
+func echoClient(b testing.TB, answer response, congested bool) *clientv3.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		b.Fatal(err)
@@ -51,7 +53,7 @@ func echoClient(b *testing.B, congested bool) *clientv3.Client {
 	b.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go echo(conn, congested)
+			go echo(conn, encode(answer), congested)
 		}
 	}()
 	cli, err := New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
@@ -63,7 +65,7 @@ func echoClient(b *testing.B, congested bool) *clientv3.Client {
 }
 
 func benchmarkPut(parent context.Context, b *testing.B) {
-	cli, value := echoClient(b, false), strings.Repeat("v", 1024)
+	cli, value := echoClient(b, putResponse, false), strings.Repeat("v", 1024)
 	b.ReportAllocs()
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(parent, 5*time.Second)
@@ -76,7 +78,7 @@ func benchmarkPut(parent context.Context, b *testing.B) {
 
 // BenchmarkPutInAnOverload has far more callers than the window of writes has room for.
 func BenchmarkPutInAnOverload(b *testing.B) {
-	cli, value := echoClient(b, true), strings.Repeat("v", 1024)
+	cli, value := echoClient(b, putResponse, true), strings.Repeat("v", 1024)
 	b.ReportAllocs()
 	b.SetParallelism(100)
 	b.RunParallel(func(p *testing.PB) {

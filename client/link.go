@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,10 +109,14 @@ func (l *link) readFrames() error {
 	var answer api.Answer
 	var data api.WatchData
 	for {
-		if size, _ := frames.NextSize(); size > largeBytes { // Next reports any error.
+		size, _ := frames.NextSize() // NextInto reports any error.
+		spare := frameBuffers.get()
+		if size > largeBytes {
 			l.router.arrives(l, frames.NextAnswerID(), size)
+		} else {
+			spare.bytes = slices.Grow(spare.bytes, size)
 		}
-		kind, message, err := frames.Next()
+		kind, message, err := frames.NextInto(spare.bytes)
 		if err != nil {
 			return err
 		}
@@ -141,6 +146,7 @@ func (l *link) readFrames() error {
 		case api.Kind_KIND_GOODBYE:
 			err = goodbye(message)
 		}
+		spare.release()
 		if err != nil {
 			return err
 		}
@@ -227,7 +233,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	return next
 }
 
-// A buffer is borrowed for the length of a command or a write, so an idle client holds none.
+// A buffer is borrowed for the length of a command, a read or a write, so an idle client holds none.
 type buffer struct {
 	pool       *bufferPool
 	bytes      []byte
@@ -241,6 +247,9 @@ type bufferPool struct{ free sync.Pool }
 // A call keeps its body until it ends, and a link its many frames only for a write. With one pool,
 // waiting calls would come to hold all the large buffers, and links would keep growing new ones.
 var bodyBuffers, linkBuffers bufferPool
+
+// frameBuffers each hold a frame that has arrived, until it is decoded.
+var frameBuffers bufferPool
 
 func (p *bufferPool) get() *buffer {
 	if b, ok := p.free.Get().(*buffer); ok {
