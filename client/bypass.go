@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -29,8 +31,68 @@ type bypass struct {
 	idle  *time.Timer // nil while it has users
 }
 
+// A bypassing is one renewal's use of the bypass. It is zero until that is late, so a prompt one pays nothing for it.
+type bypassing struct {
+	cancel context.CancelFunc // ends the call's context
+	result *pb.LeaseKeepAliveResponse
+}
+
+// mayBypass reports whether c is a renewal that has yet to try the bypass.
+func (r *router) mayBypass(c *call) bool {
+	return c.class == renewal && !r.isBypass && c.bypassing.cancel == nil
+}
+
+// bypassIfLate returns when to ask again, or zero.
+func (r *router) bypassIfLate(c *call, now time.Time) time.Time {
+	if !r.mayBypass(c) {
+		return time.Time{}
+	}
+	if lateAt := c.began.Add(cloggedAfter); now.Before(lateAt) {
+		return lateAt
+	}
+	r.beginBypassing(c)
+	return time.Time{}
+}
+
+// beginBypassing has c try the bypass once it is late, whatever it is waiting for by then. A result stops c.
+func (r *router) beginBypassing(c *call) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.ctx = ctx
+	c.bypassing.cancel = cancel
+	body := bytes.Clone(c.command.Body)
+	time.AfterFunc(cloggedAfter-time.Since(c.began), func() {
+		result := r.renewByBypass(ctx, body)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if result == nil || ctx.Err() != nil { // By now c may be another call.
+			return
+		}
+		cancel()
+		c.bypassing.result = result
+		c.stopped = ctx.Err()
+		signal(c.wake)
+	})
+}
+
+// end is told how the call ended. It puts the bypass's result in its place, if there is one.
+func (b *bypassing) end(out response, err error) error {
+	if b.cancel == nil {
+		return err
+	}
+	b.cancel()
+	if b.result == nil {
+		return err
+	}
+	proto.Reset(out)
+	proto.Merge(out, b.result)
+	return nil
+}
+
 // renewByBypass waits for a link to be clogged, and then renews. It returns nil if that brings no result.
-func (r *router) renewByBypass(ctx context.Context, in *pb.LeaseKeepAliveRequest) *pb.LeaseKeepAliveResponse {
+func (r *router) renewByBypass(ctx context.Context, body []byte) *pb.LeaseKeepAliveResponse {
+	if ctx.Err() != nil {
+		return nil
+	}
 	b := r.takeBypass()
 	for b == nil {
 		select {
@@ -41,7 +103,8 @@ func (r *router) renewByBypass(ctx context.Context, in *pb.LeaseKeepAliveRequest
 		}
 	}
 	defer r.leaveBypass(b)
-	resp, err := command[pb.LeaseKeepAliveResponse](ctx, b.router, api.Op_OP_LEASE_RENEW, renewal, in)
+	resp := new(pb.LeaseKeepAliveResponse)
+	err := b.exchange(ctx, api.Op_OP_LEASE_RENEW, renewal, body, resp)
 	if err != nil || b.usedHistory().Differs(r.usedHistory()) {
 		return nil
 	}

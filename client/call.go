@@ -69,6 +69,7 @@ type call struct {
 	arrivesOn *link   // which is bringing its large answer, so that no further copy is wanted
 	asideOn   []*link // may yet bring its only result; see setAside
 	fetched   bool    // see fetchFromAside
+	bypassing bypassing
 
 	stopped error // why it ended without an answer
 	done    bool
@@ -115,8 +116,14 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 		c.command.Session, c.command.Sequence, c.command.Born, c.MayRun = identity.session, identity.sequence, identity.born, true
 		c.command.LowestUnanswered, c.history = identity.lowest, identity.history
 	}
+	err = r.carryOut(c)
+	return c.bypassing.end(out, err)
+}
+
+// carryOut sends c until it has a result, or is stopped.
+func (r *router) carryOut(c *call) error {
 	for r.await(c); c.err != nil && refusesToken(c.err); r.await(c) {
-		if err := r.logInAgain(ctx, c); err != nil {
+		if err := r.logInAgain(c); err != nil {
 			return r.abandon(c, err)
 		}
 	}
@@ -137,7 +144,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	c.settle()
 	if c.undecoded != nil {
 		r.mu.Unlock()
-		c.err = r.limits.decode(c.undecoded, out, c.origin)
+		c.err = r.limits.decode(c.undecoded, c.out, c.origin)
 		r.mu.Lock()
 		r.noteResult(c)
 	}

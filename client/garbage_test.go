@@ -48,3 +48,20 @@ func TestAnAnswerOfMiddlingSizeIsAllocatedOnce(t *testing.T) {
 		t.Errorf("reading %d bytes allocated %d", valueBytes, bytes)
 	}
 }
+
+// B832: every renewal had a context and a timer of its own, in case it should need the bypass.
+func TestAPromptRenewalAllocatesLittleMoreThanAPut(t *testing.T) {
+	putter := echoClient(t, putResponse, false)
+	put := garbageOf(t, func(ctx context.Context) error {
+		_, err := putter.Put(ctx, "key", "value")
+		return err
+	})
+	renewer := echoClient(t, &pb.LeaseKeepAliveResponse{Header: putResponse.Header, ID: 1, TTL: 10}, false)
+	renewal := garbageOf(t, func(ctx context.Context) error {
+		_, err := renewer.KeepAliveOnce(ctx, 1)
+		return err
+	})
+	if renewal > put*3/2 {
+		t.Errorf("a renewal allocated %d bytes, and a put %d", renewal, put)
+	}
+}

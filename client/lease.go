@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,22 +41,8 @@ func (l lessor) KeepAliveOnce(ctx context.Context, id clientv3.LeaseID) (*client
 	return &clientv3.LeaseKeepAliveResponse{ResponseHeader: resp.Header, ID: clientv3.LeaseID(resp.ID), TTL: resp.TTL}, err
 }
 
-// renew also sends the renewal by the bypass, if it is held up on its connection.
 func renew(ctx context.Context, r *router, in *pb.LeaseKeepAliveRequest) (*pb.LeaseKeepAliveResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var bypassed atomic.Pointer[pb.LeaseKeepAliveResponse]
-	defer time.AfterFunc(cloggedAfter, func() {
-		if resp := r.renewByBypass(ctx, in); resp != nil {
-			bypassed.Store(resp)
-			cancel()
-		}
-	}).Stop()
-	resp, err := command[pb.LeaseKeepAliveResponse](ctx, r, api.Op_OP_LEASE_RENEW, renewal, in)
-	if other := bypassed.Load(); other != nil {
-		return other, nil
-	}
-	return resp, err
+	return command[pb.LeaseKeepAliveResponse](ctx, r, api.Op_OP_LEASE_RENEW, renewal, in)
 }
 
 // leaseStub stands in for the gRPC stub beneath clientv3's Lease.

@@ -198,7 +198,7 @@ func (a *account) resumeWithToken(c *call) {
 }
 
 // logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
-func (r *router) logInAgain(ctx context.Context, c *call) error {
+func (r *router) logInAgain(c *call) error {
 	if c.refusals++; c.refusals > maxLogins || !r.account.hasPassword {
 		return c.err
 	}
@@ -207,7 +207,10 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	r.calls.rename(c)
 	c.asideOn, c.login = nil, nil
 	r.beginRouting(c)
-	if err := r.account.awaitLogin(ctx, c.logins); err != nil {
+	if r.mayBypass(c) {
+		r.beginBypassing(c) // The scheduler does not look at it meanwhile.
+	}
+	if err := r.account.awaitLogin(c.ctx, c.logins); err != nil {
 		return err
 	}
 	c.Inconclusive = nil

@@ -36,6 +36,7 @@ type router struct {
 	rerouteDue deadline
 	pool       pool
 	bypass     *bypass
+	isBypass   bool
 	account    account
 
 	calls    callTable
@@ -80,6 +81,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		owner: poolOwner{dial: r.newLink, bornRefreshed: r.calls.nudgeAll, historyChanged: r.historyChanged},
 	}
 	if main != nil {
+		r.isBypass = true
 		r.pool.history, r.pool.ancestry, r.pool.ledAt = main.pool.history, main.pool.ancestry, main.pool.ledAt
 		r.account = main.account
 		r.account.pending = nil

@@ -199,7 +199,7 @@ func (r *router) look(c *call, now time.Time) {
 		signal(c.wake)
 		return
 	}
-	next := r.advance(c, now)
+	next := earlier(r.advance(c, now), r.bypassIfLate(c, now))
 	giveUpAt = r.admission.giveUpAt(c) // It may just have been kept out.
 	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
 		next = giveUpAt.Add(time.Millisecond)
