@@ -25,7 +25,11 @@ func connect(t *testing.T) (dialled, accepted net.Conn) {
 	if dialled, err = net.Dial("tcp", l.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
+	_, _ = dialled.Write([]byte("a"))
 	if accepted, err = l.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err = accepted.Read(make([]byte, 1)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = dialled.Close(), accepted.Close() })
@@ -58,6 +62,38 @@ func TestAConnHasItsAddressesAndOptions(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAClientIsAcceptedWithItsGreetingOrElseLater(t *testing.T) {
+	l, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var silent, greeting net.Conn
+	for _, c := range []*net.Conn{&silent, &greeting} {
+		if *c, err = net.Dial("tcp", l.Addr().String()); err != nil {
+			t.Fatal(err)
+		}
+		defer (*c).Close()
+	}
+	_, _ = greeting.Write([]byte("a"))
+	for _, want := range []net.Conn{greeting, silent} {
+		accepted, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer accepted.Close()
+		if got := accepted.RemoteAddr(); got.String() != want.LocalAddr().String() {
+			t.Errorf("%v was accepted in the place of %v", got, want.LocalAddr())
+		}
+		control(t, accepted, func(fd int) {
+			quick, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+			if want == silent && (quick != 0 || err != nil) {
+				t.Errorf("its greeting would be acknowledged at once: %v", err)
+			}
+		})
+	}
 }
 
 // registrations counts the process's epoll instances that have c's socket.
