@@ -66,7 +66,7 @@ func Listen(address string) (net.Listener, error) {
 // has to wait for those, and they are acknowledged by their answer. The second option is inherited only if it is set after listen.
 // Both only save work (journal/crowds-answers.md), so a refusal does not matter.
 func expectGreetings(listening int) {
-	const silentSeconds = 1 // after which a client is accepted all the same
+	const silentSeconds = 3 // after which a client is accepted all the same
 	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, silentSeconds)
 	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 }
