@@ -92,6 +92,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [connection-shards](connection-shards.md): a poller and a flusher for every four cores; waking by the batch showed no gain.
 - [resting-workers](resting-workers.md): streams without goroutines, a paced broadcast, and crowds that connect or leave.
 - [crowds](crowds.md): a fleet that reconnects: sockets outside the runtime, input that gathers, and renewals before watches.
+- [crowds-answers](crowds-answers.md): where a reconnecting fleet's answers waited, and how much of the wait is the clients' own.
 - [client-cost](client-cost.md): where a client spends its time, and attempts to spend less.
 - [cheaper-client](cheaper-client.md): packets that calls share in a busy process, bare clients in the lab, and B650.
 - [client-storms](client-storms.md): fewer hedges in an overload, and fewer dials after a stall (B570, B571, B572).
