@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
@@ -197,4 +198,44 @@ func awaitLogLine(t *testing.T, c *local.Cluster, i int, line string) {
 		}
 		return nil
 	})
+}
+
+func TestUsersWritesThatAReplicaTookAsItFellBehindAreAnsweredAndRunOnce(t *testing.T) {
+	var narrow [3]atomic.Bool
+	s := startSecuredWith(t, behindStraits(t, &narrow))
+	s.addUser("ann")
+	s.addUser("bob")
+	leader, err := s.Leader(patient(t))
+	must(t, err)
+	behind := (leader + 1) % 3
+	only := s.Endpoints()[behind : behind+1]
+	writers := map[string]*clientv3.Client{
+		"ann/k": s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.as("ann")}),
+		"bob/k": s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.guest, Username: "bob", Password: "bob"}),
+	}
+	putAll := func() {
+		var puts errgroup.Group
+		for key, writer := range writers {
+			puts.Go(func() error {
+				_, err := writer.Put(patient(t), key, "v")
+				return err
+			})
+		}
+		must(t, puts.Wait())
+	}
+	putAll()
+	root := s.connect(client.New, clientv3.Config{Endpoints: s.Endpoints()[leader : leader+1], TLS: s.as("root")})
+	narrow[behind].Store(true)
+	defer narrow[behind].Store(false)
+	for range 3 {
+		s.do(root.Put(patient(t), "large", strings.Repeat("x", 1<<20)))
+	}
+	putAll()
+	narrow[behind].Store(false)
+	putAll()
+	for key := range writers {
+		if got, err := root.Get(patient(t), key); err != nil || got.Kvs[0].Version != 3 {
+			t.Errorf("after three puts: %v, %v", got, err)
+		}
+	}
 }

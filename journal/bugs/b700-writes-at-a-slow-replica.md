@@ -23,7 +23,7 @@ Only looking up its result at a peer leaves out the writes that a lagging fronte
 
 **With authentication** there was at first no hedge, since a session has one user and the refusal of a token is not kept. Each user now has a session, as at a relay.
 The refusal needed no new rule: an error is believed only if both copies end with it. The cost is that a write whose token is revoked just as its leader changes may end with an unknown outcome, and not the refusal.
-`forward.TestEachUsersWritesAreHedgedInASessionOfItsOwn` fails without this. It was not measured under a fault.
+`forward.TestEachUsersWritesAreHedgedInASessionOfItsOwn` and `steadyhand.TestUsersWritesThatAReplicaTookAsItFellBehindAreAnsweredAndRunOnce` fail without this. It was not run under load.
 
 **Still open.** The hedge's cost at a healthy replica, which is a mutex twice and a second parse of a transaction, was not measured.
 The change to making way has no test.
