@@ -28,7 +28,8 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 		t.Fatal(err)
 	}
 	mentioned := regexp.MustCompile("`((?:\\w+\\.)?Test[A-Z]\\w+)`")
-	for _, name := range []string{"docs/known-issues.md", "docs/packages.md", "docs/etcd.md", "docs/guarantees.md", "docs/waits.md"} {
+	for _, page := range []string{"etcd", "guarantees", "history", "known-issues", "packages", "raft", "scenarios", "upgrades", "waits"} {
+		name := "docs/" + page + ".md"
 		text, err := fs.ReadFile(root, name)
 		mentions := mentioned.FindAllStringSubmatch(string(text), -1)
 		if err != nil || len(mentions) == 0 {
