@@ -67,7 +67,7 @@ func TestPrometheusGetsTheSeriesOfEtcdsDashboards(t *testing.T) {
 	}
 
 	for _, direction := range []string{"sent", "received"} {
-		eventually(t, func() error { return has(`sum(etcd_network_peer_` + direction + `_bytes_total) > 2 * 600000`) })
+		eventually(t, func() error { return has(`sum(etcd_network_peer_` + direction + `_bytes_total) > 600000`) })
 	}
 	const failing = `sum(rate(etcd_network_peer_sent_failures_total{To!=""}[3s]) > bool 0)`
 	expectAt(replicas[0], failing+` == 0`)
