@@ -83,7 +83,9 @@ func (s scrape) asEtcd() {
 	s.gauge("etcd_server_proposals_pending", "Writes taken by this replica and not yet answered.", float64(f.Pending))
 	s.counter("etcd_server_proposals_failed_total", "Writes taken by this replica that got no result.", f.FailedWrites)
 	size, quota := st.Usage()
-	s.gauge("etcd_server_quota_backend_bytes", "The lowest limit on the state: its quota, memory or disks.", float64(quota))
+	if quota > 0 { // An empty replica has yet to learn it.
+		s.gauge("etcd_server_quota_backend_bytes", "The lowest limit on the state: its quota, memory or disks.", float64(quota))
+	}
 	s.gauge("etcd_mvcc_db_total_size_in_bytes", "The size that counts against that. Growth is refused when they meet.", float64(size))
 	s.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "The same, since nothing is ever fragmented.", float64(size))
 	s.gauge("etcd_debugging_mvcc_current_revision", "The store's revision.", float64(st.Revision))

@@ -50,3 +50,13 @@ func TestAScrape(t *testing.T) {
 		t.Log(response.Body)
 	}
 }
+
+// etcd's alert on growth would take a quota of 0 for one that is about to be passed.
+func TestAReplicaThatDoesNotKnowItsQuotaShowsNone(t *testing.T) {
+	response := httptest.NewRecorder()
+	Handler(new(fixed)).ServeHTTP(response, httptest.NewRequest("GET", "/metrics", nil))
+	text := response.Body.String()
+	if !strings.Contains(text, "etcd_server_has_leader 0") || strings.Contains(text, "etcd_server_quota_backend_bytes") {
+		t.Error("it shows a quota, or nothing at all")
+	}
+}
