@@ -135,7 +135,8 @@ Their code is kept, in one of two places. The entry that links each has its figu
 ## etcd's API, and operators
 
 - [rolling-upgrades](rolling-upgrades.md): a cluster version in the roster switches formats at one entry, and an old program ends by itself.
-- [packaging](packaging.md): the chart follows the restart rule, and its containers are checked under runc. With B790, an update that never ended.
+- [packaging](packaging.md): the chart follows the restart rule, and its containers are checked under runc. With B790, an update that never ended, and B820, a token that could change.
+- [etcd-metrics](etcd-metrics.md): data for etcd's alerts and dashboard, without false alerts. With B821, a quota of 0.
 - [etcd-compatibility](etcd-compatibility.md): compare with a real etcd, and run Kubernetes' storage tests.
 - [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
 - [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.

@@ -43,6 +43,17 @@ The guess had been a different danger: that the update would go on past the unre
 With `rollingUpdate: {partition: 0}` the pod was replaced once, from the new template, and the update went on when it was ready.
 Neither the linter nor the API server objects to the first form. The check has no controller, so it asserts the field.
 
-## Open
+## B820: an upgrade could change the token
 
-A relay has no `--listen-metrics-urls`. When its port asks for certificates, a kubelet cannot reach `/readyz`, and the manifests fall back on a TCP probe.
+Trying each value against a real API server showed that `helm upgrade` took a new `clusterToken`, as it would if `--reuse-values` were forgotten. Replicas with data ignore the token, so nothing would show
+until one lost its volume. A real replica that was emptied and given another token ignored the cluster's calls. The chart now records the token and refuses a change.
+That takes Helm's `lookup`, and so an API server. It was seen to be accepted before and refused after, and has no automatic test.
+
+## One replica
+
+The chart refused `replicas=1`, since a sole member with a peer port beyond loopback needs `init`, which must not run at every start. The chart adds no members, so that port is now on loopback.
+
+## In continuous integration
+
+The check is the stage `packaging`. Its tests passed 30 times of 30 on a busy machine, where the whole stage took 112 s with `GOMAXPROCS=6`, 43 of them in the tests.
+Debian has neither Helm nor this Compose, so a missing tool skips the stage even there, with a message. A real API server is left out, because building one takes a quarter of an hour.
