@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -30,6 +31,23 @@ type yield struct {
 	bytesASecond float64
 	until        time.Duration
 }
+
+// refusals are the peers that have called the entries after one index too old.
+type refusals struct {
+	after uint64
+	peers []uint64
+}
+
+func (r *refusals) note(p *Peer, after uint64) {
+	if after != r.after {
+		*r = refusals{after: after}
+	}
+	if !r.include(p) {
+		r.peers = append(r.peers, p.ID)
+	}
+}
+
+func (r *refusals) include(p *Peer) bool { return slices.Contains(r.peers, p.ID) }
 
 // worthLeaving reports whether to give up what the donor has under way.
 func (f *Fetcher) worthLeaving(v *View) bool {

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -18,10 +19,11 @@ type Fetcher struct {
 	copy  stateCopy
 	inbox inbox
 
-	donor  *Peer
-	probe  probe
-	stream inStream
-	askAt  time.Duration // when the next stream may be opened
+	donor    *Peer
+	probe    probe
+	refusals refusals
+	stream   inStream
+	askAt    time.Duration // when the next stream may be opened
 	// patience is how long a donor may be silent, if that is longer than its path calls for. It follows the
 	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
 	patience, tiedPatience time.Duration
@@ -142,6 +144,18 @@ func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
 		f.restartCopy(v, true)
 	case unable || f.Copying() || v.Leader == nil || v.leaderCanSend(): // Only entries can be too old.
 		f.donor = f.nextDonor(v)
+	default:
+		f.askAnotherOrCopy(v)
+	}
+}
+
+// askAnotherOrCopy goes on from a donor that would not read its log. That may be the fault of its disk alone.
+func (f *Fetcher) askAnotherOrCopy(v *View) {
+	f.refusals.note(f.donor, v.Commit)
+	untried := slices.IndexFunc(v.Peers, func(p *Peer) bool { return f.suitable(v, p) && !f.refusals.include(p) })
+	switch {
+	case untried >= 0:
+		f.donor = v.Peers[untried]
 	case !v.Applying: // A copy begins from a store that stands still.
 		f.beginCopy(v)
 	}
