@@ -461,6 +461,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B550](bugs/b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
 - [B551](bugs/b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
 - [B870](bugs/b870-salvage-runs-refused-write.md): a salvage ran a write that had been refused, and did not list it.
+- [B871](bugs/b871-relay-wait-wraps.md): behind a busy relay, abandoned leases ended up to 5 s late.
 - [B552](bugs/b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
 - [B590](bugs/b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
 - [B591](bugs/b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.

@@ -44,8 +44,8 @@ func (d *frontend) queue(c *call) { d.waiting[c.lane].Push(c.Holder(), c) }
 // beginSet sends a set whose turn has come. All sets have one session, whatever their users, since none is ever opened for them.
 func (r *Relay) beginSet(c *call) {
 	oldest, latest := c.set.Seal()
-	c.takenAt = latest
-	c.gatheredOver = latest.Sub(oldest)
+	c.takenAt = r.now.Add(min(latest.Sub(r.now), 0)) // Any of them may have come since the loop read the clock.
+	c.gatheredOver = max(c.takenAt.Sub(oldest), 0)
 	r.setsSent++
 	c.Command.Session, c.Command.Sequence = r.renewer, r.setsSent
 	r.begin(c)

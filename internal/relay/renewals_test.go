@@ -67,6 +67,21 @@ func TestASetSaysHowLongItsOldestRenewalHasWaited(t *testing.T) {
 	})
 }
 
+func TestARenewalThatCameDuringTheLoopsPassHasNotWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := linked(t)
+		r.handle(nil)
+		passBegan := r.now
+		time.Sleep(5 * time.Millisecond)
+		r.Submit(&service.Call{Command: service.RenewalOf(1), Done: func(service.Answer) {}})
+		r.handle(nil)
+		r.now = passBegan // as if the loop had been held up just after it read the clock
+		if r.dispatch(); r.lastID != 1 || r.request.RelayWaitMs != 0 {
+			t.Errorf("%d calls were sent, and the last had waited %d ms", r.lastID, r.request.RelayWaitMs)
+		}
+	})
+}
+
 func TestWorkersWithACredentialEachAreRenewedInOneRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const workers = 2000
