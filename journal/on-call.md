@@ -56,7 +56,8 @@ The search only finds names. Each queue is then one ordinary read, so it is of o
 ## Who may see it
 
 The first plan was to show keys on the console whenever authentication is off. But many clusters are guarded by client certificates or a firewall alone, with a metrics port
-that is open more widely, and an upgrade would have exposed their keys. So certificates withhold them too, and a browser on another machine needs a flag.
+that is open more widely, and an upgrade would have exposed their keys. So certificates withhold them too, and they need a flag.
+The second let a browser on loopback do without the flag. But a local proxy that rewrites `Host`, as nginx does by default, looks like one, so that exception was deleted.
 The metrics have no names at all. A label for only the busiest one is bounded in each scrape, but not over time.
 
 ## Not done

@@ -92,7 +92,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	gatewayFlags(f, &cfg)
 	backupFlags(f, &cfg.Backups)
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
-	f.BoolVar(&cfg.ConsoleShowsKeys, "console-shows-keys", false, "let browsers on other machines see busy keys and clients, unless clients need a user or a certificate")
+	f.BoolVar(&cfg.ConsoleShowsKeys, "console-shows-keys", false, "show busy keys and clients to anyone who can reach the console, unless clients need a user or a certificate")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
 	securityFlags(f, &cfg)
 	logging.register(f)

@@ -252,3 +252,9 @@ func TestTheConsoleShowsNoKeyWhileClientsNeedCertificates(t *testing.T) {
 	console := strings.TrimSuffix(strings.TrimPrefix(s.MetricsURL(0), "http://"), "/")
 	awaitPage(t, console+"/activity.json", "withheld: clients need a certificate")
 }
+
+func TestTheConsoleShowsNoKeyByDefaultEvenOnLoopback(t *testing.T) {
+	c := localtest.StartWith(t, local.Config{Replicas: 1, Metrics: true})
+	console := strings.TrimSuffix(strings.TrimPrefix(c.MetricsURL(0), "http://"), "/")
+	awaitPage(t, console+"/activity.json", "withheld: --console-shows-keys is not set")
+}

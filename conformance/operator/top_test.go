@@ -20,7 +20,7 @@ import (
 func TestWhoIsUsingItInABrowser(t *testing.T) {
 	const hotKey = "/flags/<img src=x>\x1b[2J\xff"
 	b := openBrowser(t)
-	c := localtest.StartWith(t, local.Config{Replicas: 3, Metrics: true})
+	c := localtest.StartWith(t, local.Config{Replicas: 3, Metrics: true, Flags: []string{"--console-shows-keys"}})
 	ctx := patient(t)
 	done := func(_ any, err error) { t.Helper(); must(t, err) }
 	clientOf := func(replica int) *clientv3.Client {

@@ -51,7 +51,7 @@ type Config struct {
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
 	Backups            BackupSchedule
 	EnablePprof        bool
-	ConsoleShowsKeys   bool // to browsers on other machines
+	ConsoleShowsKeys   bool
 	Gateway            gateway.Config
 	Login              login.Config
 	Security           Security

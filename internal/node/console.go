@@ -44,7 +44,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	}
 	board, mux := new(console.Board), http.NewServeMux()
 	board.Register(mux, "")
-	(&console.ActivityPanel{Ask: n.publicActivity, ForAnyone: n.cfg.ConsoleShowsKeys}).Register(mux)
+	(&console.ActivityPanel{Ask: n.publicActivity}).Register(mux)
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)
@@ -71,8 +71,12 @@ func (n *node) report() *survey.Report {
 	return survey.Summarize([]survey.Answer{answer})
 }
 
-// publicActivity returns the members' activity, if they would tell it to a client with no credential or certificate.
+// publicActivity returns the members' activity, if the operator allows that and they would tell it to a client with no credential or certificate.
+// A browser on loopback is no exception, since a proxy on this machine looks like one.
 func (n *node) publicActivity() ([]top.Answer, error) {
+	if !n.cfg.ConsoleShowsKeys {
+		return nil, errors.New("--console-shows-keys is not set")
+	}
 	if n.cfg.Security.Clients.TrustedCAFile != "" {
 		return nil, errors.New("clients need a certificate")
 	}

@@ -2,10 +2,7 @@ package console
 
 import (
 	"encoding/json"
-	"errors"
-	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
@@ -18,14 +15,10 @@ const (
 	activityLasts = time.Second
 )
 
-var errNotLocal = errors.New("this browser is not on the replica's machine, and --console-shows-keys is not set")
-
 // An ActivityPanel serves what `steadyhand top` shows. That has keys and names, and is gathered only while a browser asks.
 type ActivityPanel struct {
 	// Ask returns the replicas' answers, or why they must be withheld.
 	Ask func() ([]top.Answer, error)
-	// ForAnyone lets browsers on other machines see them.
-	ForAnyone bool
 
 	mu       sync.Mutex // held while asking, so that browsers share one look
 	latest   activityView
@@ -39,20 +32,10 @@ type activityView struct {
 
 // Register adds what the Board's page loads.
 func (p *ActivityPanel) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET /activity.json", func(w http.ResponseWriter, r *http.Request) {
-		view := withheld(errNotLocal)
-		// The name matters too, since a proxy or another site's page can have a request come from this machine.
-		if p.ForAnyone || isLoopback(r.RemoteAddr) && isLoopback(r.Host) {
-			view = p.view()
-		}
+	mux.HandleFunc("GET /activity.json", func(w http.ResponseWriter, _ *http.Request) {
 		setHeaders(w, "application/json")
-		_ = json.NewEncoder(w).Encode(view)
+		_ = json.NewEncoder(w).Encode(p.view())
 	})
-}
-
-func isLoopback(hostPort string) bool {
-	host := (&url.URL{Host: hostPort}).Hostname()
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 func (p *ActivityPanel) view() activityView {
