@@ -56,6 +56,7 @@ type View struct {
 	Leading  bool
 	Admitted bool // its acknowledgements count, so a leader sends it entries
 	Diverged bool
+	Starved  bool // there is a verdict against its processor
 	Applying bool // entries are with the state loop
 	// MayAppend says that the log has room for entries, and that they would hide no restore.
 	MayAppend bool

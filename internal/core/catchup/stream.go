@@ -64,11 +64,15 @@ func (f *Fetcher) leastWindow() int {
 }
 
 // window is how much should be outstanding.
-func (f *Fetcher) window() int {
+func (f *Fetcher) window(v *View) int {
 	path := f.donor.Path
 	window := path.Window()
-	if path.Rate() == 0 { // Far away, to grow from nothing would take seconds. TCP starts slowly by itself.
-		window = int(float64(f.limits.CopyBytesASecond) * path.Distance().Seconds())
+	paced := int(float64(f.limits.CopyBytesASecond) * path.Distance().Seconds())
+	switch {
+	case path.Rate() == 0: // Far away, to grow from nothing would take seconds. TCP starts slowly by itself.
+		window = paced
+	case v.Starved: // Its pauses pass for a long path, and each grant would be one burst on a link that the quorum needs.
+		window = min(window, paced)
 	}
 	return min(max(window, f.leastWindow()), f.room())
 }
@@ -146,7 +150,7 @@ func (f *Fetcher) openStream(v *View) {
 	f.copy.course.fetches++
 	f.probe.better = nil
 	f.donor.Path.Resume(v.Now)
-	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window())}
+	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
 	request := &wire.Fetch{After: v.Commit}
 	if f.Copying() {
 		request.State = true
@@ -167,14 +171,14 @@ func (f *Fetcher) send(request *wire.Fetch) {
 func (f *Fetcher) grantCredit(v *View) {
 	s := &f.stream
 	idle := s.outstanding() == 0
-	worthAMessage := idle || f.window()-s.outstanding() >= f.leastWindow()/4
+	worthAMessage := idle || f.window(v)-s.outstanding() >= f.leastWindow()/4
 	if !worthAMessage || f.probe.better != nil {
 		return
 	}
 	if idle {
 		s.heardAt = v.Now
 	}
-	s.credit = s.spent + int64(f.window())
+	s.credit = s.spent + int64(f.window(v))
 	f.send(&wire.Fetch{More: true})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -39,6 +40,7 @@ func (r *Replica) fetcherView() *catchup.View {
 		Now: r.now, Summary: &r.summary, Commit: r.commit, Peers: v.Peers[:0], Rank: r.rank(r.cfg.ID),
 		Leading: r.role == raft.StateLeader, Admitted: r.recovery.admitted(), Diverged: r.gossip.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && !r.keepsRestoredState(),
+		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
 	for _, p := range r.peers {
 		d := &p.catchUp
