@@ -189,6 +189,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
 - [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
 - [random-in-zones](random-in-zones.md): five random workloads across zones on a busy machine, of which three missed; loss without the short retransmission timeout.
+- [stall-at-peak](stall-at-peak.md): the stall at 150,000 a second is the generator running out of heap; what a catch-up costs when a fault ends; B830 to B833.
 - [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
 - [musts-measured](musts-measured.md): 25 full-size runs of the larger target, and which goals they meet.
 - [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
