@@ -486,6 +486,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B860](bugs/b860-calls-stuck-in-back-off.md): under packet loss, calls of etcd's client timed out in TCP's back-off.
 - [B861](bugs/b861-places-lapse-in-the-queue.md): a starved replica could let the clients that it had sent away back in.
 - [B862](bugs/b862-forwarding-flaps.md): a starved or lossy replica kept ceasing to forward.
+- [B863](bugs/b863-calls-on-muted-connections.md): a call that was half sent, or half answered, waited for a starved replica to close its connections.
 - [B621](bugs/b621-shed-clients-stranded.md): clients that a starved relay had sent away lost their leases when their other relay died.
 - [B600](bugs/b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](bugs/b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

@@ -3,8 +3,6 @@ package h2
 import (
 	"slices"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 // Where packets are lost, a call may wait in its client's kernel for many seconds, since each retransmission waits twice as long as
@@ -18,7 +16,7 @@ import (
 // lastCallEvery is how long calls that crossed the first GOAWAY have to arrive, and how often a connection is looked at after that.
 const lastCallEvery = 500 * time.Millisecond
 
-// awaitLastCalls does not block. Calls of etcd's Go client that have only partly arrived end with err.
+// awaitLastCalls does not block. Calls that have only partly arrived end with err.
 func awaitLastCalls(dismissed []*conn, err error) {
 	if len(dismissed) == 0 {
 		return
@@ -34,19 +32,16 @@ func (c *conn) nameLastCall(err error) (done bool) {
 	if c.sendsLarge() {
 		return true
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.final {
-		return true
-	}
-	if undelivered := c.writing || len(c.control) > 0 || c.raw.Unacknowledged() > 0; undelivered {
+	if c.isDelivering() {
 		return false
 	}
-	for _, s := range c.streams {
-		if s.etcdClient && !s.started {
-			s.end(trailersOf(err))
-		}
-	}
-	c.sayLastStream(http2.ErrCodeNo)
+	c.abandon()
+	c.endUnstarted(err)
 	return true
+}
+
+func (c *conn) isDelivering() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.closed && (c.writing || len(c.control) > 0 || c.raw.Unacknowledged() > 0)
 }

@@ -3,6 +3,7 @@ package h2
 import (
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,22 +13,31 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// dismissAll takes every client for one that has been served elsewhere, and sends it away.
-func (f *fixture) dismissAll() {
+var errElsewhere = status.Error(codes.Unavailable, "elsewhere")
+
+func (s script) openAsEtcd(stream uint32, path string) script {
+	return s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, stream, appendField(headersFor(path), "client-api-version", "3.6"))
+}
+
+// findAllMobile takes every client for one that has been served elsewhere.
+func (f *fixture) findAllMobile() {
 	for _, c := range f.list(false) {
 		c.mu.Lock()
 		c.trial.mobile = true
 		c.mu.Unlock()
 	}
 	f.anyMobile.Store(true)
-	f.DismissMobile(func(net.Addr, bool) {}, status.Error(codes.Unavailable, "elsewhere"))
+}
+
+func (f *fixture) dismissAll() {
+	f.findAllMobile()
+	f.DismissMobile(func(net.Addr, bool) {}, errElsewhere)
 }
 
 func TestADismissedClientIsToldWhichOfItsCallsNeverArrived(t *testing.T) {
 	t.Parallel()
 	f := start(t, testLimits, true)
-	etcdHeaders := appendField(headersFor("/t/Hold"), "client-api-version", "3.6")
-	client := f.play(t, opening().call(1, "/t/Hold", nil).frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 3, etcdHeaders).ping("are you?"))
+	client := f.play(t, opening().call(1, "/t/Hold", nil).openAsEtcd(3, "/t/Hold").ping("are you?"))
 	running := <-f.held
 	next[*http2.PingFrame](t, client)
 	f.dismissAll()
@@ -76,4 +86,46 @@ func TestADismissedClientsLostPacketsAreSentAgainEachSecond(t *testing.T) {
 			t.Errorf("it may wait for %d ms: %v", millis, err)
 		}
 	}))
+}
+
+func TestAbandoningEndsTheCallsThatHavePartlyArrived(t *testing.T) {
+	f := start(t, testLimits, true)
+	client := f.play(t, opening().openAsEtcd(1, "/t/Hold").send(1, 30_000, 20_000).ping("are you?"))
+	next[*http2.PingFrame](t, client)
+	f.findAllMobile()
+	f.AbandonMobile(func(net.Addr, bool) {}, errElsewhere)
+	if ended := next[*http2.HeadersFrame](t, client); !ended.StreamEnded() {
+		t.Errorf("got %v, and not the end of the call", ended)
+	}
+}
+
+func TestAnAbandonedClientWhoseAnswerNeedsMoreWindowIsReadBeforeThoseWhoLeft(t *testing.T) {
+	const waiting, leaving = 48, 8 * unmutedAtOnce
+	f := start(t, testLimits, true)
+	var clients []rawClient
+	for i := range waiting + leaving {
+		c := f.play(t, opening().call(1, "/t/Hold", nil))
+		if call := <-f.held; i < waiting {
+			call.Reply(make([]byte, defaultWindow))
+		} else {
+			call.Reply()
+		}
+		next[*http2.HeadersFrame](t, c)
+		clients = append(clients, c)
+	}
+	f.findAllMobile()
+	f.AbandonMobile(func(net.Addr, bool) {}, errElsewhere)
+	for _, c := range clients[:waiting] {
+		_, _ = c.Write(appendWords(appendWords(nil, http2.FrameWindowUpdate, 0, 100), http2.FrameWindowUpdate, 1, 100))
+	}
+	for _, c := range clients[waiting:] {
+		_ = c.Conn.(*net.TCPConn).CloseWrite()
+	}
+	for f.Conns() > waiting+leaving/8 {
+		time.Sleep(time.Millisecond)
+	}
+	f.shards.AwaitFlushed()
+	if slices.ContainsFunc(f.list(false), (*conn).hasUnsent) {
+		t.Error("an answer still waits, though most of those who left have been seen off")
+	}
 }

@@ -2,6 +2,7 @@ package h2
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -221,7 +222,7 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 // one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
 // A few clients whose requests are too large to repeat are only told to go, so that all their calls are still read.
 // Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
-// while thousands of connections are closed.
+// while thousands of connections are closed. No call may wait for that: one that has only partly arrived ends with err.
 func (s *Server) AbandonMobile(before Farewell, err error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
@@ -237,10 +238,12 @@ func (s *Server) AbandonMobile(before Farewell, err error) {
 		} else {
 			leaving = append(leaving, c)
 			c.abandon()
+			c.endUnstarted(err)
 		}
 		c.recall(err, false)
 	}
 	s.shards.AwaitFlushed()
+	leaving = slices.DeleteFunc(leaving, (*conn).hasUnsent)
 	for _, c := range leaving {
 		c.mute(true)
 	}
@@ -262,6 +265,18 @@ func (c *conn) isMobile() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.trial.mobile && !c.proxied.Load()
+}
+
+// hasUnsent reports whether a response may be waiting for the client to extend a window.
+func (c *conn) hasUnsent() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.streams {
+		if s.unsentBytes > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *conn) sendsLarge() bool {
