@@ -36,7 +36,7 @@ For 7, one client connected 9,000 times, in batches of 1,500, to four relays in 
 | `TCP_DEFER_ACCEPT` | 26.1 | 15.1 | 12.4 | 14.2 | 69.0 | 88 |
 | Both | 25.5 | 11.6 | 12.8 | 13.5 | 62.2 | 89 |
 
-They have a price. A client that says nothing is accepted 3 s late. One that leaves Nagle's algorithm on, and writes its first HTTP/1 request in two parts, may wait 40 ms once.
+They have a price. A client that says nothing is accepted 3 s late. One that leaves Nagle's algorithm on, and writes its first HTTP/1 request in two parts, waited 40 ms, until [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md).
 
 ## What failed
 

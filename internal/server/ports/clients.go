@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 	"github.com/quarrystone/steadyhand/internal/server/unread"
 )
 
@@ -51,6 +52,7 @@ func AcceptClients(
 			gauge.Add(socket)
 			etcdServer.ServeConn(conn, greeting, leave)
 		case answersAsHTTP1(greeting):
+			rawtcp.AcknowledgeAtOnce(socket)
 			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
 		default:
 			hangUp(conn)
