@@ -95,16 +95,21 @@ func (v LeaseView) since(at int64) int64 { return max(v.s.clock-at, 0) * int64(t
 // The search begins at 0, and has ended when next is 0 again. It may miss a lease if others end between two calls.
 func (v LeaseView) FindLocks(from, budget, longestName int) (names []string, next int) {
 	s := v.s
-	var suffix []byte
+	var hexadecimal, decimal []byte
 	for next = from; next < s.leases.Len(); next++ {
 		if budget--; budget < 0 {
 			return names, next
 		}
 		id := s.leases.IDAt(next)
-		suffix = strconv.AppendInt(append(suffix[:0], '/'), id, 16)
+		hexadecimal = strconv.AppendInt(append(hexadecimal[:0], '/'), id, 16)
+		decimal = strconv.AppendInt(append(decimal[:0], '/'), id, 10) // as Node's client writes it
 		e := s.attached.Get(id).first
 		for seen := 0; e != 0 && seen < fewLeaseKeys; seen++ {
-			if name, ok := bytes.CutSuffix(s.entry(e).Key(), suffix); ok && len(name) <= longestName {
+			name, ok := bytes.CutSuffix(s.entry(e).Key(), hexadecimal)
+			if !ok {
+				name, ok = bytes.CutSuffix(name, decimal)
+			}
+			if ok && len(name) <= longestName {
 				names = append(names, string(name))
 			}
 			e = s.entry(e).LeaseNext

@@ -77,12 +77,27 @@ func findLocks(ctx context.Context, state State) (names []string, incomplete boo
 	return names, incomplete || len(names) < all
 }
 
-// describeLock reads the queue as those who wait in it do.
-func describeLock(ctx context.Context, state State, name string) (*api.LockReport, error) {
+// readQueue reads a lock's keys as those who wait for it do. A lock of Python's or Node's client is one leased key, with no queue.
+func readQueue(ctx context.Context, state State, name string) (*pb.RangeResponse, error) {
 	queue, err := state.Range(ctx, &pb.RangeRequest{
 		Key: []byte(name + "/"), RangeEnd: []byte(name + "0"), Serializable: true, Limit: maxPlaces,
 		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, KeysOnly: true,
 	})
+	if err != nil || queue.Count > 0 || name == "" {
+		return queue, err
+	}
+	sole, err := state.Range(ctx, &pb.RangeRequest{Key: []byte(name), Serializable: true, KeysOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	if isLeased := len(sole.Kvs) == 1 && sole.Kvs[0].Lease != 0; isLeased {
+		return sole, nil
+	}
+	return queue, nil
+}
+
+func describeLock(ctx context.Context, state State, name string) (*api.LockReport, error) {
+	queue, err := readQueue(ctx, state, name)
 	if err != nil {
 		return nil, err
 	}
