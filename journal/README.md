@@ -169,6 +169,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
 - [upgrade-check](upgrade-check.md): an attempt to break rolling upgrades, the finalize and canaries.
 - [promises-checked](promises-checked.md): each promise, its check and the result, on the final code.
+- [last-changes-check](last-changes-check.md): an attempt to break `top`, the handling of new connections, and the client's pooled buffers.
 - [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
@@ -463,6 +464,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B551](bugs/b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
 - [B870](bugs/b870-salvage-runs-refused-write.md): a salvage ran a write that had been refused, and did not list it.
 - [B871](bugs/b871-relay-wait-wraps.md): behind a busy relay, abandoned leases ended up to 5 s late.
+- [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md): some HTTP/1 clients waited 40 ms on every connection.
+- [B891](bugs/b891-held-lock-called-free.md): `top` called a held lock free.
 - [B552](bugs/b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
 - [B590](bugs/b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
 - [B591](bugs/b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.

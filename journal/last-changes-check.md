@@ -1,0 +1,47 @@
+# A check of the last changes
+
+An attempt, by a model that wrote none of them, to break the changes after 69d81463 that [the check of the promises](promises-checked.md) leaves out.
+It used three real replicas and a relay, on loopback, on a machine with a load average of 60 to 80 on 32 cores. Each row is one run unless it says otherwise.
+
+## `top`, the console and the metrics
+
+| Promise | Check | Result |
+|---|---|---|
+| Callers and prefixes are named in 10 s | Both Go clients and JSON, directly and by a relay, with and without users | All 18 prefixes, each with its host or connection. |
+| Holders, queues and frozen workers are named | Four processes queue for a lock, and are stopped. Two locks by JSON. | Four places, and all six expiries within 8 s. |
+| The same for other clients | Node's `etcd3` | **Missed**, and fixed: [B891](bugs/b891-held-lock-called-free.md). |
+| Only root sees names | No user, another user and a wrong password. The same by certificate. No user without a quorum, after a restart, and at an emptied replica. | Refused each time. No name in any metrics, and no value in `top`. |
+| The console shows keys only on loopback | nginx's plain `proxy_pass` | **It showed them to any visitor.** They now need `--console-shows-keys`, and the same check gets none. |
+| Keys stay text | HTML, terminal escapes, invalid UTF-8, a right-to-left override, NUL and 1 MB, in the terminal and in Chromium | Held. |
+| It does not stall a replica | `--watch --interval 50ms` with 600,000 keys and up to 130,000 leases: 20 queues of 4,000, one of 50,000, and `--lock` on all those keys | No put failed. Their p99 went from 7 to 13 ms, and the worst took 61. One look took 0.07 to 0.83 s. Memory grew by up to 53 MiB. |
+| It needs no quorum | One replica killed, and one frozen | It answered in 3 s, named what was missing, and exited with 1. |
+| Bad flags and endpoints | 18 kinds | An error or a right answer for each. |
+| A mixed cluster | One replica and one relay of 69d81463 | The others are shown. The old replica's note is obscure ("bad frame of kind 8"), and the old relay's clients count as the relay. |
+| The console shows every replica's calls | TLS with a private CA | **Only its own**, and it says so. It has no CA to check the others with. The manual now says that. |
+
+## Connections and the client
+
+| Promise | Check | Result |
+|---|---|---|
+| A client may speak late | HTTP/1 and HTTP/2 after 1, 3.1, 6 and 12 s | Served. A silent one is closed after 13 s, and was after 10. Neither build speaks first. |
+| Ordinary clients are not delayed | HTTP/1 with Nagle's algorithm | **40 ms on every connection**, and fixed: [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md). |
+| Balancers and other clients work | HAProxy's TCP and HTTPS checks, nginx's `grpc_pass`, curl and Node over TLS, and `TestPython` | Held. |
+| A watch is postponed for 3 s at most | A stream of silent connections, or of handshakes that never end, twice | No delay from 200 silent or 20 unfinished a second. At about 400 unfinished, each newcomer's watch took 3.0 s, and under 10 ms on 69d81463. |
+| No write runs twice after a dismissal | 60 of etcd's clients put new keys, while each replica in turn loses 20% of its packets, and later is also paused. Three runs, two with a user. | 369,549 puts and 55 second GOAWAYs. None ran twice or was lost. One timed out after 5 s. |
+| What a program keeps never changes | 32,000 values from answers and events, of up to 66 KB, directly and by a relay, twice | None was wrong or changed. Each use of a frame copies or decodes it. |
+
+## Changed tests
+
+None that existed at 69d81463 is less strict.
+
+| Test | Change |
+|---|---|
+| `TestTheDocumentsNameRealTests` | It drops two pages that now name no test, and adds six. |
+| `TestPrometheusSeesASlowDisk` | It also checks gRPC's series, and that five prefixes are absent. |
+| `TestTheChartRefusesBadValues` | One replica is now allowed, and has a test. Two are refused. |
+| The chart's probes | They drop TCP and HTTPS, which no manifest uses now. |
+| Helpers in `rawtcp`, `client` and `salvage`; the layers; `TestAwaitFlushedWaitsForEveryShard` | The same assertions, over as many cases or more. |
+
+## Not tried
+
+Unix sockets, IPv6, Java's clients, the `via` of a forwarding replica, the lobby under a CPU limit, and runs of over two minutes.
