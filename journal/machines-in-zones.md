@@ -67,6 +67,11 @@ In the fourth run, at `8436d477`, the loss of the leader's zone failed no comman
 
 In the first column a donor dropped the laggards' log from memory when its own base ended, since its disk then seemed to have room. `8436d477` mends that, and has not had these faults on small disks.
 
+## A fourth time
+
+**The question.** A laggard now asks every healthy follower for its log before it copies state, and clients keep a connection to one that is catching up. Both answer faults that only separate machines showed.
+Do faults on a pair now pass? The cluster, its caps and the first two scenarios are as before.
+
 ## What is still wrong
 
 - **A starved replica can still be copying when the next fault begins.** On the large disks one of two fetched its log in 5 s, and the other copied 552 MB in 12 s. A copy begins at the first donor's refusal, and a donor refuses while its syncs are slow.
