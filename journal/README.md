@@ -193,6 +193,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [stall-at-peak](stall-at-peak.md): the stall at 150,000 a second is the generator running out of heap; what a catch-up costs when a fault ends; B830 to B833.
 - [machines-in-zones](machines-in-zones.md): whether the promise holds on separate machines, in three zones and on capped disks.
 - [musts-measured](musts-measured.md): 25 full-size runs of the larger target, and which goals they meet.
+- [final-runs](final-runs.md): the last full-size runs, and which goals they meet.
 - [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
 
 ## Bugs
