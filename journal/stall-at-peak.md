@@ -49,6 +49,7 @@ In a scenario with links of 1 Gbit/s, one follower frozen and another under a qu
 
 So the gain there is small, and more is left to fetch afterwards. **It is not shown that this was the whole cause.** The simulator never collapsed.
 On the busy machine later collapses delayed every link alike: the processes that delay packets share the generator's cores.
+The run at 25,000 a second was repeated with the fix, while that machine was less busy. No second after the fault had a p99 over 23 ms, and no sample showed over 0.8 MB queued for a laggard.
 
 **Tried: a donor's budget that backs off sooner** ([patch](data/catch-up-backs-off.patch), with a switch for each part). Its parts were no leeway beyond the usual delay, a cut that is undone slowly, and saved pay that fades.
 With links of 100 MB/s the worst second's p99 stayed at 32 or 33 ms, against 9 when healthy. The least pace for two receivers fills such a link by itself. It was not kept.
@@ -61,3 +62,21 @@ There a donor can still be judged slow for a moment, and most calls then move to
 - **B830: a copy of the state began at the first donor's refusal,** though a donor refuses whenever one sync is slow. Every healthy follower is now asked for the same entries first. The leader is still spared.
 - **B831: clients came back slowly.** One that dialled a replica which was still catching up hung up, and tried again after 5 to 30 s. While another replica is slow it now keeps that connection, and uses it as soon as it serves.
   Dialling more often was not built, since a large fleet would then burden the replica that is catching up. Clients still take half a minute to return to one that was only slow, which may relapse.
+
+## Runs afterwards
+
+Each ran once, and no answer was wrong. The first three are of `df799043`, which lacks B833's fix, on a 32-core machine that ran nothing else. *Wait* is as in [musts-measured](musts-measured.md).
+The last two have that fix, and ran on the busy machine. Zones means `-rtt 2ms -link-mbit 2000`.
+
+| Workload | Conditions | Failed | Recoveries, ms |
+|---|---|--:|---|
+| `large-fleet` | wait 109 s | 0 | 0, 50, 100 |
+| `two-slow` in zones | wait 29 s | 0 | 0, 550, 550 |
+| `two-slow -rate 150000 -clients 1000` | wait 444 s; healthy p99 1,053 ms | **573,457** | missed; all failed from second 85, which looks like the generator's stall |
+| `random-4513` in zones | healthy p99 85 ms | 0 | 200, 2,800, 350, 0, 0 |
+| `random-4515` in zones | the kernel's own round trip was 660 ms | **664,440**, from before any fault | none could be judged |
+
+Sixteen random scenarios of the simulator, with the same links, failed no command, and recovered within 200 ms.
+
+**Next.** A client that is behind makes more garbage: in the profile above, 9% was calls beyond the 32 that it keeps, and 5% was buffers.
+One calm run in zones also had a p99 of 173 ms two seconds after its disks became slow, which made that recovery 2,450. It was not traced, and the simulator does not show it.
