@@ -27,18 +27,29 @@ It used three real replicas and a relay, on loopback, on a machine with a load a
 | Ordinary clients are not delayed | HTTP/1 with Nagle's algorithm | **40 ms on every connection**, and fixed: [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md). |
 | Balancers and other clients work | HAProxy's TCP and HTTPS checks, nginx's `grpc_pass`, curl and Node over TLS, and `TestPython` | Held. |
 | A watch is postponed for 3 s at most | A stream of silent connections, or of handshakes that never end, twice | No delay from 200 silent or 20 unfinished a second. At about 400 unfinished, each newcomer's watch took 3.0 s, and under 10 ms on 69d81463. |
-| No write runs twice after a dismissal | 60 of etcd's clients put new keys, while each replica in turn loses 20% of its packets, and later is also paused. Three runs, two with a user. | 369,549 puts and 55 second GOAWAYs. None ran twice or was lost. One timed out after 5 s. |
+| No write runs twice after a dismissal | 60 of etcd's clients put new keys, while each replica in turn loses 20% of its packets, and later is also paused. Fourteen runs. | Of 1.2 million puts, none ran twice or was lost. Where second GOAWAYs were counted, a run had 13 to 28. |
 | What a program keeps never changes | 32,000 values from answers and events, of up to 66 KB, directly and by a relay, twice | None was wrong or changed. Each use of a frame copies or decodes it. |
+
+Under that loss a few puts still time out after 5 s. Three builds ran side by side, five times. That shows fewer slow puts than on 69d81463, but no fewer timeouts.
+
+| Build | Timed out | Over 2.5 s, in the last three runs |
+|---|---|---|
+| 69d81463 | 0, 1, 0, 1, 1 | 31, 10, 11 |
+| With the second GOAWAY | 2, 1, 1, 1, 1, and in earlier runs 0, 0, 1 | 5, 5, 6 |
+| With B863's fix too | 0, 7, 1, 0, 0, and in an earlier run 5 | 16, 2, 6 |
+
+The runs with 5 and 7 were not traced.
 
 ## Changed tests
 
-None that existed at 69d81463 is less strict.
+None that existed at 69d81463 has a weaker assertion.
 
 | Test | Change |
 |---|---|
 | `TestTheDocumentsNameRealTests` | It drops two pages that now name no test, and adds six. |
 | `TestPrometheusSeesASlowDisk` | It also checks gRPC's series, and that five prefixes are absent. |
 | `TestTheChartRefusesBadValues` | One replica is now allowed, and has a test. Two are refused. |
+| `TestASalvageKeepsLaterWritesOrListsThem` | It now waits for the leader to apply each key. A leader that lags is left to `salvage`'s own tests, which set the lag. |
 | The chart's probes | They drop TCP and HTTPS, which no manifest uses now. |
 | Helpers in `rawtcp`, `client` and `salvage`; the layers; `TestAwaitFlushedWaitsForEveryShard` | The same assertions, over as many cases or more. |
 
