@@ -106,6 +106,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [fleet-leases](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
 - [relay-health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
 - [lists-and-mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
+- [caches-traced](caches-traced.md): why lists and calls of etcd's client were slow, and a quicker round for pages that gained nothing.
 
 ## State and disks
 

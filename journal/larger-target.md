@@ -10,7 +10,7 @@ As of `0d1a7221`. Each entry has the runs and the next step. [musts-measured](mu
 | Throughput | Eight cores do no more than four. At 60,000 writes p99 is 9.1 ms, against 8.2 at `e153f93`. `mixed`, `slow-leader` and `two-slow` have not been run beside it. | [wake-ups](wake-ups.md), [cheaper-client](cheaper-client.md) |
 | Width, and an idle replica | Seven rows of 35 are under twice as cheap as etcd. Idle is 0.054 cores against 0.022. | [width](width.md), [idle-and-width](idle-and-width.md) |
 | 250,000 workers reconnect | 17,510 to 60,560 calls fail. 500,000 are clean at rest, and no larger fleet has run. The 40,000 and 250,000 lack three runs beside `e153f93`. | [crowds](crowds.md) |
-| Lists and mirrors | On a busy host `caches` passed one run of three, and none with etcd's client, whose calls can still time out at a slow replica (B700). | [musts-measured](musts-measured.md) |
+| Lists and mirrors | On a calm host a scan takes 5.5 s, or 8.8 s with etcd's client, against an aim of 5. On a busy host `caches` can miss its limits. | [caches-traced](caches-traced.md) |
 | 15 GB | A restart takes 34 s, and p99 reaches 31 ms. That was one run, with 1 GiB of history. Five replicas on separate machines are untried. | [fifteen-gigabytes](fifteen-gigabytes.md) |
 | 100,000 fresh seeds | One of 102,000 failed. No such batch has run since its fix. | [B633](bugs/b633-rejoins-pile-up.md) |
 | Answers for whoever is on call | Not begun, but that a lease records its holder. | |

@@ -1,6 +1,6 @@
 # B860: under packet loss, calls of etcd's client timed out in TCP's back-off
 
-**Found by** `caches` with etcd's client, where [two calls timed out](../musts-measured.md) as the leader began to lose 10% of its packets. Those two were not traced, and five later faults of that kind failed none.
+**Found by** `caches` with etcd's client, where [two calls timed out](../musts-measured.md) as the leader began to lose 10% of its packets. Those two were not traced, and four more faults of that kind, before the fix, failed none.
 
 **Cause.** A harness made it common: three servers of etcd's API with no replica behind them, 400 of etcd's clients, and 20% loss at one server, which became slow after 1.3 s.
 `ss` was run on the connections of calls that had lasted 3 s. Nearly all had lost one segment several times over, each time after twice the wait, and were waiting 1.6 to 3.3 s for the next attempt.
