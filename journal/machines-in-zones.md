@@ -72,10 +72,23 @@ In the first column a donor dropped the laggards' log from memory when its own b
 **The question.** A laggard now asks every healthy follower for its log before it copies state, and clients keep a connection to one that is catching up. Both answer faults that only separate machines showed.
 Do faults on a pair now pass? The cluster, its caps and the first two scenarios are as before.
 
+Two runs at `d4257b2b`, on a fourth set ([raw](data/machines-in-zones-4.txt)). Hosts took up to 0.1 cores from a replica on average, and 0.9 from one generator.
+**No replica copied its state, no answer was found wrong, and no lease was lost. But the promise still did not hold: one of three faults on the leader missed the 5 s, and seven of nine on a pair.**
+
+| | `machines` | All on a pair |
+|---|---|---|
+| Healthy p50, p99; median echo, ms | 18, 52; 3.2 | 20, 55; 4.0 |
+| Recovery from disk, CPU and loss, s | leader: 0, 0.6, **never** | pair: 0, 0.6, **8.45** |
+| The same, for the next three | pair: **8.4**, **never**, **never** | pair: **never**, **never**, **9.5** |
+| Failed commands, of 8.8 million | **353,587** | **93,055** |
+
+That is no better than the third set. So we were wrong to take the copies for the main cause. One set of machines cannot show whether the two changes cost anything.
+The second check, by porcupine, gave up on ten of its keys in each run.
+
 ## What is still wrong
 
-- **A starved replica can still be copying when the next fault begins.** On the large disks one of two fetched its log in 5 s, and the other copied 552 MB in 12 s. A copy begins at the first donor's refusal, and a donor refuses while its syncs are slow.
-  We suspect that it asked the other starved one. Try every donor before a copy.
-- **Clients come back slowly.** With two lossy and the third just back, that one had 514 connections after 4 s, and the other two 3,800 each. Their tunnels dropped packets, and echoes took 20 to 35 ms.
+- **The replicas that are left have links that stall.** With two lossy, a TCP echo between two healthy machines took 4 to 56 ms at the median, and up to 350. That echo does not pass through Steadyhand.
+  Their tunnels may be at their limit. We did not measure what one can carry, nor try a lower rate.
+- **A disk of 8 GB is nearly always writing a base.** Each took 30 to 62 s, often at the disk's cap, and all five replicas wrote theirs together. Staggering them was not tried.
 - **On a tight disk, hurried bases slow the syncs.** The replicas are then judged slow, and once no successor was elected for 2 s. One log also stood still for 2 s.
 - **Healthy p99 is 50 to 97 ms,** at four to five times the echo at the median. Earlier sets of 8-core machines, with round trips under 2 ms at rest and no cap on their disks, had 23 to 67. We have not run the two versions on one set.
