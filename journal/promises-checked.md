@@ -2,7 +2,52 @@
 
 The checker wrote none of the product but the fixes of B870 and B871. The promises are those of [the guarantees](../docs/guarantees.md), by number, and of the other pages.
 
-**This is a first version, of `67efeb9b` and earlier.** The table of the final commit follows. So far no acknowledged write was lost, and no answer was wrong.
+**At `7fac2bf7` no acknowledged write was lost, and no answer was wrong.** The machine had a load of 60 to 115 on 32 cores.
+
+## Promise, check and result
+
+Unless a row says otherwise, its counts are of 15 [recorded runs](#how) of 40 to 150 s, on new seeds (49501 to 49515). They had 2.27 million requests and 682 faults. One used the race detector.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Durability | 641,559 acknowledged writes are in one history, through 30 power cuts of all replicas. Another run, with its own model, cut the power on ext4. | Held |
+| 2. Linearizable | 706,166 reads agree with the model; 2.29 million checks of real-time order | Held |
+| 2. Exactly once | Each of 670,811 revisions has one cause. 21,032 repeats got the first result. 95,857 writes that were said not to have run had not. | Held |
+| 3. A slow minority | One outside run at only 8,000 commands a second, with three pairs of faults, each including the leader: slow syncs, starvation and loss | Held: p99 was within twice its healthy 8.7 ms after 0, 150 and 100 ms, and no call failed. [The larger target](larger-target.md) has the misses at higher rates. |
+| 4. Never wrong | 70,223 errors are true, and 12,283 hashes agree, with majorities slow, cut off and dead | Held |
+| 5. Old and empty disks | 42 rounds of amnesia, and 114 other empty, old or damaged disks. 154,226 answers that need no quorum are no older than their replica's start. Nobody answers with a majority emptied, or with one absent after a reboot of all. | Held |
+| 5. A restarted process is no old disk | 16 times, a minority was dead while some or all of the rest restarted | They served without it |
+| 5. Changes of members, `accept-risk` and restores | 11 members replaced, with 16 power cuts of all amid that. Apart from the recorder: 104 of the operator's procedures in random order, and 302 faults beside changes of members and 19 accepted risks | Held |
+| 6. Leases | 7,920 lasted as promised, and 4,383 abandoned ones ended. Each of 228,719 renewals got its own answer. | Held. One ended late after an outage, within the documented lag. |
+| Locks and elections | 23,540 went to the head of their line and were kept; 30,124 observed leaders | Held |
+| 7. Watches | 11.5 million events and 225,174 notices. 1,040 ended as compacted, each with cause. | Held |
+| 8. No remedy does harm | Clients of four kinds, most with one endpoint, beside a slow minority for about 3 s at a time: 149,880 checks of calls, watches and leases | None failed |
+| 9. No one client | [18 kinds of abuse](#the-outside-checks), and the scripts of B58 to B65 | Held, but see B61 below |
+| [Upgrades](../docs/upgrades.md) | Two runs in which each start took either program, and then a roll and a finalize beside a power cut. The older was `69d81463`, or a build without the newest cluster version. | Held |
+| [Backups](../docs/backup.md) | 742 checks that one verifies, or has every earlier write | Held |
+| A salvage has every acknowledged write | After power cuts under load, a random majority's folders were salvaged, restored and read at past revisions | Held in four of five. The fifth was not read, by [the recorder's mistake](#what-it-found). With that mended, eight of eight. |
+| A salvage refuses hollow history ([B730](bugs/b730-shed-history-spreads.md)) | A real replica with 700 MB of history shed some to fit 600 MiB, and saved that. The others then refused a transaction for reading it. | Held. Its folder alone was refused. No salvage had the refused key. |
+| [Forwarding](../docs/etcd.md#when-a-replica-is-behind) | 31,733 serializable reads and 46,992 Status calls are no older than their replica's earlier answers; 21 spells of forwarding | Held |
+| [A list keeps its revision](../docs/history.md) | 356 paged lists, 21 of them longer than 6 s. One of their two runs kept 5 s of history. | Held |
+| [Permissions](../docs/security.md) | 9,588 checks after revocations. 24,571 calls against a model. Six users shared watches at a relay, and five lost the right in five ways. `top` showed nothing in 379 tries without root. | Held |
+| [The same as etcd](../docs/etcd.md) | 3,247 responses and 268,598 events through a relay, beside a real etcd | The same, but for the documented leases of keys-only ranges, and 20 requests over a stated limit |
+| 1, 2, 4, 5 and 7 with mutual TLS | `steadyhand lab run random --seed 49512 --secure --rate 2000 --duration 90s` | No violation. 8,036 calls failed, 5,148 of them unsent. |
+
+## The outside checks
+
+Two sets of scripts, written before the fixes and not part of the project, stage earlier bugs and abuses on real processes. They took 19 and 4 minutes, and printed last:
+
+    1 of 104 bugs show, 3 not run: B61 (B5) (B23) (B38)
+    abuse: 0 of 18 still succeed, 18 held, 0 could not run
+
+171 of the first set's 176 scripts held. The other five gave the same at `69d81463`.
+
+| Script | Why | Instead |
+|---|---|---|
+| B61's flood, which held at `e153f93` | Its proxy parses the peers' frames, and stalls on a message that comes in parts. Its control fails too. | A copy that knows those frames. At a low priority on the overloaded machine it **failed**, with 2,027 of 20,000 puts. At normal priority none failed in three runs of three, with medians of 5 to 9 ms. |
+| One of B5's | The same proxy | The same copy: held |
+| B23's two, which could not run at `e153f93` either | `accept-risk` now asks for a yes. Given one, it refuses or succeeds, and so leaves no word to lapse. | `lapsed-risk-late-vote` and `lapsed-risk-late-report` of `replica.TestScripts` pass |
+| One of B38's | It needs `--skip-command` | That mechanism [was deleted](offline-salvage.md) |
 
 ## How
 
@@ -38,7 +83,17 @@ To see whether it now notices a breach, 13 bugs were planted in `69d81463`, one 
 
 Reading fan-out, direct commits, polls, the state loop, the restart record, sets of renewals, pooled watches, retention and forwarding found nothing else.
 
-**Two alarms were the checker's,** which was stricter than the documents. Each check was given the documented exception before the final run, and counts its uses.
+**Three alarms were the recorder's.** In the first two it was stricter than the documents. Each of those checks was given the documented exception before the final run, which used the first once and the second never.
 
 - Two abandoned leases were 3.0 and 3.6 s late, beyond an outage of 2.6 s that had just ended. The check allowed 2.5 s. For 6 s after a stall of over 500 ms it now allows that stall's length more, up to the documented lag.
 - Three serializable reads were older than an earlier answer of their replica. Its log showed that it was cut off during all three.
+- In the final run, one read of a restored salvage was hung up on. The recorder had not waited for the replica to say that it was ready ([B226](bugs/b226-ready-too-soon.md)). It now does, and that run was made once more.
+
+## Not tried
+
+- Separate machines, real disks that lose power, clocks that drift or jump, and states over 1 GB.
+- Promise 3 at its target's load, and promise 8 under faults that last, or with clients in other languages. etcd was not run under the same faults.
+- More than about 3,000 recorded requests a second, or a few dozen watches in a relay's pool. Limits on memory, beyond the outside checks.
+- Recorded watches and leases across a restore or `accept-risk`, since the recorder cannot follow the revision's jump.
+- Stored data from before `69d81463`, import and export, the packaging and the monitoring, which only their own tests cover here.
+- The triggers of the [known issues](../docs/known-issues.md).
