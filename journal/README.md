@@ -467,6 +467,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B551](bugs/b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
 - [B870](bugs/b870-salvage-runs-refused-write.md): a salvage ran a write that had been refused, and did not list it.
 - [B871](bugs/b871-relay-wait-wraps.md): behind a busy relay, abandoned leases ended up to 5 s late.
+- [B880](bugs/b880-new-connections-under-loss.md): under packet loss, more calls timed out on new connections.
 - [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md): some HTTP/1 clients waited 40 ms on every connection.
 - [B891](bugs/b891-held-lock-called-free.md): `top` called a held lock free.
 - [B552](bugs/b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.

@@ -37,6 +37,7 @@ For 7, one client connected 9,000 times, in batches of 1,500, to four relays in 
 | Both | 25.5 | 11.6 | 12.8 | 13.5 | 62.2 | 89 |
 
 They have a price. A client that says nothing is accepted 3 s late. One that leaves Nagle's algorithm on, and writes its first HTTP/1 request in two parts, waited 40 ms, until [B890](bugs/b890-nagle-waits-for-an-acknowledgement.md).
+**Change 7 was later taken out**, since more calls timed out under packet loss ([B880](bugs/b880-new-connections-under-loss.md)).
 
 ## What failed
 

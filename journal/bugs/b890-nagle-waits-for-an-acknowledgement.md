@@ -7,4 +7,6 @@ Its 15 requests, each on a new connection, took 42 to 65 ms. On 69d81463 they to
 
 **Fix.** A connection that turns out to be HTTP/1 goes back to quick acknowledgements, and those requests take 0.4 to 9 ms. Dropping the listener's option would have lost its gain for crowds, which use gRPC or the native protocol.
 
+**Later** the listener's option was dropped after all, and this fix with it ([B880](b880-new-connections-under-loss.md)). The test stays.
+
 **Test.** `ports.TestHTTP1HeadersAreAcknowledgedBeforeTheAnswer` fails without the fix.

@@ -11,7 +11,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
-	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
 	"github.com/quarrystone/steadyhand/internal/server/unread"
 )
 
@@ -52,7 +51,6 @@ func AcceptClients(
 			gauge.Add(socket)
 			etcdServer.ServeConn(conn, greeting, leave)
 		case answersAsHTTP1(greeting):
-			rawtcp.AcknowledgeAtOnce(socket)
 			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
 		default:
 			hangUp(conn)

@@ -38,7 +38,7 @@ type listener struct {
 	accepted   int // in that period
 }
 
-// Listen is net.Listen for TCP, and for protocols in which the client speaks first.
+// Listen is net.Listen for TCP.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: setOptions}
 	config.SetMultipathTCP(false) // whose sockets do not inherit options on every kernel
@@ -58,17 +58,7 @@ func Listen(address string) (net.Listener, error) {
 		l.waits.release()
 		return nil, err
 	}
-	expectGreetings(int(l.socket.fd))
 	return l, nil
-}
-
-// expectGreetings tells the kernel that clients speak first. A connection is then accepted with its first bytes, so nothing
-// has to wait for those, and they are acknowledged by their answer. The second option is inherited only if it is set after listen.
-// Both only save work (journal/crowds-answers.md), so a refusal does not matter.
-func expectGreetings(listening int) {
-	const silentSeconds = 3 // after which a client is accepted all the same
-	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, silentSeconds)
-	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 }
 
 func duplicate(open *net.TCPListener) (_ int32, err error) {

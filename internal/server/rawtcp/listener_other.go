@@ -12,6 +12,3 @@ func Listen(address string) (net.Listener, error) { return net.Listen("tcp", add
 
 // Quieten returns c.
 func Quieten(c net.Conn) net.Conn { return c }
-
-// AcknowledgeAtOnce does nothing.
-func AcknowledgeAtOnce(net.Conn) {}

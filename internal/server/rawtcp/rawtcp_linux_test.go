@@ -64,36 +64,33 @@ func TestAConnHasItsAddressesAndOptions(t *testing.T) {
 	})
 }
 
-func TestAClientIsAcceptedWithItsGreetingOrElseLater(t *testing.T) {
+// Putting off either saves work, but more calls then time out where packets are lost (B880).
+func TestNeitherAcceptingNorAcknowledgingIsPutOff(t *testing.T) {
 	l, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	var silent, greeting net.Conn
-	for _, c := range []*net.Conn{&silent, &greeting} {
-		if *c, err = net.Dial("tcp", l.Addr().String()); err != nil {
-			t.Fatal(err)
-		}
-		defer (*c).Close()
+	seconds, err := unix.GetsockoptInt(int(l.(*listener).socket.fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT)
+	if seconds != 0 || err != nil {
+		t.Errorf("a client whose greeting is lost is not accepted for %d s: %v", seconds, err)
 	}
-	_, _ = greeting.Write([]byte("a"))
-	for _, want := range []net.Conn{greeting, silent} {
-		accepted, err := l.Accept()
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer accepted.Close()
-		if got := accepted.RemoteAddr(); got.String() != want.LocalAddr().String() {
-			t.Errorf("%v was accepted in the place of %v", got, want.LocalAddr())
-		}
-		control(t, accepted, func(fd int) {
-			quick, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
-			if want == silent && (quick != 0 || err != nil) {
-				t.Errorf("its greeting would be acknowledged at once: %v", err)
-			}
-		})
+	silent, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
 	}
+	defer silent.Close()
+	accepted, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	control(t, accepted, func(fd int) {
+		quick, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+		if quick != 1 || err != nil {
+			t.Errorf("a greeting would not be acknowledged at once: %v", err)
+		}
+	})
 }
 
 // registrations counts the process's epoll instances that have c's socket.
