@@ -47,18 +47,18 @@ The clients recorded every HTTP/2 frame. A put that had lasted 4.5 s was classed
 
 | Build | Timed out, in each run | Client's back-off | Client's long round trip | Server's retransmission | Taken by the replica |
 |---|---|--:|--:|--:|--:|
-| 69d81463 | 7 2 0 2 1 2 2 0 3 1 1 1 3 3 1 1 2 | 6 | 5 | 14 | 7 |
-| 7fac2bf7 | 0 0 2 1 1 6 1 4 2 1 1 1 1 2 0 1 0 | 7 | 13 | 4 | 0 |
+| 69d81463 | 7 2 0 2 1 2 2 0 3 1 1 1 3 3 1 1 2 1 9 4 8 | 10 | 11 | 17 | 16 |
+| 7fac2bf7 | 0 0 2 1 1 6 1 4 2 1 1 1 1 2 0 1 0 2 1 0 0 | 7 | 15 | 5 | 0 |
 | That, without the listener's options, the second GOAWAY or the cap | 0 2 0 1 0 1 6 2 0 1 0 46 1 2 | 4 | 3 | 5 | 50 |
-| With B880's fix, run afterwards | 2 1 2 1 0 0 12 0 0 1 1 23 | 3 | 5 | 6 | 29 |
+| With B880's fix, run apart | 2 1 2 1 0 0 12 0 0 1 1 23 | 3 | 5 | 6 | 29 |
 
-- **A run with 7 shows no regression by itself.** The first run of 69d81463 had as many.
-- **One kind had grown**, where the client's kernel takes the round trip for over 0.4 s. That was the listener's options, now gone: [B880](bugs/b880-new-connections-under-loss.md). So a silent client is again closed after 10 s.
-- **Nothing points to the second GOAWAY or the cap.** Of the 24 at 7fac2bf7, one had had a first GOAWAY, and none a second. In the run with 23, twenty had both, but the replica had already read their puts.
+- **A run with 7 shows no regression by itself.** 69d81463 had 7, 8 and 9, and twice as many in all as 7fac2bf7.
+- **One kind seemed to have grown**, where the client's kernel takes the round trip for over 0.4 s. These runs are too few to show that, but a test of 5,000 new connections did. The listener's options were the cause, and are gone: [B880](bugs/b880-new-connections-under-loss.md). So a silent client is again closed after 10 s.
+- **Nothing points to the second GOAWAY or the cap.** Of the 27 at 7fac2bf7, one had had a first GOAWAY, and none a second. In the run with 23, twenty had both, but the replica had already read their puts.
 - **The bursts are writes that the lossy replica had taken**, mostly in a fault's first two seconds. In the four logs that were read, its links to its peers then stalled on and off for seconds.
   It went back and forth between `cut off` and `welcoming`, and called itself healthy while its peers still held it slow.
 
-**The bursts are not fixed, and have no test.** One of five puts was seen on 69d81463, and larger ones only on later builds. Five bursts in 60 runs are too few to compare builds by. Peers' ports never had the listener's options.
+**The bursts are not fixed, and have no test.** 69d81463 has them too, but the two largest were on later builds, and 7fac2bf7 had none. They are too rare to compare builds by. Peers' ports never had the listener's options.
 
 ## Changed tests
 

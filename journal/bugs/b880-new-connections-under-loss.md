@@ -1,6 +1,6 @@
 # B880: under packet loss, more calls timed out on new connections
 
-**Found by** tracing [the puts that timed out under loss](../last-changes-check.md#puts-that-time-out-under-loss). There were no more than on 69d81463, but over half were of one kind, which had been a sixth.
+**Found by** tracing [the puts that timed out under loss](../last-changes-check.md#puts-that-time-out-under-loss). There were no more than on 69d81463, but over half were of one kind, which had been a fifth.
 The client's kernel took the round trip for a second or more, mostly on a connection that had just been dialled. So one lost request waited 3 to 9 s to be sent again.
 
 **Cause.** [Two options of the listener](../crowds-answers.md) put off accepting a client, and acknowledging its greeting. To make the failure common, 5,000 gRPC clients each dialled a lone replica that lost 20% of its packets each way.
