@@ -89,6 +89,6 @@ The second check, by porcupine, gave up on ten of its keys in each run.
 
 - **The replicas that are left have links that stall.** With two lossy, a TCP echo between two healthy machines took 4 to 56 ms at the median, and up to 350. That echo does not pass through Steadyhand.
   Their tunnels may be at their limit. We did not measure what one can carry, nor try a lower rate.
-- **A disk of 8 GB is nearly always writing a base.** Each took 30 to 62 s, often at the disk's cap, and all five replicas wrote theirs together. Staggering them was not tried.
+- **A disk of 8 GB is nearly always writing a base.** Each took 30 to 62 s, often at the disk's cap, and all five replicas wrote theirs together. Taking turns [lost under the earlier design](busy-disk.md), and was not tried again.
 - **On a tight disk, hurried bases slow the syncs.** The replicas are then judged slow, and once no successor was elected for 2 s. One log also stood still for 2 s.
 - **Healthy p99 is 50 to 97 ms,** at four to five times the echo at the median. Earlier sets of 8-core machines, with round trips under 2 ms at rest and no cap on their disks, had 23 to 67. We have not run the two versions on one set.
