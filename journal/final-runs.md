@@ -5,7 +5,7 @@
 These are all the runs of a series of benchmarks, each on a fresh virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else.
 Commands are the arguments of the outside referee and fleet judge, unless they begin with `lab`. Runs are numbered in the order in which they ran, and times are in ms.
 *Wait* is `vcpu_wait_s`: the seconds for which the machine's cores, together, waited for the host's, set-up included. *Stopped* is `machine_stopped`.
-No run had a wrong answer, a crash, a lost lease or a missed event, so a run is clean if nothing failed. `recovery` equalled `own_recovery` throughout.
+Unless its section says otherwise, a run had no wrong answer, crash, lost lease or missed event, so it is clean if nothing failed, and its `recovery` equalled its `own_recovery`.
 
 ## Zones, disks and peak traffic
 
@@ -46,11 +46,39 @@ The clients' process touches 38.5 GiB in advance. When that is used up, its page
 | 16 | | `d42d29e9` | 260 | 100 | 0 | 37.4 | 43.2 | 8,012 | 0; 0 |
 | 18 | | | 120 | 0 | 0 | 17.9 | 20.7 | 7,503 | 50; 150 |
 | 20 | | | 78 | 0 | 0 | 9.3 | 13.5 | 6,811 | 50; 50 |
+| 57 | | `59ceecab` | 19.6 | 0 | 0 | 8.1 | 8.7 | 5,809 | 50; 50 |
+| 58 | | | 16.9 | 0 | 0 | 8.0 | 8.8 | 6,276 | 50; 50 |
+| 59 | | | 10.7 | 0 | 0 | 7.9 | 8.6 | 5,619 | 50; 100 |
 | 4 | `caches -stock-client -rate 30000` | `69d81463` | 2.6 | 0 | 0 | 7.8 | 1,144 | 8,770 | 1,150; 1,200 |
 | 21 | | `fda72664` | 2.3 | 0 | 1 | 9.0 | 1,338 | 8,877 | 1,350; 1,200 |
 | 22 | | `d42d29e9` | 10.7 | 0 | 0 | 8.6 | 8.7 | 9,187 | 1,350; 1,300 |
+| 30 | | `905fbe41` | 2,403 | 60,000 | 912,175 | never | never | never | never; never |
+| 31 | | | 726 | 13,200 | 0 | 756 | 5,618 | 42,531 | 550; 0 |
+| 32 | | | 755 | 14,400 | 8,388 | 6,184 | 13,813 | 27,371 | 3,200; 0 |
 
 Run 21's call timed out, and was due in the second in which the leader lost its CPU. `67efeb9b` fixes a likely cause.
+
+In run 30 the host took cores away in 60 of the 63 seconds. **It also lost 3,149 leases**, and left two mirrors behind. That was not traced.
+Runs 30 to 32 were slow before any fault, so their recoveries mean little. `own_recovery` from the first fault was 400 in run 31, and 0 in run 32.
+
+## A fleet at rest
+
+The command is `-ttl 15 -config-every 10s`. All twelve runs were clean. The judge reported `generator_limited` for runs 50, 52 and 54.
+
+| Run | Workers, relays | Commit | Wait | Renewals' p99 | Commands' p99 | A change reaches 99% | Relays' cores | Relays' MiB |
+|--:|---|---|--:|--:|--:|--:|--:|--:|
+| 43 | 40,000, 4 | `e153f93` | 58 | 130 | 119 | 271 | 4.2 | 2,060 |
+| 45 | | | 79 | 67.7 | 80.5 | 283 | 3.9 | 2,092 |
+| 47 | | | 24 | 73.8 | 70.7 | 322 | 3.9 | 1,979 |
+| 44 | | `59ceecab` | 5.4 | 9.2 | 7.8 | 400 | 2.1 | 837 |
+| 46 | | | 20 | 10.1 | 8.8 | 418 | 2.1 | 830 |
+| 48 | | | 4.9 | 9.2 | 8.1 | 383 | 1.9 | 812 |
+| 49 | 250,000, 16 | `e153f93` | 6.3 | 2,691 | 2,691 | 3,644 | 10.4 | 10,083 |
+| 51 | | | 95 | 2,363 | 2,468 | 3,342 | 10.2 | 10,092 |
+| 53 | | | 68 | 2,167 | 2,691 | 3,200 | 10.2 | 10,346 |
+| 50 | | `59ceecab` | 8.3 | 16.9 | 16.2 | 1,083 | 5.8 | 2,917 |
+| 52 | | | 91 | 52.2 | 43.9 | 1,234 | 6.1 | 2,891 |
+| 54 | | | 0.6 | 18.5 | 16.9 | 1,038 | 5.4 | 2,978 |
 
 ## A fleet that reconnects
 
@@ -74,3 +102,37 @@ Runs 7 to 12 printed only the phase after the event, so their counts of wrong an
 
 Run 23, at `fda72664` with a wait of 463, **failed** 3 trials of 23. No command failed, and memory was at most 1,206 MiB of 2,048.
 `visits-under-limit` had a p99 of 25.3, `anon-pinned-frames` one of 30.4, and `forged-headers` saw an election. With no attack p99 was 4.9.
+
+## Everyday rates, beside `e153f93`
+
+Nothing failed, and the machine never stopped.
+
+| Run | Command | Commit | Wait | Healthy p50 | p99 | Recoveries | Replicas' cores | Clients' cores |
+|--:|---|---|--:|--:|--:|--:|--:|--:|
+| 55 | `mixed` | `e153f93` | 0.8 | 3.3 | 6.9 | | 10.2 | 5.9 |
+| 56 | | `59ceecab` | 3.8 | 4.1 | 7.6 | | 10.1 | 6.0 |
+
+## Beside etcd
+
+The command is `lab run slow-leader --rate 4000`, at `905fbe41`. etcd also had 1,157 violations of the lab's check of leases.
+
+| Run | Server and client | Wait | Failed | Healthy p99 | Recoveries | Stalled | A replica's peak MiB |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 33 | Steadyhand | 5.4 | 0 | 6.4 | 0; 50; 0 | 200 | 712 |
+| 34 | Steadyhand, with etcd's client | 21 | 0 | 7.4 | 0; 2,150; 1,150 | 3,800 | 357 |
+| 35 | etcd 3.7.4 | 1.0 | 29,201 | 17.6 | never | 42,800 | 254 |
+
+## Four cores against eight: no result
+
+Runs 36 to 41 were `lab run peak-mixed --replicas 3 --keys 300000 --duration 10s --clients 3000 --rate 800000` at `905fbe41`, with 4 and 8 cores a replica in turn. Their waits were 0.5, 0.3, 381, 244, 288 and 5.4.
+Each load of 10 s went on for 68 to 89 s, and in the last ten seconds, which were all that was printed, every command failed. A time limit of 100 s then ended each run before its answers were checked.
+The generator probably fell so far behind that commands were past their deadlines when they were sent. That was not traced. Reading everything back took 2 to 4 s.
+
+## Rising load
+
+Run 42 was `scripts/performance measure -only load/steadyhand` at `905fbe41`, with a wait of 341 in 121 s.
+
+| Offered a second | 5,000 | 10,000 | 20,000 | 40,000 | 60,000 | 90,000 | 120,000 | 150,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99 | 6.2 | 6.6 | 14.6 | 26.1 | 19.7 | 62.4 | 162 | never |
+| Failed | 0 | 0 | 0 | 0 | 0 | 0 | 3 | 73,214 |
