@@ -2,9 +2,35 @@
 
 The checker wrote none of the product but the fixes of B870 and B871. The promises are those of [the guarantees](../docs/guarantees.md), by number, and of the other pages.
 
-**At `7fac2bf7` no acknowledged write was lost, and no answer was wrong.** The machine had a load of 60 to 115 on 32 cores.
+**No acknowledged write was lost, and no answer was wrong,** at `7fac2bf7` or, after the last fix, at `85ef5c35`. The machine mostly had a load of about 100 on 32 cores.
 
-## Promise, check and result
+## After the last fix, at `85ef5c35`
+
+Every check of the next table ran again, once, on seeds 49601 to 49615. **All of them held, but for one script of promise 9.**
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2 and 4 | 1.97 million requests: 533,124 acknowledged writes, 603,701 reads, 558,889 revisions and 57,133 errors | Held |
+| 3 | The same run, at 8,000 commands a second | Held: 0, 50 and 50 ms, with no failed call |
+| 5 | 294 recoveries, 136,489 answers after a start, 19 restarted majorities and 15 replaced members | Held |
+| 6, and locks | 7,568 leases lasted, 4,184 abandoned ones ended, and 20,217 locks were kept | Held. One ended late after an outage, within the documented lag. |
+| 7 | 9.2 million events and 225,968 notices | Held |
+| 8 | 142,620 checks | None failed |
+| 9 | [The outside checks](#the-outside-checks) | **B65 showed once** |
+| The other pages | As below, with two upgrades and six salvages | Held |
+
+The outside checks printed last:
+
+    2 of 104 bugs show, 3 not run: B61 B65 (B5) (B23) (B38)
+    abuse: 0 of 18 still succeed, 18 held, 0 could not run
+
+B61, B5, B23 and B38 are [as before](#the-outside-checks), and what stands in for each held again.
+
+**[B65](bugs/b65-session-flood.md) held at `e153f93`, and showed here.** Beside a flood of sessions, 1 of 284 puts ended with an unknown outcome, as too old to be retried. The run was starved of processors: its flood reached 28,000 a second.
+Three more runs on that commit and three on earlier ones, with floods of 96,000 to 158,000 a second, had no failure in 1,133 puts each. Nor had one starved run at `69d81463`.
+B65's fix leaves such an outcome when a copy of the write is lost. That would fit, but the cause was not traced, and `e153f93` was not run while starved.
+
+## Promise, check and result, at `7fac2bf7`
 
 Unless a row says otherwise, its counts are of 15 [recorded runs](#how) of 40 to 150 s, on new seeds (49501 to 49515). They had 2.27 million requests and 682 faults. One used the race detector.
 
@@ -35,7 +61,7 @@ Unless a row says otherwise, its counts are of 15 [recorded runs](#how) of 40 to
 
 ## The outside checks
 
-Two sets of scripts, written before the fixes and not part of the project, stage earlier bugs and abuses on real processes. They took 19 and 4 minutes, and printed last:
+Two sets of scripts, written before the fixes and not part of the project, stage earlier bugs and abuses on real processes. At `7fac2bf7` they took 19 and 4 minutes, and printed last:
 
     1 of 104 bugs show, 3 not run: B61 (B5) (B23) (B38)
     abuse: 0 of 18 still succeed, 18 held, 0 could not run
@@ -83,11 +109,11 @@ To see whether it now notices a breach, 13 bugs were planted in `69d81463`, one 
 
 Reading fan-out, direct commits, polls, the state loop, the restart record, sets of renewals, pooled watches, retention and forwarding found nothing else.
 
-**Three alarms were the recorder's.** In the first two it was stricter than the documents. Each of those checks was given the documented exception before the final run, which used the first once and the second never.
+**Three alarms were the recorder's.** In the first two it was stricter than the documents. Each of those checks was given the documented exception before the two final runs, each of which used the first once and the second never.
 
 - Two abandoned leases were 3.0 and 3.6 s late, beyond an outage of 2.6 s that had just ended. The check allowed 2.5 s. For 6 s after a stall of over 500 ms it now allows that stall's length more, up to the documented lag.
 - Three serializable reads were older than an earlier answer of their replica. Its log showed that it was cut off during all three.
-- In the final run, one read of a restored salvage was hung up on. The recorder had not waited for the replica to say that it was ready ([B226](bugs/b226-ready-too-soon.md)). It now does, and that run was made once more.
+- At `7fac2bf7`, one read of a restored salvage was hung up on. The recorder had not waited for the replica to say that it was ready ([B226](bugs/b226-ready-too-soon.md)). It now does, and that run was made once more.
 
 ## Not tried
 
