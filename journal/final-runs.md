@@ -1,6 +1,29 @@
 # The last full-size runs
 
-<!--TABLE-->
+| Goal | Result |
+|---|---|
+| 180,000 writes a second, p99 25 | Not run here. [Met earlier](musts-measured.md). |
+| Targets of 300,000 writes and 400,000 mixed | Not run. |
+| Overload keeps 90%; eight cores do more than four | **No result** for the mix. [Earlier](wake-ups.md), writes met the first and **missed** the second. |
+| Everyday rates are no worse than at `e153f93` | **Missed** in one pair each: p99 7.6 against 6.9 for `mixed`, and 8.6 against 7.5 for `slow-leader`. `two-slow` and `writes` were not run. |
+| `writes -rtt 2ms -link-mbit 1000`: clean | Met in one run, with the target. |
+| `writes -disk-mb 125 -clients 1000`: clean, p99 25 | Met in one run. It wrote 118 MB/s, against a target of 80. |
+| `mixed -rtt 10ms`: p50 within three round trips | Met in one run, with 2.5. The target is 2.4. |
+| `two-slow -rtt 2ms -link-mbit 2000`: clean, recovery 1,000 | Missed at `69d81463`, and met in one run at `df799043`. |
+| `throttled-disks -disk-mb 125`: clean, recovery 5,000 | Met in one run at `69d81463`, with the target. |
+| Two slow at 150,000: clean, recovery 5,000 | **Missed** twice, and met in the one run on the final code. The generator's stall is put off, not fixed. |
+| `large-fleet`: clean, recovery 5,000 | Missed at `69d81463`, and met in one run at `df799043`, with the same reservation. |
+| Three runs of each of those seven on one build | **Not run.** |
+| Ten random workloads across zones | **Missed**: five passed, three recovered too slowly, and two failed commands. |
+| 40,000 workers: clean, p99 25 | Met in three of three. |
+| 250,000 workers: clean, p99 100 | Met in three of three. Two met the target of 25, and none that of 1,000 for a change. |
+| 250,000 workers reconnect | **Missed** in all ten. On the final code and a calm host, 12,871 calls failed. |
+| That fleet's other three events; the largest fleet | Not run here. See [crowds](crowds.md). |
+| `caches`: p99 25, mirrors 100, scan 20,000 | Met in three of three at `59ceecab`, and five of seven before. No scan met the target of 5,000. |
+| `caches` with etcd's client: clean, scan 20,000 | Met in three of three on the final code. **Missed** in three of three just before it, on a host that kept stopping the machine, and in one of three before that. |
+| Width, the roofline, separate machines, the relays' restart, Kubernetes, 15 GB, 100 MB | Not run here. |
+
+The final code is that of `9f545f0d`. `905fbe41` and `59ceecab` lack only its last fix, B880.
 
 These are all the runs of a series of benchmarks, each on a fresh virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else.
 Commands are the arguments of the outside referee and fleet judge, unless they begin with `lab`. Runs are numbered in the order in which they ran, and times are in ms.
@@ -15,12 +38,38 @@ Unless its section says otherwise, a run had no wrong answer, crash, lost lease 
 | 28 | | `df799043` | 109 | 0 | 0 | 17.6 | 22.5 | 0; 50; 100 |
 | 6 | `two-slow -rate 150000 -clients 1000` | `69d81463` | 2.0 | 0 | 4,650 | 10.2 | 439 | 0; 150; 5,750 |
 | 27 | | `df799043` | 444 | 1,000 | 573,457 | 1,053 | never | 0; 5,150; never |
+| 74 | | `9f545f0d` | 2.2 | 0 | 0 | 40.0 | 49.6 | 0; 50; 0 |
 | 5 | `two-slow -rtt 2ms -link-mbit 2000` | `69d81463` | 3.7 | 0 | 0 | 23.2 | 925 | 2,450; 500; 600 |
 | 29 | | `df799043` | 29.0 | 0 | 0 | 25.3 | 126 | 0; 550; 550 |
 | 2 | `throttled-disks -disk-mb 125` | `69d81463` | 7.6 | 0 | 0 | 11.7 | 13.6 | 0 |
+| 75 | `writes -rtt 2ms -link-mbit 1000` | `9f545f0d` | 2.6 | 0 | 0 | 17.0 | 17.0 | |
+| 76 | `mixed -rtt 10ms` | | 3.3 | 0 | 0 | 42.5 | 42.5 | |
+| 77 | `writes -disk-mb 125 -clients 1000` | | 4.5 | 0 | 0 | 22.8 | 22.8 | |
 
 Run 1 failed commands in seconds 69 to 72, and run 6 in second 78, with no error text. Run 5 had a median of 567 to 690 for the three seconds after its last faults ended.
 Run 27 failed commands in seconds 13 to 15, 23 to 30, 39 to 49 and from 83, and nearly all of them from 85.
+Run 74's healthy p99 was four times run 6's, on as calm a host. That was not traced, and it makes its recoveries easier to meet.
+Run 76 had a p50 of 29.1, and a `ping_p50` of 11.6.
+
+### Random workloads
+
+The command is `random-SEED -rtt 2ms -link-mbit 2000`, at `9f545f0d`. Stopped was 200 in run 66, and otherwise 0.
+
+| Run | Seed | Wait | Offered a second | Failed | Healthy p99 | p99 | Slowest recovery | Faults with a recovery over 5,000 |
+|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 60 | 4801 | 57 | 48,220 | 0 | 21.7 | 283 | **6,300** | a follower's `pause` |
+| 61 | 4802 | 8.3 | 40,658 | 0 | 13.7 | 17.0 | 50 | |
+| 62 | 4803 | 22 | 58,752 | 0 | 18.2 | 295 | **never** | the leader's `pause`, `loss` 4 and `cpu` 13 |
+| 63 | 4804 | 32 | 56,855 | 0 | 17.1 | 28.6 | 600 | |
+| 64 | 4805 | 45 | 36,010 | 0 | 14.7 | 220 | 2,050 | |
+| 65 | 4806 | 5.4 | 53,705 | 0 | 14.4 | 18.1 | 100 | |
+| 66 | 4807 | 351 | 70,416 | **265,913** | 34.5 | never | **never** | five of six |
+| 67 | 4808 | 897 | 51,605 | 0 | 36.0 | 35.4 | 0 | |
+| 68 | 4809 | 50 | 51,063 | **71,949** | 31.0 | never | **never** | a follower's `cpu` 67; the leader's `cpu` 7, `cpu` 69 and `loss` 20 |
+| 69 | 4810 | 81 | 34,771 | 0 | 15.8 | 31.2 | **5,400** | followers' `loss` 4 and `cpu` 33 |
+
+Run 66 failed commands in seconds 43 to 71 and 76 to 83, and changed its leader ten times. Run 68 failed them in seconds 69 to 76, and changed it eight times. Most were refused with "too many requests".
+**Neither the host nor the generator seems to explain run 68**: the machine never stopped, and the clients used 4.7 cores of 12. None of the five misses was traced.
 
 ### Where the stall at peak comes from
 
@@ -55,10 +104,14 @@ The clients' process touches 38.5 GiB in advance. When that is used up, its page
 | 30 | | `905fbe41` | 2,403 | 60,000 | 912,175 | never | never | never | never; never |
 | 31 | | | 726 | 13,200 | 0 | 756 | 5,618 | 42,531 | 550; 0 |
 | 32 | | | 755 | 14,400 | 8,388 | 6,184 | 13,813 | 27,371 | 3,200; 0 |
+| 70 | | `9f545f0d` | 14.0 | 0 | 0 | 16.6 | 480 | 11,095 | 1,900; 1,250 |
+| 71 | | | 3.7 | 0 | 0 | 8.8 | 725 | 8,874 | 1,450; 1,300 |
+| 72 | | | 4.7 | 0 | 0 | 7.4 | 31.0 | 8,855 | 900; 1,250 |
 
 Run 21's call timed out, and was due in the second in which the leader lost its CPU. `67efeb9b` fixes a likely cause.
 
 In run 30 the host took cores away in 60 of the 63 seconds. **It also lost 3,149 leases**, and left two mirrors behind. That was not traced.
+About half its calls failed, and the referee counts a lease as lost even if its earlier renewals had timed out.
 Runs 30 to 32 were slow before any fault, so their recoveries mean little. `own_recovery` from the first fault was 400 in run 31, and 0 in run 32.
 
 ## A fleet at rest
@@ -95,6 +148,7 @@ The command is `-ttl 15 -config-every 10s -workers 250000 -relays 16 -events rec
 | 24 | `df799043` | 1,675 | 45,438 | 15,896 | 4,150 |
 | 25 | | 670 | 54,046 | 14,577 | 3,974 |
 | 26 | | 679 | 194,373 | 21,527 | 6,129 |
+| 73 | `9f545f0d` | 6.2 | 12,871 | 10,764 | 3,490 |
 
 Runs 7 to 12 printed only the phase after the event, so their counts of wrong answers, leases and events were not seen.
 
@@ -111,6 +165,8 @@ Nothing failed, and the machine never stopped.
 |--:|---|---|--:|--:|--:|--:|--:|--:|
 | 55 | `mixed` | `e153f93` | 0.8 | 3.3 | 6.9 | | 10.2 | 5.9 |
 | 56 | | `59ceecab` | 3.8 | 4.1 | 7.6 | | 10.1 | 6.0 |
+| 78 | `slow-leader` | `e153f93` | 2.5 | 4.2 | 7.5 | 0; 50; 100 | 8.8 | 5.1 |
+| 79 | | `9f545f0d` | 1.9 | 5.0 | 8.6 | 0; 50; 0 | 7.8 | 4.8 |
 
 ## Beside etcd
 
