@@ -28,7 +28,9 @@ B61, B5, B23 and B38 are [as before](#the-outside-checks), and what stands in fo
 
 **[B65](bugs/b65-session-flood.md) held at `e153f93`, and showed here.** Beside a flood of sessions, 1 of 284 puts ended with an unknown outcome, as too old to be retried. The run was starved of processors: its flood reached 28,000 a second.
 Three more runs on that commit and three on earlier ones, with floods of 96,000 to 158,000 a second, had no failure in 1,133 puts each. Nor had one starved run at `69d81463`.
-B65's fix leaves such an outcome when a copy of the write is lost. That would fit, but the cause was not traced, and `e153f93` was not run while starved.
+B65's fix leaves such an outcome when a copy of the write is lost. That would fit, but the cause was not traced.
+`e153f93` and the final code then ran side by side eleven times, five of them confined to four shared cores. Neither failed a put. The script counted only three and four of those runs, since the other floods were too slow for it.
+None was as starved as the run that failed, so this shows neither a regression nor its absence.
 
 ## Promise, check and result, at `7fac2bf7`
 
