@@ -44,7 +44,8 @@ func (r *Replica) stepCheckpoints() {
 }
 
 func (r *Replica) takeOwnChunk(chunk store.Chunk, err error) {
-	if err != nil {
+	// A store that has stopped at a newer cluster version refuses too, but its folder is sound.
+	if err != nil && r.meetVersion(r.summary.ClusterVersion) {
 		r.log.Error("the state cannot be exported", "error", err)
 		r.diverge()
 	}

@@ -130,3 +130,10 @@ func TestProgramsThatGoBackAsFinalizeIsProposedEndAndLoseNothing(t *testing.T) {
 		c.Finish()
 	}
 }
+
+// This seed found B800: a checkpoint's export followed the entry at which an old program's store stops.
+func TestAnOutdatedProgramDoesNotTakeItsStateForWrong(t *testing.T) {
+	if v := SeedWithUpgrades(947021930, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
