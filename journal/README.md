@@ -490,6 +490,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B751](bugs/b751-paced-for-other-work.md): a process that was busy with other work had its calls paced.
 - [B780](bugs/b780-guesses-outlive-their-sender.md): wrong passwords stalled logins after their sender had left.
 - [B781](bugs/b781-turns-delay-batches.md): each costly write's turn put off the next batch and round of reads.
+- [B800](bugs/b800-outdated-export.md): an outdated program advised emptying a sound folder.
 - [B860](bugs/b860-calls-stuck-in-back-off.md): under packet loss, calls of etcd's client timed out in TCP's back-off.
 - [B861](bugs/b861-places-lapse-in-the-queue.md): a starved replica could let the clients that it had sent away back in.
 - [B862](bugs/b862-forwarding-flaps.md): a starved or lossy replica kept ceasing to forward.

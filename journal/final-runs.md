@@ -23,7 +23,7 @@
 | `caches` with etcd's client: clean, scan 20,000 | Met in three of three on the final code. **Missed** in three of three just before it, on a host that kept stopping the machine, and in one of three before that. |
 | Width, the roofline, separate machines, the relays' restart, Kubernetes, 15 GB, 100 MB | Not run here. |
 
-The final code is that of `9f545f0d`. `905fbe41` and `59ceecab` lack only its last fix, B880.
+*The final code* here is that of `9f545f0d`, which lacks only [B800](bugs/b800-outdated-export.md)'s fix. `905fbe41` and `59ceecab` lack only its last fix, B880.
 
 These are all the runs of a series of benchmarks, each on a fresh virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else.
 Commands are the arguments of the outside referee and fleet judge, unless they begin with `lab`. Runs are numbered in the order in which they ran, and times are in ms.
@@ -70,6 +70,9 @@ The command is `random-SEED -rtt 2ms -link-mbit 2000`, at `9f545f0d`. Stopped wa
 
 Run 66 failed commands in seconds 43 to 71 and 76 to 83, and changed its leader ten times. Run 68 failed them in seconds 69 to 76, and changed it eight times. Most were refused with "too many requests".
 **Neither the host nor the generator seems to explain run 68**: the machine never stopped, and the clients used 4.7 cores of 12. None of the five misses was traced.
+
+Two more runs of two slow at 150,000 were made at `9f545f0d` on another 32-core machine, while it was quiet. Neither failed a command. Healthy p99 was 21.5 and 26.4, p99 34.8 and 24.9, and the recoveries 0; 100; 2,050 and 0; 50; 50.
+A third was ended after about 25 s, to make room for the check of B800's fix.
 
 ### Where the stall at peak comes from
 
@@ -170,7 +173,7 @@ Nothing failed, and the machine never stopped.
 
 ## Beside etcd
 
-The command is `lab run slow-leader --rate 4000`, at `905fbe41`. etcd also had 1,157 violations of the lab's check of leases.
+The command is `lab run slow-leader --rate 4000`, at `905fbe41`. etcd also had 1,157 violations of the lab's check of leases. [An earlier design's report](data/slow-leader-first.html) is kept too.
 
 | Run | Server and client | Wait | Failed | Healthy p99 | Recoveries | Stalled | A replica's peak MiB |
 |--:|---|--:|--:|--:|--:|--:|--:|
