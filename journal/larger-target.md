@@ -4,7 +4,7 @@
 
 | Goal | What is missing | Entry |
 |---|---|---|
-| Random workloads across zones | Five of ten missed, and two of those failed commands. None was traced. Begin with seed 4809, whose host and generator were not at fault. | [final-runs](final-runs.md) |
+| Random workloads across zones | Five of ten missed, and two of those failed commands. None was traced. Begin with seed 4809, whose machine never stopped and whose generator had cores to spare. | [final-runs](final-runs.md) |
 | The promise on separate machines | One of three faults on the leader missed, and seven of nine on a pair. Links between healthy machines stalled, and small disks were nearly always writing a base. | [machines-in-zones](machines-in-zones.md#what-is-still-wrong) |
 | Two slow at 150,000 a second | The last three runs passed, but only because the generator's stall now comes after their end. p99 was 25 to 50 ms. | [stall-at-peak](stall-at-peak.md) |
 | Zones and disks | The other six workloads each passed their last run, but lack three on one build. A disk of 125 MB/s takes 118, against a target of 80. Linux 6.1 itself is untried. | [final-runs](final-runs.md), [disk-share](disk-share.md) |
