@@ -4,6 +4,8 @@ The checker wrote none of the product but the fixes of B870 and B871. The promis
 
 **No acknowledged write was lost, and no answer was wrong,** at `7fac2bf7` or, after the last fix, at `85ef5c35`. The machine mostly had a load of about 100 on 32 cores.
 
+After one more fix, [B800](bugs/b800-outdated-export.md), the same 24 runs were made on new seeds at `406ad85d`, and all passed. The outside checks were not repeated.
+
 ## After the last fix, at `85ef5c35`
 
 Every check of the next table ran again, once, on seeds 49601 to 49615. **All of them held, but for one script of promise 9.**
