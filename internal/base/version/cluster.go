@@ -9,6 +9,8 @@ const (
 	First = 1
 	// LeaseHolders makes each new lease record its holder.
 	LeaseHolders = 2
+	// Third mends several rules, which docs/upgrades.md lists.
+	Third = 3
 
 	// Oldest is the oldest at which this program can take part in a cluster. It replays the logs of any.
 	Oldest = First
@@ -18,11 +20,15 @@ const (
 const (
 	firstState   = 10
 	HoldersState = 11
+	ThirdState   = 12
 )
 
 // StateOf returns the format of the state that a cluster version writes.
 func StateOf(cluster uint32) uint8 {
-	if cluster >= LeaseHolders {
+	switch {
+	case cluster >= Third:
+		return ThirdState
+	case cluster >= LeaseHolders:
 		return HoldersState
 	}
 	return firstState

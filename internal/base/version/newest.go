@@ -3,6 +3,6 @@
 package version
 
 // Newest is the newest cluster version that this program can run.
-const Newest = LeaseHolders
+const Newest = Third
 
-const newestState = HoldersState
+const newestState = ThirdState
