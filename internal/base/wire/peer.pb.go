@@ -332,33 +332,36 @@ func (x *Endorsement) GetSignature() []byte {
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
-	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
-	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
-	Forward       []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
-	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
-	ReadReply     *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
-	Poll          *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
-	Durable       *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
-	Report        *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
-	Echo          *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"`                         // never reaches the loop
-	TokenUses     *TokenUses             `protobuf:"bytes,410,opt,name=token_uses,json=tokenUses,proto3" json:"token_uses,omitempty"` // nor does this
-	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
-	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
-	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
-	BulkArriving  bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
-	Padding       *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
-	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
-	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
-	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
-	Floors        *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Boot         uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
+	ToBoot       uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Raft         *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
+	Forward      []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
+	ReadRequest  *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
+	ReadReply    *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
+	Poll         *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
+	Durable      *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
+	Report       *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	Echo         *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Fetch        *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Piece        *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	Vitals       *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"`                         // never reaches the loop
+	TokenUses    *TokenUses             `protobuf:"bytes,410,opt,name=token_uses,json=tokenUses,proto3" json:"token_uses,omitempty"` // nor does this
+	Invitation   *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Copy         *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Want         *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Detour       *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	Arriving     bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
+	BulkArriving bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
+	Padding      *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
+	// These time a link that is being bypassed, and never take a detour. The second answers the first, or a report's probe.
+	LinkProbe     *Echo    `protobuf:"bytes,540,opt,name=link_probe,json=linkProbe,proto3" json:"link_probe,omitempty"`
+	LinkEcho      *Echo    `protobuf:"bytes,541,opt,name=link_echo,json=linkEcho,proto3" json:"link_echo,omitempty"`
+	Roster        *Roster  `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
+	Holders       []uint64 `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
+	Applied       uint64   `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
+	Lineage       *Lineage `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
+	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +543,20 @@ func (x *Message) GetPadding() *Padding {
 	return nil
 }
 
+func (x *Message) GetLinkProbe() *Echo {
+	if x != nil {
+		return x.LinkProbe
+	}
+	return nil
+}
+
+func (x *Message) GetLinkEcho() *Echo {
+	if x != nil {
+		return x.LinkEcho
+	}
+	return nil
+}
+
 func (x *Message) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
@@ -620,7 +637,7 @@ func (x *Padding) GetData() []byte {
 	return nil
 }
 
-// A Detour carries a message between two replicas whose own link is down, by way of a third.
+// A Detour carries a message between two replicas whose own link is down or slow, by way of a third.
 type Detour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1255,7 +1272,9 @@ type Report struct {
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
-	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"` // the peers whose direct link to the sender is silent
+	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                         // the peers whose direct link to the sender is silent
+	SlowLinks   []uint64      `protobuf:"fixed64,540,rep,packed,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`   // those whose direct link has been far slower than a detour
+	RoundTrips  []uint32      `protobuf:"varint,541,rep,packed,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"` // of its direct link to each member of its roster, in microseconds; zero if unknown
 	Accusations []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
@@ -1566,6 +1585,20 @@ func (x *Report) GetPacketsLost() uint64 {
 func (x *Report) GetUnheard() []uint64 {
 	if x != nil {
 		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Report) GetSlowLinks() []uint64 {
+	if x != nil {
+		return x.SlowLinks
+	}
+	return nil
+}
+
+func (x *Report) GetRoundTrips() []uint32 {
+	if x != nil {
+		return x.RoundTrips
 	}
 	return nil
 }
@@ -2354,7 +2387,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x84\t\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf0\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2381,7 +2414,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12\x1a\n" +
 	"\barriving\x18e \x01(\bR\barriving\x12$\n" +
 	"\rbulk_arriving\x18\xd4\x02 \x01(\bR\fbulkArriving\x122\n" +
-	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x12/\n" +
+	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x125\n" +
+	"\n" +
+	"link_probe\x18\x9c\x04 \x01(\v2\x15.steadyhand.wire.EchoR\tlinkProbe\x123\n" +
+	"\tlink_echo\x18\x9d\x04 \x01(\v2\x15.steadyhand.wire.EchoR\blinkEcho\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
@@ -2435,7 +2471,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xed\x11\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaf\x12\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2480,7 +2516,11 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"stateDelay\x12!\n" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
 	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12\x18\n" +
-	"\aunheard\x18> \x03(\x06R\aunheard\x12=\n" +
+	"\aunheard\x18> \x03(\x06R\aunheard\x12\x1e\n" +
+	"\n" +
+	"slow_links\x18\x9c\x04 \x03(\x06R\tslowLinks\x12 \n" +
+	"\vround_trips\x18\x9d\x04 \x03(\rR\n" +
+	"roundTrips\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1a\n" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
@@ -2646,27 +2686,29 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	11, // 15: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
 	6,  // 16: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
 	5,  // 17: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	22, // 18: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	24, // 19: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	25, // 20: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 21: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 22: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 23: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 24: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 25: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	26, // 26: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	25, // 27: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	15, // 28: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	26, // 29: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	27, // 30: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 31: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 32: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	21, // 33: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 18: steadyhand.wire.Message.link_probe:type_name -> steadyhand.wire.Echo
+	17, // 19: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
+	22, // 20: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	24, // 21: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	25, // 22: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 23: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 24: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 25: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 26: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 27: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	26, // 28: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	25, // 29: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 30: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	26, // 31: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	27, // 32: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 33: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 34: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	21, // 35: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }
