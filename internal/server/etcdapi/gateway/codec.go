@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"io"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -23,15 +25,21 @@ func (c undecoded) Invoke(ctx context.Context, name string, request, response an
 
 func (c undecoded) NewStream(ctx context.Context, desc *grpc.StreamDesc, name string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	stream, err := c.ClientConnInterface.NewStream(ctx, desc, name, options...)
-	return undecodedStream{stream}, err
+	return undecodedStream{stream, ctx}, err
 }
 
-type undecodedStream struct{ grpc.ClientStream }
+type undecodedStream struct {
+	grpc.ClientStream
+	ctx context.Context
+}
 
 func (s undecodedStream) RecvMsg(response any) error {
 	var encoded []byte
 	err := s.ClientStream.RecvMsg(&encoded)
 	response.(proto.Message).ProtoReflect().SetUnknown(encoded)
+	if rounded, ok := errors.AsType[*roundedError](context.Cause(s.ctx)); ok {
+		return rounded
+	}
 	return err
 }
 
@@ -56,10 +64,21 @@ func (m *boundedJSON) Marshal(v any) ([]byte, error) {
 }
 
 func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
-	if metered, ok := body.(*meteredBody); ok && metered.unary {
+	metered, ok := body.(*meteredBody)
+	if !ok {
+		return m.newStreamDecoder(body)
+	}
+	if metered.unary {
 		return runtime.DecoderFunc(func(v any) error { return m.decodeOnly(metered, v.(proto.Message)) })
 	}
-	return m.newStreamDecoder(body)
+	decoder := m.newStreamDecoder(body)
+	return runtime.DecoderFunc(func(v any) error {
+		err := decoder.Decode(v)
+		if _, rounded := errors.AsType[*roundedError](err); rounded {
+			metered.endStream(err) // The generated handlers would only stop reading, and tell the client nothing.
+		}
+		return err
+	})
 }
 
 // decodeOnly decodes a call's one request. Unless it is plain, the libraries that etcd uses decide what it means, or word its error.
@@ -77,11 +96,19 @@ func (m *boundedJSON) decodeOnly(body *meteredBody, request proto.Message) error
 
 func (m *boundedJSON) newStreamDecoder(body io.Reader) runtime.Decoder {
 	limited := &io.LimitedReader{R: body}
-	decoder := m.JSONPb.NewDecoder(limited)
+	decoder := json.NewDecoder(limited)
 	return runtime.DecoderFunc(func(v any) error {
 		limited.N = int64(m.mostBytes)
-		err := decoder.Decode(v)
-		if err != nil && limited.N == 0 {
+		var text json.RawMessage
+		request := v.(proto.Message)
+		err := decoder.Decode(&text)
+		if err == nil {
+			err = m.UnmarshalOptions.Unmarshal(text, request)
+		}
+		switch {
+		case err == nil:
+			return checkRounding(text, request.ProtoReflect().Descriptor())
+		case limited.N == 0:
 			return errTooLarge
 		}
 		return err

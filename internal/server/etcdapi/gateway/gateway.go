@@ -90,6 +90,9 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		}
 		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
 		if !body.unary {
+			streaming, end := context.WithCancelCause(ctx)
+			defer end(nil)
+			r, body.endStream = r.WithContext(streaming), end
 			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {
 				body.stream = runBothWays(w)
 				defer stopReading(body.stream)

@@ -125,6 +125,8 @@ type meteredBody struct {
 	unary   bool                     // the call takes one message
 	stream  *http.ResponseController // nil unless the body is a stream of messages
 
+	endStream context.CancelCauseFunc // nil if the call is unary
+
 	gauge   gauge
 	unpaced int // cost
 	timed   bool
