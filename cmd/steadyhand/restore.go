@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ Run it for every member, with the same file and flags but for --name and --data-
 them with the same --initial-cluster and --initial-cluster-token. The data folder must be empty.
 
 Clients that outlive the old cluster may have seen revisions that the file does not have. So without
---keep-revisions the new cluster jumps to the time in microseconds, and compacts its history: their
+--keep-revisions the new cluster jumps to one that stands for the time, and compacts its history: their
 watches end, and their fencing tokens are not given out again. See docs/backup.md.`
 
 // foundingFlags describe a member of a new cluster. They are those of `etcdutl snapshot restore`.
@@ -39,7 +40,7 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.cfg.InitialCluster, "initial-cluster", "", "every replica of the new cluster, as name=peerURL,... (default: this one alone)")
 	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", node.DefaultToken, "tells the new cluster from the old one")
 	flags.StringSliceVar(&f.cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
-	flags.Int64Var(&f.bump, "bump-revision", 0, "jump by at least this many revisions")
+	flags.Int64Var(&f.bump, "bump-revision", 0, "jump by at least this many revisions; with --keep-revisions, by exactly as many")
 	flags.BoolVar(&f.keepRevisions, "keep-revisions", f.keepRevisions,
 		"go on from the file's revision, with its history; safe only if no client has seen a later one")
 	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history even with --keep-revisions")
@@ -52,8 +53,8 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	if f.bump < 0 {
 		return errors.New("--bump-revision must not be negative")
 	}
-	if f.bump > 0 && f.keepRevisions && cmd.Flags().Changed("keep-revisions") {
-		return errors.New("--bump-revision and --keep-revisions contradict each other")
+	if f.bump > 0 && !cmd.Flags().Changed("keep-revisions") {
+		f.keepRevisions = false
 	}
 	f.cfg.DataDir = cmp.Or(f.cfg.DataDir, f.cfg.Name+".steadyhand")
 	founding, err := node.NewFounding(f.cfg)
@@ -84,15 +85,21 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 
 // planRevisions settles where the new cluster's revisions go on from.
 func (f *foundingFlags) planRevisions(st *store.Store) error {
-	if f.bump > 0 || !f.keepRevisions {
-		if err := st.PlanJump(f.bump); err != nil {
-			return fmt.Errorf("--bump-revision: %w", err)
+	if f.bump > max(store.MaxFoundingRevision-st.Revision(), 0) {
+		return errors.New("--bump-revision: the revision would be out of range")
+	}
+	if f.keepRevisions {
+		if f.bump > 0 || f.markCompacted {
+			return st.CompactAt(st.Revision() + f.bump)
 		}
 		return nil
 	}
-	if f.markCompacted {
-		return st.CompactAt(st.Revision())
+	if length := st.JumpLength(time.Now().UnixMicro()); f.bump > length {
+		return fmt.Errorf("--bump-revision would take the revision ahead of the clock, so that a later restore could begin below it. "+
+			"Leave it out: the revision then jumps by over %d, beyond all that the cluster has given out. "+
+			"If it was ahead of the clock already, add --keep-revisions, to jump by exactly %d", length, f.bump)
 	}
+	st.PlanJump()
 	return nil
 }
 

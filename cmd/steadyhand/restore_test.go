@@ -18,7 +18,7 @@ func TestNoRestoreRepeatsARevision(t *testing.T) {
 		snapshotJSON(t, "save", itsBackup, endpointsFlag(c))
 		resp, err := connect(t, c.Endpoints()...).Put(patient(t), "lock", "")
 		must(t, err)
-		if got := resp.Header.Revision; got <= highest || got >= 1<<53 {
+		if got := resp.Header.Revision; got <= highest || got >= 1e14 {
 			t.Errorf("revision %d was given out after %d", got, highest)
 		}
 		highest = resp.Header.Revision
@@ -28,7 +28,13 @@ func TestNoRestoreRepeatsARevision(t *testing.T) {
 	restore(first)
 	restore(second)
 	restore(first)
-	for range 2 { // This bump reaches beyond the clock.
-		restore(second, "--bump-revision=1000000000")
+	const usualBump = "--bump-revision=1000000000"
+	restore(first, usualBump)
+	mustRefuse(t, "ahead of the clock", "snapshot", "restore", second, usualBump, "--data-dir", t.TempDir())
+	restore(second)
+
+	from := snapshotJSON(t, "verify", second).Revision
+	if restore(second, usualBump, "--keep-revisions"); highest != from+1_000_000_001 {
+		t.Errorf("an exact bump from %d was followed by revision %d", from, highest)
 	}
 }

@@ -245,7 +245,6 @@ func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 	mustRefuse(t, "not empty", "snapshot", "restore", file, "--data-dir", dir)
 	mustRefuse(t, "snapshot restore", "snapshot", "import", file)
 	mustRefuse(t, "out of range", "snapshot", "restore", file, "--bump-revision", "9223372036854775807")
-	mustRefuse(t, "contradict", "snapshot", "restore", file, "--bump-revision=1", "--keep-revisions")
 	mustRefuse(t, "no such file", "snapshot", "save", filepath.Join(dir, "missing", "backup"), endpointsFlag(c))
 
 	damaged, folder := filepath.Join(dir, "damaged"), filepath.Join(dir, "data")

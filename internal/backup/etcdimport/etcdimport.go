@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -173,8 +172,6 @@ func loadAuth(tx *bbolt.Tx, st *store.Store) error {
 		return fmt.Errorf("the snapshot is damaged: a user or role is malformed: %w", err)
 	}
 	for _, role := range roles {
-		// etcd 3.4 stored such ranges. They grant nothing there, where the empty key sorts last, but here it sorts first.
-		role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool { return len(p.Key) == 0 })
 		role.KeyPermission = mergeDuplicates(role.KeyPermission)
 	}
 	var enabled bool
@@ -186,7 +183,7 @@ func loadAuth(tx *bbolt.Tx, st *store.Store) error {
 		}
 	}
 	if enabled || len(users)+len(roles) > 0 {
-		st.SetAuth(auth.Import(enabled, revision, users, roles))
+		st.SetAuth(auth.Import(enabled, revision, users, roles).WithoutEmptyKeys())
 	}
 	return nil
 }

@@ -17,8 +17,8 @@ import (
 // store of a running replica.
 
 const (
-	// maxFoundingRevision leaves room to count on.
-	maxFoundingRevision = 1 << 62
+	// MaxFoundingRevision leaves room to count on.
+	MaxFoundingRevision = 1 << 62
 	// A new cluster's log begins at a multiple of foundingIndex.
 	foundingIndex = 1 << 32
 )
@@ -34,7 +34,7 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 		return errors.New("a key is empty")
 	case max(len(kv.Key), len(kv.Value)) > service.MaxRequestBytes:
 		return fmt.Errorf("the key %.100q or its value is over the limit of %d bytes", kv.Key, service.MaxRequestBytes)
-	case kv.ModRevision < s.rev || kv.ModRevision > maxFoundingRevision:
+	case kv.ModRevision < s.rev || kv.ModRevision > MaxFoundingRevision:
 		return fmt.Errorf("revision %d comes after %d", kv.ModRevision, s.rev)
 	}
 	if kv.ModRevision > s.rev && s.HistoryBytes() > s.historyLimit {
@@ -83,7 +83,7 @@ func (s *Store) TidyAll() {
 // CompactAt makes rev the oldest revision that can be read or watched, and the present one if
 // the store has not got so far.
 func (s *Store) CompactAt(rev int64) error {
-	if rev < 0 || rev > maxFoundingRevision {
+	if rev < 0 || rev > MaxFoundingRevision {
 		return fmt.Errorf("revision %d is out of range", rev)
 	}
 	if rev <= s.explicit {

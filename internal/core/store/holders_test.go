@@ -77,30 +77,36 @@ func TestAStoreStopsAtAVersionBeyondItsProgram(t *testing.T) {
 
 func TestAnExportMaySpanTheFinalize(t *testing.T) {
 	for finalizeAfter, spanned := 0, true; spanned; finalizeAfter++ {
-		s, copied := newStore(t), newStore(t)
-		for lease := range int64(60) {
-			grantHeld(s, lease+1)
-			apply(s, entryOf(command(putOf(keyName(int(lease)), 1))))
+		spanned = exportAcrossRise(t, finalizeAfter, version.First, version.LeaseHolders)
+	}
+}
+
+// exportAcrossRise raises the cluster version after so many chunks, and reports whether there were as many.
+func exportAcrossRise(t *testing.T, riseAfter int, from, to uint32) (spanned bool) {
+	s, copied := newStore(t), newStore(t)
+	moveTo(s, from)
+	for lease := range int64(60) {
+		grantHeld(s, lease+1)
+		apply(s, entryOf(command(putOf(keyName(int(lease)), 1))))
+	}
+	hashes := map[uint32]uint64{from: s.Hash()}
+	var at Cursor
+	for chunks, final := 0, false; !final; chunks++ {
+		if chunks == riseAfter {
+			moveTo(s, to)
+			grantHeld(s, 1000)
+			hashes[to], spanned = s.Hash(), true
 		}
-		hashes := map[uint32]uint64{version.First: s.Hash()}
-		spanned = false
-		var at Cursor
-		for chunks, final := 0, false; !final; chunks++ {
-			if chunks == finalizeAfter {
-				moveTo(s, version.LeaseHolders)
-				grantHeld(s, 1000)
-				hashes[version.LeaseHolders], spanned = s.Hash(), true
-			}
-			chunk, err := s.Export(at, make([]byte, 0, 256))
-			if err == nil {
-				at, final, err = copied.Import(chunk.Data)
-			}
-			if err != nil {
-				t.Fatalf("finalized after %d chunks: %v", finalizeAfter, err)
-			}
+		chunk, err := s.Export(at, make([]byte, 0, 256))
+		if err == nil {
+			at, final, err = copied.Import(chunk.Data)
 		}
-		if copied.Hash() != hashes[copied.ClusterVersion()] {
-			t.Fatalf("finalized after %d chunks, the copy is not the state at version %d", finalizeAfter, copied.ClusterVersion())
+		if err != nil {
+			t.Fatalf("finalized after %d chunks: %v", riseAfter, err)
 		}
 	}
+	if copied.Hash() != hashes[copied.ClusterVersion()] {
+		t.Fatalf("finalized after %d chunks, the copy is not the state at version %d", riseAfter, copied.ClusterVersion())
+	}
+	return spanned
 }

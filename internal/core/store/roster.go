@@ -43,7 +43,7 @@ func (s *Store) changeMembers() Result {
 	}
 	encoded, _ := c.Roster.MarshalVT() // it cannot fail, and the copy shares no bytes with the entry
 	s.decodeRoster(encoded)
-	s.clusterVersion = max(s.clusterVersion, c.Roster.ClusterVersion)
+	s.riseTo(c.Roster.ClusterVersion)
 	return Result{Body: bytes.Clone(c.Response)}
 }
 
