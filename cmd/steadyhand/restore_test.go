@@ -18,7 +18,7 @@ func TestNoRestoreRepeatsARevision(t *testing.T) {
 		snapshotJSON(t, "save", itsBackup, endpointsFlag(c))
 		resp, err := connect(t, c.Endpoints()...).Put(patient(t), "lock", "")
 		must(t, err)
-		if got := resp.Header.Revision; got <= highest || got >= 1e14 {
+		if got := resp.Header.Revision; got <= highest || got >= 1<<53 {
 			t.Errorf("revision %d was given out after %d", got, highest)
 		}
 		highest = resp.Header.Revision

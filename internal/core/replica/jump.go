@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/quarrystone/steadyhand/internal/core/lineage"
+import (
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
 
 // awaitsJump reports whether this replica is in a new history whose jump in the revision it has not applied.
 // It serves nothing meanwhile, which also ends the watches of the old history.
@@ -14,7 +17,7 @@ func (r *Replica) clockForJump() (micros int64) {
 		return 0
 	}
 	now := r.cfg.TimeOfDay()
-	if r.summary.JumpDue && !r.summary.Scale.ClockIsAhead(now, r.summary.Revision) {
+	if r.summary.JumpDue && !store.ClockIsAhead(now, r.summary.Revision) {
 		r.log.Warn("the clock is wrong, or behind the revision: the new history begins far above this state's revision, "+
 			"but perhaps below that of a history which began since", "clock_micros", now, "revision", r.summary.Revision)
 	}

@@ -25,7 +25,6 @@ type Summary struct {
 
 	Lineage  lineage.Lineage
 	JumpDue  bool
-	Scale    store.JumpScale
 	HasSkips bool
 	Roster   *wire.Roster
 	Auth     *auth.State
@@ -80,7 +79,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 	return Summary{
 		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.Expired(),
 
-		Lineage: s.Lineage(), JumpDue: s.JumpDue(), Scale: s.JumpScale(), HasSkips: s.HasSkips(),
+		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis),

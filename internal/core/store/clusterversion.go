@@ -31,13 +31,9 @@ func (s *Store) runs(cluster uint32) bool {
 func (s *Store) riseTo(cluster uint32) {
 	before := s.clusterVersion
 	s.clusterVersion = max(before, cluster)
-	if before >= version.Third || !s.runs(version.Third) {
-		return
+	if before < version.Third && s.runs(version.Third) {
+		s.auth = s.auth.WithoutEmptyKeys()
 	}
-	if s.rev == 1 { // No backup of an earlier version has a key, so none will be restored with a long jump.
-		s.jumpScale = shortJumps
-	}
-	s.auth = s.auth.WithoutEmptyKeys()
 }
 
 func (s *Store) checkFormat(format uint8) error {
@@ -54,20 +50,14 @@ func (s *Store) versionedStages() codec.Stages {
 		return nil
 	}
 	head := codec.AppendNumbers(nil, int64(s.clusterVersion))
-	if s.runs(version.Third) {
-		head = codec.AppendNumbers(head, int64(s.jumpScale))
-	}
 	return append(codec.Stages{codec.BytesStage(&head)}, s.holdersStages()...)
 }
 
 func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
-	s.clusterVersion, s.jumpScale = version.First, longJumps
+	s.clusterVersion = version.First
 	if version.Newest >= version.LeaseHolders && format >= version.HoldersState {
 		s.clusterVersion = uint32(d.Uint())
-		if format >= version.ThirdState {
-			s.jumpScale = JumpScale(d.Uint())
-		}
 		s.importHolders(d)
 	}
-	return !d.Short() && s.jumpScale <= shortJumps
+	return !d.Short()
 }

@@ -12,7 +12,7 @@ import (
 //   - That a jump is due is replicated state, so neither a crash nor a change of leader loses it.
 //   - The history's first entry that holds anything carries its leader's time of day, and the jump
 //     comes before the rest of that entry. Every replica therefore reaches the same revision.
-//   - While clocks are right, a jump ends at the revision that stands for the time, which writes never catch up with.
+//   - While clocks are right, a jump ends at the time in microseconds, which writes never catch up with.
 //     Each history is then above every earlier one, whichever state it began from. So no bump may reach beyond the clock.
 
 const (
@@ -31,41 +31,15 @@ const (
 	microsASecond = 1_000_000
 )
 
-// A JumpScale says which revision stands for a time of day. All the histories that descend from one founding share it,
-// or a later one could begin below an earlier.
-type JumpScale uint8
-
-const (
-	// longJumps count the microseconds since 1970, in 16 digits.
-	longJumps JumpScale = iota
-	// shortJumps count every other microsecond since 2026. Until 2032 that takes 14 digits, which is all that Lua's clients write.
-	shortJumps
-)
-
-func (scale JumpScale) revisionAt(clockMicros int64) int64 {
-	if scale == shortJumps {
-		return (clockMicros - earliestClock) / 2
-	}
-	return clockMicros
-}
-
-// ClockIsAhead reports whether a time of day is credible and after a revision, so that a jump can go by it.
-func (scale JumpScale) ClockIsAhead(clockMicros, revision int64) bool {
-	return earliestClock < clockMicros && clockMicros < latestClock && revision < scale.revisionAt(clockMicros)
-}
-
 // A jump is the least that a new history has yet to add to its revision, or zero if none is due.
 // It is over 1 only in a folder that an earlier release restored with a bump.
 type jump int64
 
 // from returns where a jump from a revision ends. For one state, a later clock gives a later end.
-func (j jump) from(revision, clockMicros int64, scale JumpScale) int64 {
+func (j jump) from(revision, clockMicros int64) int64 {
 	least := revision + int64(j)
-	if !scale.ClockIsAhead(clockMicros, revision) {
+	if !ClockIsAhead(clockMicros, revision) {
 		return least + blindJump + min(max(clockMicros, 0), latestClock)/blindPace
-	}
-	if j == 1 {
-		return scale.revisionAt(clockMicros)
 	}
 	// A bump that ends on a whole second was worked out from the clock, and so grows from one restore to the next by itself.
 	if namesATime := least >= earliestClock && least%microsASecond == 0; namesATime {
@@ -75,16 +49,16 @@ func (j jump) from(revision, clockMicros int64, scale JumpScale) int64 {
 	return max(clockMicros, least+(clockMicros-revision)/2)
 }
 
+// ClockIsAhead reports whether a time of day is credible and after a revision, so that a jump can go by it.
+func ClockIsAhead(clockMicros, revision int64) bool {
+	return max(revision, earliestClock) < clockMicros && clockMicros < latestClock
+}
+
 // PlanJump has the cluster that is founded on this state begin with a jump.
 func (s *Store) PlanJump() { s.jump = 1 }
 
 // JumpLength returns how many revisions a jump would add at a time of day.
-func (s *Store) JumpLength(clockMicros int64) int64 {
-	return jump(1).from(s.rev, clockMicros, s.jumpScale) - s.rev
-}
-
-// JumpScale returns that of the store's history.
-func (s *Store) JumpScale() JumpScale { return s.jumpScale }
+func (s *Store) JumpLength(clockMicros int64) int64 { return jump(1).from(s.rev, clockMicros) - s.rev }
 
 // JumpDue reports whether the history has yet to make its jump. Until then the state must not be served.
 func (s *Store) JumpDue() bool { return s.jump != 0 }
@@ -98,7 +72,7 @@ func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
 		return
 	}
 	if clock := e.GetClockMicros(); clock != 0 { // or else it was logged before histories jumped
-		s.rev = s.jump.from(s.rev, clock, s.jumpScale)
+		s.rev = s.jump.from(s.rev, clock)
 		_ = s.compact(s.rev) // it cannot fail at a new revision
 		s.retention.Begin(s.moment())
 	}

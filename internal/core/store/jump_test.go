@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -27,7 +26,7 @@ func TestALaterJumpFromOneStateEndsBeyondTheWritesSinceAnEarlier(t *testing.T) {
 	} {
 		reached := c.revision + c.bump
 		for i := range int64(10) {
-			end := jump(c.bump).from(c.revision, c.clock+i*second, longJumps)
+			end := jump(c.bump).from(c.revision, c.clock+i*second)
 			if end < reached {
 				t.Errorf("%s: after %d s it ends at %d, below %d", name, i, end, reached)
 			}
@@ -38,7 +37,7 @@ func TestALaterJumpFromOneStateEndsBeyondTheWritesSinceAnEarlier(t *testing.T) {
 
 func TestAJumpByAWrongClockIsLongAndFitsAFloat(t *testing.T) {
 	for _, clock := range []int64{math.MinInt64, 1, 2000, math.MaxInt64} {
-		if end := jump(1).from(1000, clock, longJumps); end < blindJump || end >= 1<<53 {
+		if end := jump(1).from(1000, clock); end < blindJump || end >= 1<<53 {
 			t.Errorf("with the clock at %d it ends at %d", clock, end)
 		}
 	}
@@ -80,46 +79,9 @@ func TestARiskThatAnOlderProgramAcceptedReplaysWithoutAJump(t *testing.T) {
 func TestABumpToATimeOfDayDoesNotOvertakeLaterRestores(t *testing.T) {
 	for _, revision := range []int64{100, someClock - 600_000_000} {
 		for _, clock := range []int64{someClock - 2_000_000, someClock, someClock + 5_000_000} {
-			if end, want := jump(someClock-revision).from(revision, clock, longJumps), max(clock, someClock); end != want {
+			if end, want := jump(someClock-revision).from(revision, clock), max(clock, someClock); end != want {
 				t.Errorf("from %d it ends at %d, want %d", revision, end, want)
 			}
 		}
-	}
-}
-
-// restoredAt returns a copy of a store, after the jump that follows its restore.
-func restoredAt(t *testing.T, from *Store, clock int64) *Store {
-	s := newStore(t)
-	transfer(t, from, s, nil, 0)
-	s.PlanJump()
-	index, term := s.Refound()
-	s.Apply(index+1, term, &wire.Entry{ClockMicros: clock}, nil)
-	moveTo(s, version.Third)
-	return s
-}
-
-func TestEveryHistoryOfAClusterFoundedAtTheThirdVersionHasFourteenDigits(t *testing.T) {
-	const second, fastestWrites = 1_000_000, 400_000
-	founded := newStore(t)
-	moveTo(founded, version.Third)
-	apply(founded, entryOf(command(putOf(keyName(1), 1))))
-	first := restoredAt(t, founded, someClock)
-	reached := founded.Revision()
-	for _, s := range []*Store{first, restoredAt(t, first, someClock+second), restoredAt(t, founded, someClock+2*second)} {
-		if s.Revision() <= reached || s.Revision() >= 1e14 {
-			t.Errorf("revision %d follows %d", s.Revision(), reached)
-		}
-		reached = s.Revision() + fastestWrites
-	}
-}
-
-func TestBackupsFromBeforeAndAfterTheThirdVersionJumpAlike(t *testing.T) {
-	s := newStore(t)
-	moveTo(s, version.LeaseHolders)
-	apply(s, entryOf(command(putOf(keyName(1), 1))))
-	before := restoredAt(t, s, someClock).Revision()
-	moveTo(s, version.Third)
-	if after := restoredAt(t, s, someClock+1).Revision(); before != someClock || after != someClock+1 {
-		t.Errorf("they jump to %d and %d", before, after)
 	}
 }

@@ -63,7 +63,6 @@ type Store struct {
 
 	withdrawable   withdrawableSet
 	clusterVersion uint32
-	jumpScale      JumpScale
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -317,7 +316,7 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
 	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.deletionsHash()
-	parts += uint64(s.jump) + uint64(s.jumpScale)<<63 + s.withdrawable.hash
+	parts += uint64(s.jump) + s.withdrawable.hash
 	return parts + mix(s.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
