@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 const (
@@ -35,7 +36,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	defer os.Remove(file.Name())
 	defer file.Close()
 	out := &syncingWriter{file: file}
-	if err := cmp.Or(write(out), out.wait()); err != nil {
+	if err := out.finish(write(out)); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
@@ -82,9 +83,13 @@ type syncingWriter struct {
 	unsynced int
 	syncing  sync.WaitGroup
 	syncErr  error // of any sync that has ended, since the system reports a failure only once
+	writeErr error // the first, which spoils the file whatever its caller makes of it
 }
 
-func (w *syncingWriter) Write(b []byte) (int, error) {
+func (w *syncingWriter) Write(b []byte) (n int, err error) {
+	if w.writeErr != nil {
+		return 0, w.writeErr
+	}
 	if w.unsynced >= syncBytes {
 		if err := w.wait(); err != nil {
 			return 0, err
@@ -93,8 +98,12 @@ func (w *syncingWriter) Write(b []byte) (int, error) {
 		w.syncing.Go(func() { w.syncErr = w.file.Sync() })
 	}
 	w.unsynced += len(b)
-	return w.file.Write(b)
+	n, w.writeErr = w.file.Write(b)
+	return n, w.writeErr
 }
+
+// finish returns the file's own failure, or else that of its writer.
+func (w *syncingWriter) finish(err error) error { return cmp.Or(w.writeErr, w.wait(), err) }
 
 func (w *syncingWriter) wait() error {
 	w.syncing.Wait()
@@ -112,7 +121,7 @@ type Shelf struct {
 
 // Prepare makes the folder, checks that it can be written, and removes what a crash has left.
 func (s Shelf) Prepare() error {
-	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+	if err := vfs.MakeDir(s.Dir); err != nil {
 		return err
 	}
 	probe, err := os.Create(s.path(time.Time{}) + ".0" + partSuffix)

@@ -24,7 +24,7 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := makeDir(dir); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("create data folder %s: %w", dir, classify(err))
 	}
 	// Locking the folder itself needs no space and leaves nothing behind.
@@ -46,12 +46,12 @@ func OS(dir string) (FS, error) {
 	return folder, nil
 }
 
-// makeDir is os.MkdirAll that also syncs the parent of each folder it makes.
-func makeDir(dir string) error {
+// MakeDir is os.MkdirAll that also syncs the parent of each folder it makes.
+func MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := makeDir(filepath.Dir(dir)); err != nil {
+	if err := MakeDir(filepath.Dir(dir)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
