@@ -4,11 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -61,11 +61,11 @@ func TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath(t *testing.T)
 	c.Kill(0)
 	must(t, errors.Join(os.Remove(mount), c.Restart(0)))
 	must(t, c.WaitServing(patient(t), 0))
-	var outcome error
-	for ctx := patient(t); outcome == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if hasBackup(dir) == nil {
-			outcome = errors.New("a backup was saved to the disk beneath")
-		}
+	time.Sleep(2500 * time.Millisecond)
+	if _, err := os.Stat(mount); err == nil || !strings.Contains(c.Log(0), "no longer mounted") {
+		t.Fatalf("the disk beneath is used, or the log does not say why not: %v", err)
 	}
-	knownbug.Expect(t, "B263", "the disk beneath", outcome)
+	c.Kill(0)
+	must(t, errors.Join(os.Remove(filepath.Join(c.DataDir(0), "backup-mount")), c.Restart(0)))
+	eventually(t, func() error { return hasBackup(dir) })
 }

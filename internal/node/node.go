@@ -90,8 +90,8 @@ type node struct {
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 
-	shelfPrepared <-chan error    // how the first try of the folder of backups ended
-	backupFolder  snapshot.Folder // that try's, and then runBackups's
+	shelfPrepared <-chan error     // how the first try of the folder of backups ended
+	backupFolder  *snapshot.Folder // that try's, and then runBackups's
 
 	readiness    *readiness
 	endorsements endorsements

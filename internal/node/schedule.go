@@ -40,7 +40,10 @@ func (n *node) prepareBackups(foundsAlone bool) error {
 	case b.Keep < 1:
 		return errors.New("--backup-keep must be at least 1")
 	}
-	n.backupFolder = snapshot.Folder{Dir: n.cfg.Backups.Dir}
+	var err error
+	if n.backupFolder, err = snapshot.NewFolder(n.cfg.Backups.Dir, n.cfg.DataDir); err != nil {
+		return fmt.Errorf("--backup-dir: %w", err)
+	}
 	prepared := make(chan error, 1)
 	go func() { prepared <- n.prepareShelf() }()
 	select {
@@ -147,6 +150,9 @@ func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err e
 	return shelf.Add(at, func(w io.Writer) error {
 		if shelf.History == 0 || !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
 			return errors.New("no quorum confirms that this replica is up to date")
+		}
+		if err := n.backupFolder.Note(); err != nil {
+			n.log.Warn("the backups' disk cannot be noted in the data folder", "error", err)
 		}
 		return n.backUp(ctx, w, false, func() error { return nil })
 	})

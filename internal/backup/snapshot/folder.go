@@ -1,41 +1,87 @@
 package snapshot
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
+
+// noteName is a file in the data folder that says where the backups' disk was last mounted.
+const noteName = "backup-mount"
 
 // A Folder is where backups go, on a disk that may be unmounted or replaced.
 type Folder struct {
-	Dir string
-
-	beneath []uint64 // the devices that the folder's own was mounted on, when it was last there
+	dataDir string
+	place   // as it was last seen
+	noted   place
 }
+
+type place struct{ Dir, Mount string }
+
+// NewFolder returns the folder dir, which is expected on the disk that the data folder has noted for it. It does not touch dir.
+func NewFolder(dir, dataDir string) (*Folder, error) {
+	dir, err := filepath.Abs(dir)
+	f := &Folder{dataDir: dataDir, place: place{Dir: dir}}
+	if note, err := os.ReadFile(f.notePath()); err == nil && json.Unmarshal(note, &f.noted) == nil && f.noted.Dir == dir {
+		f.place = f.noted
+	}
+	return f, err
+}
+
+func (f *Folder) notePath() string { return filepath.Join(f.dataDir, noteName) }
 
 // Check makes the folder if it is missing, as on a new disk. But it fails if the folder's disk has been
-// unmounted since the last check, since backups would then fill the one beneath, which may be the log's.
+// unmounted, since backups would then fill the one beneath, which may be the log's.
 func (f *Folder) Check() error {
-	dir, err := filepath.Abs(f.Dir)
-	if err != nil {
-		return err
+	mount := mountOf(f.Dir)
+	if len(mount) < len(f.Mount) {
+		return fmt.Errorf("the disk of %s is no longer mounted at %s: mount it, or, to use the disk beneath, remove %s and restart the replica",
+			f.Dir, f.Mount, f.notePath())
 	}
-	devices := devicesAlong(dir)
-	if len(devices) > 0 && slices.Contains(f.beneath, devices[0]) {
-		return fmt.Errorf("the disk of %s is no longer mounted; mount it, or restart the replica to use the disk beneath", dir)
-	}
-	f.beneath = slices.DeleteFunc(slices.Clone(devices), func(d uint64) bool { return d == devices[0] })
-	return os.MkdirAll(dir, 0o700)
+	f.Mount = mount
+	return vfs.MakeDir(f.Dir)
 }
 
-// devicesAlong returns the devices of a folder and of those above it, as far as they exist.
-func devicesAlong(dir string) (devices []uint64) {
-	for below := ""; dir != below; below, dir = dir, filepath.Dir(dir) {
-		if info, err := os.Stat(dir + "/."); err == nil { // The dot wakes an automounter.
-			devices = append(devices, uint64(info.Sys().(*syscall.Stat_t).Dev)) //nolint:unconvert // Its type depends on the system.
+// Note has later runs expect the disk that Check last saw.
+func (f *Folder) Note() error {
+	seen := f.place
+	if own, _ := deviceOf(f.dataDir); isOn(f.Dir, own) {
+		seen = place{} // The two can only be moved together.
+	}
+	if seen == f.noted {
+		return nil
+	}
+	err := WriteFile(f.notePath(), func(w io.Writer) error { return json.NewEncoder(w).Encode(seen) })
+	if err == nil {
+		f.noted = seen
+	}
+	return err
+}
+
+// mountOf returns the highest folder in a path from which on, as far as it exists, the path stays on one device.
+func mountOf(dir string) string {
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if device, exists := deviceOf(dir); exists && !isOn(filepath.Dir(dir), device) {
+			break
 		}
 	}
-	return devices
+	return dir
+}
+
+func isOn(dir string, device uint64) bool {
+	own, exists := deviceOf(dir)
+	return exists && own == device
+}
+
+func deviceOf(dir string) (device uint64, exists bool) {
+	info, err := os.Stat(dir + "/.") // The dot wakes an automounter.
+	if err != nil {
+		return 0, false
+	}
+	return uint64(info.Sys().(*syscall.Stat_t).Dev), true //nolint:unconvert // Its type depends on the system.
 }

@@ -15,12 +15,12 @@ func TestAnUnmountedFolderIsNotMadeOnTheDiskBeneath(t *testing.T) {
 		t.Skip(err)
 	}
 	defer os.RemoveAll(other)
-	if devicesAlong(other)[0] == devicesAlong(root)[0] {
+	if device, _ := deviceOf(root); isOn(other, device) {
 		t.Skip("there is only one file system")
 	}
 	mount := filepath.Join(root, "mount")
-	f := Folder{Dir: filepath.Join(mount, "backups")}
-	if err := errors.Join(os.Symlink(other, mount), f.Check(), os.Remove(mount)); err != nil {
+	f, err := NewFolder(filepath.Join(mount, "backups"), root)
+	if err := errors.Join(err, os.Symlink(other, mount), f.Check(), os.Remove(mount)); err != nil {
 		t.Fatal(err)
 	}
 	if f.Check() == nil {
