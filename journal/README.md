@@ -566,3 +566,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B530](bugs/b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.
 - [B700](bugs/b700-writes-at-a-slow-replica.md): writes timed out at a replica that had become slow.
 - [B437](bugs/b437-slow-donor.md): a copy never ended if a piece was slow to make.
+- [B900](bugs/b900-save-hides-write-error.md): a save that lost a write said "Saved".
+- [B904](bugs/b904-bump-ahead-of-clock.md): fencing tokens went back after a restore with a bump.
+- [B905](bugs/b905-rounded-revision.md): a JSON watch from a rounded revision skipped events.
+- [B1000](bugs/b1000-widened-permissions-stay.md): permissions that an old import had widened outlived every upgrade.

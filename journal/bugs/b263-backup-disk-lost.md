@@ -11,11 +11,10 @@ And when a new disk was mounted in place of a lost one, every backup failed unti
 
 At first the disk was noted only once the folder had been usable. An independent test of this fix restarted a replica on a read-only disk and then unmounted it, and the backups went beneath. The disk is now noted at the start, usable or not.
 
-**What remains (open).** A replica that starts with the disk unmounted, or too broken to be looked at, cannot tell, and saves to the disk beneath.
-A note of the mount in the data folder was considered and not built: it would end the backups of a replica that had been moved to other disks on purpose, and an empty data folder would have none.
-To be safe, let the replica's user not write to the bare mount point.
+A replica that started with the disk unmounted could not tell, and saved to the disk beneath. The mount point is now noted in the data folder at each backup, unless the two share a disk.
+A replica that is moved to the disk beneath on purpose is told which file to remove. An empty data folder has no note, and nothing to tell its start from a first one.
 
 **Cost.** In a cluster of several, a mistaken `--backup-dir` shows only in the log.
 
 **Test.** `steadyhand.TestAReplicaThatLostBothItsDisksRejoinsAndBacksUpToANewOne` fails without the fix. `snapshot.TestAnUnmountedFolderIsNotMadeOnTheDiskBeneath` covers the new check.
-`steadyhand.TestABackupDiskThatFailsAtAStartIsNotReplacedByTheOneBeneath` fails without the second fix. `steadyhand.TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath` is expected to fail.
+`steadyhand.TestABackupDiskThatFailsAtAStartIsNotReplacedByTheOneBeneath` fails without the second fix. `steadyhand.TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath` fails without the third.
