@@ -296,6 +296,7 @@ type Roster struct {
 	Lineage        *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                       // of the log in which it was made; absent for the founders
 	Token          uint64    `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                         // a digest of the founders' --initial-cluster-token, or zero if it is not known
 	ClusterVersion uint32    `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
+	Floors         *Floors   `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                                        // those of the leader that made it, from cluster version 3
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -370,6 +371,13 @@ func (x *Roster) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Roster) GetFloors() *Floors {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 // A Lineage identifies a history up to one entry. Package lineage explains it.
@@ -1326,14 +1334,15 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe3\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
-	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\"\xf6\x02\n" +
+	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x120\n" +
+	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\xf6\x02\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1457,22 +1466,23 @@ var file_internal_base_wire_log_proto_depIdxs = []int32{
 	1,  // 4: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
 	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
 	3,  // 6: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
-	4,  // 7: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
-	7,  // 8: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
-	2,  // 9: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	14, // 10: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	8,  // 11: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
-	10, // 12: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
-	11, // 13: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
-	3,  // 14: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
-	10, // 15: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
-	12, // 16: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
-	10, // 17: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 7: steadyhand.wire.Roster.floors:type_name -> steadyhand.wire.Floors
+	4,  // 8: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
+	7,  // 9: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	2,  // 10: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	14, // 11: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	8,  // 12: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
+	10, // 13: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
+	11, // 14: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
+	3,  // 15: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
+	10, // 16: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
+	12, // 17: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
+	10, // 18: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }

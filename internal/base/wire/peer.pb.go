@@ -1246,6 +1246,8 @@ type Report struct {
 	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`         // it is unconfirmed, and its record has reached this place
 	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"` // for a recipient with a claim, if the sender can vouch for having forgotten none
 	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it is confirmed by its record, and serves once an entry names it
+	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`    // it would give testimony to a peer with a claim
+	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`         // its evidence, in words, that the cluster has gone on beyond the voters that it knows
 	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
 	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
 	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
@@ -1426,6 +1428,20 @@ func (x *Report) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *Report) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
+}
+
+func (x *Report) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 func (x *Report) GetWhole() bool {
@@ -2471,7 +2487,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaf\x12\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xe1\x12\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2486,7 +2502,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12,\n" +
 	"\x05claim\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x05claim\x126\n" +
 	"\ttestimony\x18\x85\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\ttestimony\x12\x19\n" +
-	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x14\n" +
+	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x19\n" +
+	"\avouches\x18\x87\x02 \x01(\bR\avouches\x12\x15\n" +
+	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
