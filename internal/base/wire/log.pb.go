@@ -62,6 +62,8 @@ type Entry struct {
 	LeaderSkipped uint64 `protobuf:"varint,130,opt,name=leader_skipped,json=leaderSkipped,proto3" json:"leader_skipped,omitempty"`
 	// The disks have no room for a checkpoint: commands that put anything are refused, as under a NOSPACE alarm.
 	NoPuts bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
+	// The disks are too small for the usual limit on kept results, and this is the limit. Zero means the usual one. From cluster version 3.
+	KeptResultBytes int64 `protobuf:"varint,920,opt,name=kept_result_bytes,json=keptResultBytes,proto3" json:"kept_result_bytes,omitempty"`
 	// A random name, at a place where two logs could part. Package lineage explains it.
 	// It comes with a change, or else alone.
 	Mark          uint64 `protobuf:"fixed64,200,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -216,6 +218,13 @@ func (x *Entry) GetNoPuts() bool {
 		return x.NoPuts
 	}
 	return false
+}
+
+func (x *Entry) GetKeptResultBytes() int64 {
+	if x != nil {
+		return x.KeptResultBytes
+	}
+	return 0
 }
 
 func (x *Entry) GetMark() uint64 {
@@ -1311,7 +1320,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xae\x05\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xdb\x05\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1329,7 +1338,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12:\n" +
 	"\fleader_skips\x18\x8c\x01 \x03(\v2\x16.steadyhand.wire.PlaceR\vleaderSkips\x12&\n" +
 	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
-	"\ano_puts\x18R \x01(\bR\x06noPuts\x12\x13\n" +
+	"\ano_puts\x18R \x01(\bR\x06noPuts\x12+\n" +
+	"\x11kept_result_bytes\x18\x98\a \x01(\x03R\x0fkeptResultBytes\x12\x13\n" +
 	"\x04mark\x18\xc8\x01 \x01(\x06R\x04mark\"M\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -52,6 +52,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptResultBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptResultBytes))
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Floors != nil {
 		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1313,6 +1320,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Floors.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KeptResultBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptResultBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2193,6 +2203,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptResultBytes", wireType)
+			}
+			m.KeptResultBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptResultBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1293,6 +1293,7 @@ type Report struct {
 	DiskHolds     int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
 	MemoryHolds   int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
 	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
+	LogRoom       int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // with no_room_for_base: what its log could still take
 	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
 	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
@@ -1722,6 +1723,13 @@ func (x *Report) GetNoRoomForBase() bool {
 		return x.NoRoomForBase
 	}
 	return false
+}
+
+func (x *Report) GetLogRoom() int64 {
+	if x != nil {
+		return x.LogRoom
+	}
+	return 0
 }
 
 func (x *Report) GetRefusingPuts() bool {
@@ -2487,7 +2495,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xe1\x12\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xfd\x12\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2557,7 +2565,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12\"\n" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
-	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12#\n" +
+	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12\x1a\n" +
+	"\blog_room\x18\x98\a \x01(\x03R\alogRoom\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
 	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +

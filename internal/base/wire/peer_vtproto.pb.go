@@ -1150,6 +1150,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogRoom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogRoom))
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.RoundTrips) > 0 {
 		var pksize2 int
 		for _, num := range m.RoundTrips {
@@ -2910,6 +2917,9 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LogRoom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogRoom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7573,6 +7583,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTrips", wireType)
+			}
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogRoom", wireType)
+			}
+			m.LogRoom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogRoom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
