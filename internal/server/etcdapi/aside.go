@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"cmp"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -39,7 +40,9 @@ const (
 
 // A visit is what one connection's logins and streams have shown of its client.
 type visit struct {
+	host      netip.Addr
 	fromLobby bool
+	invited   bool // see Server.invite, whose mutex guards it
 
 	mu         sync.Mutex
 	login      loginResult // the latest

@@ -4,39 +4,46 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 const (
-	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
-	// free when it dials again.
-	lobbyPatience = 19 * time.Second
+	// lobbyPatience is less than gRPC's own wait for a handshake, of 20 s, by what a starved server needs to get round a crowd.
+	lobbyPatience = 15 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away, once it has accepted all that have dialled again.
 	placeKept = 5 * time.Second
-	// mostDoubted is the most guests that one dial has let in. With more, newcomers would keep bringing a crowd back.
+	// mostDoubted is the most guests that one dial brings to the front.
 	mostDoubted = 8
 )
 
 // A lobby holds the connections of clients that were sent away, without a handshake. Their clients
 // make no calls on them, and do not dial again; and when the replica is well they are let in at a
-// pace of its choosing, and not of their back-off's.
+// pace of its choosing, and not of their back-off's. Until then they get only glimpses.
 //
 // A client that tries one address at a time is better off refused. So each host has places only
 // for the etcd clients that were sent away from it, which are connected to the other replicas too.
 type lobby struct {
-	places     map[netip.Addr]int
-	waiting    []guest // oldest first
+	places     map[netip.Addr]*vacancies
+	waiting    []guest // in the order of since
 	admittedAt time.Time
 	openAt     time.Time // when all were last due to be admitted
 	queuedAt   time.Time // when expected clients may last have been waiting to be accepted
-	expectedAt map[netip.Addr]time.Time
+}
+
+// vacancies are the places that are kept for one host. There is at least one.
+type vacancies struct {
+	since     []time.Time // when each client was sent away, and so began to dial
+	changedAt time.Time
 }
 
 type guest struct {
 	h2.Socket
-	since time.Time
+	host  netip.Addr
+	since time.Time // when it began to dial, or zero if it is doubted
 }
 
 func hostOf(remote net.Addr) netip.Addr {
@@ -46,12 +53,29 @@ func hostOf(remote net.Addr) netip.Addr {
 	return netip.Addr{}
 }
 
-func (l *lobby) expect(remote net.Addr) {
+func (l *lobby) expect(host netip.Addr) {
 	if l.places == nil {
-		l.places, l.expectedAt = map[netip.Addr]int{}, map[netip.Addr]time.Time{}
+		l.places = map[netip.Addr]*vacancies{}
 	}
-	l.places[hostOf(remote)]++
-	l.expectedAt[hostOf(remote)] = time.Now()
+	if l.places[host] == nil {
+		l.places[host] = new(vacancies)
+	}
+	v := l.places[host]
+	v.changedAt = time.Now()
+	v.since = append(v.since, v.changedAt)
+}
+
+// takePlace returns since when the place was kept, if there was one.
+func (l *lobby) takePlace(host netip.Addr) (since time.Time, found bool) {
+	v := l.places[host]
+	if v == nil {
+		return time.Time{}, false
+	}
+	if len(v.since) == 1 {
+		delete(l.places, host)
+	}
+	v.changedAt = time.Now()
+	return queue.TakeFirst(&v.since), true
 }
 
 // noteQueue says that expected clients may be waiting to be accepted.
@@ -60,52 +84,62 @@ func (l *lobby) noteQueue() { l.queuedAt = time.Now() }
 // enter reports whether there was a place.
 func (l *lobby) enter(socket h2.Socket) bool {
 	host := hostOf(socket.RemoteAddr())
-	if l.places[host] == 0 {
+	since, found := l.takePlace(host)
+	if !found {
 		return false
 	}
-	l.places[host]--
-	l.expectedAt[host] = time.Now()
-	l.noteQueue()
-	l.waiting = append(l.waiting, guest{socket, time.Now()})
+	if time.Since(since) >= placeKept/2 {
+		l.noteQueue()
+	}
+	at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].since.After(since) })
+	l.waiting = slices.Insert(l.waiting, at, guest{socket, host, since})
 	return true
 }
 
 // doubt follows a dial that found no place. That may be a client that was sent away, whose place a newcomer has
-// just taken. So its host's latest guests become overdue.
-func (l *lobby) doubt(remote net.Addr) {
-	if time.Since(l.expectedAt[hostOf(remote)]) >= placeKept {
-		return
-	}
-	var doubted []guest
-	for i := len(l.waiting) - 1; i >= 0 && len(doubted) < mostDoubted && time.Since(l.waiting[i].since) < placeKept; i-- {
-		if socket := l.waiting[i].Socket; hostOf(socket.RemoteAddr()) == hostOf(remote) {
-			doubted = append(doubted, guest{Socket: socket})
-			l.waiting = slices.Delete(l.waiting, i, i+1)
-		}
+// just taken. So its host's latest guests go to the front.
+func (l *lobby) doubt(host netip.Addr) {
+	doubted := l.takeLatest(host, mostDoubted)
+	for i := range doubted {
+		doubted[i].since = time.Time{}
 	}
 	l.waiting = slices.Insert(l.waiting, 0, doubted...)
 }
 
+// takeLatest removes up to so many of the guests that have lately come from a host.
+func (l *lobby) takeLatest(host netip.Addr, most int) (taken []guest) {
+	for i := len(l.waiting) - 1; i >= 0 && len(taken) < most && time.Since(l.waiting[i].since) < placeKept; i-- {
+		if l.waiting[i].host == host {
+			taken = append(taken, l.waiting[i])
+			l.waiting = slices.Delete(l.waiting, i, i+1)
+		}
+	}
+	return taken
+}
+
 // admit returns those whose turn has come, now that the server is well.
 func (l *lobby) admit() []h2.Socket {
-	l.places, l.expectedAt, l.openAt = nil, nil, time.Now()
+	l.places, l.openAt = nil, time.Now()
 	return l.admitUpTo(l.openAt)
 }
 
-// admitOverdue is admit for a server that is not well, but still has answers to give. It keeps nobody for longer than patience, since a
-// client may have lost its other endpoints, or have taken a place that was kept for another on its host.
+// admitOverdue is admit for a server that cannot serve, and has stepped aside. It keeps nobody for longer than patience.
 func (l *lobby) admitOverdue(patience time.Duration) []h2.Socket {
-	now := time.Now()
-	for host, at := range l.expectedAt {
-		if now.Sub(at) >= placeKept && now.Sub(l.queuedAt) >= placeKept {
-			delete(l.places, host)
-			delete(l.expectedAt, host)
-		}
-	}
-	if overdue := now.Add(-patience); overdue.After(l.openAt) {
+	l.forgetAbsent()
+	if overdue := time.Now().Add(-patience); overdue.After(l.openAt) {
 		return l.admitUpTo(overdue)
 	}
 	return l.admitUpTo(l.openAt)
+}
+
+// forgetAbsent gives up the places of clients that have not come back.
+func (l *lobby) forgetAbsent() {
+	now := time.Now()
+	for host, v := range l.places {
+		if now.Sub(v.changedAt) >= placeKept && now.Sub(l.queuedAt) >= placeKept {
+			delete(l.places, host)
+		}
+	}
 }
 
 func (l *lobby) admitUpTo(latest time.Time) (admitted []h2.Socket) {
@@ -116,7 +150,7 @@ func (l *lobby) admitUpTo(latest time.Time) (admitted []h2.Socket) {
 		l.admittedAt = now
 	}
 	for len(l.waiting) > 0 && len(admitted) < turns*movesAtOnce && !l.waiting[0].since.After(latest) {
-		admitted = append(admitted, l.next())
+		admitted = append(admitted, queue.TakeFirst(&l.waiting).Socket)
 	}
 	return admitted
 }
@@ -124,15 +158,9 @@ func (l *lobby) admitUpTo(latest time.Time) (admitted []h2.Socket) {
 // dismiss closes the connections that have waited for so long.
 func (l *lobby) dismiss(after time.Duration) {
 	for len(l.waiting) > 0 && time.Since(l.waiting[0].since) >= after {
-		socket := l.next()
-		if socket.Discard(); l.places != nil {
-			l.places[hostOf(socket.RemoteAddr())]++
+		g := queue.TakeFirst(&l.waiting)
+		if g.Discard(); l.places != nil {
+			l.expect(g.host)
 		}
 	}
-}
-
-func (l *lobby) next() h2.Socket {
-	first := l.waiting[0].Socket
-	l.waiting[0], l.waiting = guest{}, l.waiting[1:]
-	return first
 }

@@ -54,7 +54,7 @@ func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 		if slices.Contains(alternating, name) {
 			remote = g.outOfStep(remote)
 		}
-		g.methods[name], g.remote[name] = m, remote
+		g.methods[name], g.remote[name] = m, g.heedGlimpses(remote)
 	}
 	for _, m := range desc.Methods {
 		add(m.MethodName, "unary", method{service: service, unary: m.Handler})

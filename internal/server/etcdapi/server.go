@@ -71,6 +71,7 @@ type Server struct {
 	limits    h2.Limits
 	current   *generation // nil until a client needs one
 	lobby     lobby
+	glimpses  glimpses
 	crowd     int // the constant, but in tests
 	goodbyes  chan struct{}
 	starvedAt time.Time
@@ -119,15 +120,13 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 func (s *Server) Probes() *http.ServeMux { return &s.probes }
 
 func (s *Server) serve(socket h2.Socket, isNew bool) {
-	socket.Note = &visit{fromLobby: !isNew}
+	socket.Note = &visit{host: hostOf(socket.RemoteAddr()), fromLobby: !isNew}
 	s.mu.Lock()
 	g := s.open()
 	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
 	waits := (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
-	// A starved relay's pauses leave places open to newcomers. A starved replica has more to lose by a crowd's return.
-	_, isReplica := s.backend.(service.Maintainer)
-	if isNew && !waits && !isReplica && s.usher.stance() == Starved {
-		s.lobby.doubt(socket.RemoteAddr())
+	if isNew && !waits && s.usher.stance().dismisses() {
+		s.lobby.doubt(hostOf(socket.RemoteAddr()))
 	}
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {

@@ -87,11 +87,15 @@ func (s *Server) Adopt(stance Stance) {
 		s.retireCurrent()
 		s.lobby.dismiss(lobbyPatience)
 	case stance.dismisses() && previous.dismisses():
-		admitted = s.lobby.admitOverdue(lobbyPatience)
+		s.lobby.forgetAbsent()
+		if g != nil {
+			g.giveGlimpses()
+		}
 	case cannotServe && couldNotServe:
 		admitted = s.lobby.admitOverdue(s.asidePatience())
 	default:
 		admitted = s.lobby.admit()
+		s.glimpses.hosts = nil
 	}
 	if g != nil && stance == Starved && previous != Starved {
 		goodbyes := make(chan struct{})
@@ -221,7 +225,8 @@ func (s *Server) expectBack(remote net.Addr, etcdClient bool) {
 	if etcdClient {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.lobby.expect(remote)
+		s.lobby.expect(hostOf(remote))
+		s.glimpses.sentAway(hostOf(remote))
 	}
 }
 

@@ -173,7 +173,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 		return bounce
 	case stance == Welcoming && wary && waited < stuckHold:
 		return hold
-	case stance == Welcoming:
+	case stance == Welcoming, stance.deflects() && t.stream != nil && t.stream.InGlimpse():
 		return letIn
 	}
 	b := u.bouncesOf(t, now)

@@ -116,7 +116,7 @@ func TestTheLobbyHoldsThoseSentAwayAndLetsThemInAtAPace(t *testing.T) {
 			return h2.Socket{Conn: fromHost{host: host}, Closed: func() { closed++ }}
 		}
 		for range clients {
-			l.expect(from(1).RemoteAddr())
+			l.expect(hostOf(from(1).RemoteAddr()))
 		}
 		for round := range 2 {
 			time.Sleep(lobbyPatience)

@@ -41,6 +41,7 @@ type conn struct {
 	proxied             atomic.Bool // see Stream.Proxied
 	tried               atomic.Bool // its trials have reached a finding
 	dismissed           atomic.Bool // set, under mu, with the first GOAWAY
+	glimpse             bool        // see Server.Glimpse
 	servedAt, settledAt time.Time
 
 	reader
@@ -118,7 +119,7 @@ func (c *conn) reset(stream uint32, why http2.ErrCode) {
 func (c *conn) idle(stream uint32) bool { return stream%2 == 0 || stream > c.lastStream && !c.final }
 
 func (c *conn) farewell(f Farewell) {
-	if !c.seenOff.Swap(true) {
+	if !c.glimpse && !c.seenOff.Swap(true) {
 		f(c.socket.RemoteAddr(), c.etcdClient.Load() && !c.proxied.Load())
 	}
 }
@@ -127,7 +128,7 @@ func (c *conn) goAway() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dismiss() && !c.final {
-		c.control = appendWords(c.control, http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
+		c.sayGoAway()
 		c.wakeLocked()
 	}
 }

@@ -142,8 +142,10 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 }
 
 // Serve takes over a socket, unless clients are being sent away. It does not block.
-func (s *Server) Serve(socket Socket) (taken bool) {
-	c := newConn(s, socket)
+func (s *Server) Serve(socket Socket) (taken bool) { return s.take(newConn(s, socket)) }
+
+func (s *Server) take(c *conn) (taken bool) {
+	socket := c.socket
 	s.mu.Lock()
 	if s.leaving {
 		s.mu.Unlock()

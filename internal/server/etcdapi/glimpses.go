@@ -1,0 +1,137 @@
+package etcdapi
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/server/h2"
+)
+
+// A guest in a slow server's lobby may have nowhere else after all: it has lost its other endpoints, or has taken the place of
+// another on its host. But to let guests in and try them again would bring the slowness back to them all. So each in turn has
+// a connection for a moment: see h2.Server.Glimpse. One with nowhere else has calls waiting, and those are served. Any other
+// seldom has a call due, and dials again.
+//
+// Invariants:
+//   - Glimpses take about one part in glimpseShare of a guest's time. If they end late they come less often, down to one in lobbyPatience.
+//   - A guest that gets none within lobbyPatience is only told to dial again, so that it never backs off.
+//   - A call in a glimpse has its client let in, until such a call has proved misleading at that host.
+
+const (
+	// glimpseLasts is several times what gRPC needs to send the calls that were waiting.
+	glimpseLasts = 2 * time.Millisecond
+	glimpseShare = 500
+)
+
+// glimpses paces them, and remembers what they have shown since the server became slow.
+type glimpses struct {
+	underWay bool
+	nextAt   time.Time
+	hosts    map[netip.Addr]credit
+}
+
+// signs are kinds of call in a glimpse. A busy client often makes a unary one by chance, and seldom opens a stream.
+type signs uint8
+
+const (
+	unarySign signs = 1 << iota
+	streamSign
+)
+
+// A credit has the signs on which a host's clients have been let in, and those after which one was sent away.
+type credit struct{ believed, misleading signs }
+
+// sentAway is shown the host of each client that is.
+func (g *glimpses) sentAway(host netip.Addr) {
+	if c, found := g.hosts[host]; found {
+		g.hosts[host] = credit{believed: c.believed, misleading: c.believed}
+	}
+}
+
+func (g *glimpses) believes(host netip.Addr, sign signs) bool {
+	if g.hosts == nil {
+		g.hosts = map[netip.Addr]credit{}
+	}
+	c := g.hosts[host]
+	c.believed |= sign
+	g.hosts[host] = c
+	return c.misleading&sign == 0
+}
+
+// takeDue removes the guests that must dial again now, and up to so many whose turn it is for a glimpse. It keeps their places.
+// A host's next turn waits until its last guests are back or given up, unless a guest is doubted.
+func (l *lobby) takeDue(most int) (overdue, due []h2.Socket) {
+	now := time.Now()
+	l.waiting = slices.DeleteFunc(l.waiting, func(g guest) bool {
+		waited, doubted := now.Sub(g.since), g.since.IsZero()
+		switch {
+		case len(due) < most && (doubted || waited >= glimpseShare*glimpseLasts && l.places[g.host] == nil):
+			due = append(due, g.Socket)
+		case waited >= lobbyPatience && !doubted:
+			overdue = append(overdue, g.Socket)
+		default:
+			return false
+		}
+		return true
+	})
+	for _, socket := range slices.Concat(overdue, due) {
+		l.expect(hostOf(socket.RemoteAddr()))
+	}
+	return overdue, due
+}
+
+// giveGlimpses does not block. It needs g.mu.
+func (g *generation) giveGlimpses() {
+	guests, most := len(g.lobby.waiting), 0
+	if !g.glimpses.underWay && !time.Now().Before(g.glimpses.nextAt) {
+		const batchesARound = 50
+		most = min(1+guests/batchesARound, movesAtOnce)
+	}
+	overdue, due := g.lobby.takeDue(most)
+	if len(overdue) > 0 {
+		g.running.Go(func() { g.transport.Glimpse(overdue, 0) })
+	}
+	if len(due) == 0 {
+		return
+	}
+	g.glimpses.underWay = true
+	g.running.Go(func() {
+		round := min(glimpseShare*g.transport.Glimpse(due, glimpseLasts), lobbyPatience)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.glimpses.underWay = false
+		g.glimpses.nextAt = time.Now().Add(round * time.Duration(len(due)) / time.Duration(guests))
+	})
+}
+
+// heedGlimpses has a method let in the client of a call that comes in a glimpse.
+func (g *generation) heedGlimpses(m h2.Method) h2.Method {
+	start, sign := m.Start, unarySign
+	if m.Streaming {
+		sign = streamSign
+	}
+	m.Start = func(s *h2.Stream) {
+		if s.InGlimpse() {
+			g.invite(visitOf(s), sign)
+		}
+		start(s)
+	}
+	return m
+}
+
+// invite lets in the connection that a client has dialled since its glimpse, or is about to. It does not block.
+func (s *Server) invite(v *visit, sign signs) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v.invited || !s.glimpses.believes(v.host, sign) {
+		return
+	}
+	v.invited = true
+	if _, found := s.lobby.takePlace(v.host); found {
+		return
+	}
+	for _, g := range s.lobby.takeLatest(v.host, 1) {
+		s.running.Go(func() { s.serve(g.Socket, false) })
+	}
+}

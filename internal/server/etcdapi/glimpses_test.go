@@ -1,0 +1,94 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// sendAwayOne returns a client of two servers, once it is in the lobby of the second.
+func sendAwayOne(t *testing.T) (cli *clientv3.Client, healthy, slow *fixture) {
+	healthy, slow = start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	slow.answerAll(t, service.Answer{})
+	cli = stockClient(t, healthy, slow)
+	slow.keepAdopting(t, Slow)
+	for n := 0; slow.inLobby() == 0; n++ {
+		if _, err := cli.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return cli, healthy, slow
+}
+
+func TestAClientThatWasSentAwayStaysAwayWhileTheReplicaIsSlow(t *testing.T) {
+	t.Parallel()
+	const handshakeTimeout, samples = 20 * time.Second, 100
+	_, _, slow := sendAwayOne(t)
+	time.Sleep(handshakeTimeout)
+	away := 0
+	for range samples {
+		time.Sleep(20 * time.Millisecond)
+		away += slow.inLobby()
+	}
+	if away < samples/2 {
+		t.Errorf("it was in the lobby in %d samples of %d", away, samples)
+	}
+}
+
+// putsGoThrough makes more puts than glimpses alone would serve in its time.
+func putsGoThrough(t *testing.T, cli *clientv3.Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience)
+	defer cancel()
+	for n := range 50 {
+		if _, err := cli.Put(ctx, "k", fmt.Sprint(n)); err != nil {
+			t.Fatalf("put %d: %v", n, err)
+		}
+	}
+}
+
+func TestAGuestThatLosesItsOtherEndpointsIsLetIn(t *testing.T) {
+	t.Parallel()
+	cli, healthy, _ := sendAwayOne(t)
+	healthy.server.Close()
+	putsGoThrough(t, cli)
+}
+
+func TestANewcomerInAnothersPlaceIsLetIn(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.answerAll(t, service.Answer{})
+	f.keepAdopting(t, Slow)
+	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
+	putsGoThrough(t, stockClient(t, f))
+}
+
+func TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost(t *testing.T) {
+	t.Parallel()
+	cli, _, slow := sendAwayOne(t)
+	bounces := func() int {
+		slow.server.usher.mu.Lock()
+		defer slow.server.usher.mu.Unlock()
+		return len(slow.server.usher.bounced)
+	}
+	visits, before := 0, bounces()
+	for n, began := 0, time.Now(); time.Since(began) < 6*time.Second; n++ {
+		if _, err := cli.Put(t.Context(), "busy", fmt.Sprint(n)); err != nil {
+			t.Fatal(err)
+		}
+		if slow.inLobby() == 1 && bounces() > before {
+			visits, before = visits+1, bounces()
+		}
+	}
+	if visits > 1 {
+		t.Errorf("it was let in, and tried, %d times", visits)
+	}
+}
