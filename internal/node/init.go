@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -50,6 +51,9 @@ func Init(cfg Config) (uint64, error) {
 	files, _, err := datadir.Open(folder, identity, datadir.Options{}, replica.Machine(empty))
 	if err != nil {
 		return 0, fmt.Errorf("data folder %s: %w", cfg.DataDir, err)
+	}
+	if cfg.RuntimeDir != "" { // A record of an earlier cluster's members would keep this one from being founded.
+		runrecord.Forget(cfg.RuntimeDir, cfg.DataDir)
 	}
 	return founders.id, files.Close()
 }

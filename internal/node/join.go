@@ -298,6 +298,11 @@ func (n *node) flagsToRecord(stored *wire.Roster) uint64 {
 	return n.flags.id
 }
 
+// others returns the members but for this replica.
+func (c *cluster) others() []*wire.Member {
+	return slices.DeleteFunc(slices.Clone(c.roster.Members), func(m *wire.Member) bool { return m.Id == c.self })
+}
+
 // isAt reports whether m has one of this replica's addresses.
 func (n *node) isAt(m *wire.Member) bool {
 	return shareAddress(m.PeerUrls, n.cfg.ownPeerURLs(n.flags))

@@ -259,7 +259,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.stateRunner = newStateRunner(n.now)
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
-		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
+		Roster: n.cluster.roster, Named: n.flags.others(), ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },

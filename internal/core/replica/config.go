@@ -30,6 +30,8 @@ type Config struct {
 	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,
 	// or any that a peer sends, replaces it if newer.
 	Roster *wire.Roster
+	// Named is the other members that the flags name, as the founders' roster would have them.
+	Named []*wire.Member
 	// ListenFirst is how long a sole voter waits before it elects itself. Its disk may be from
 	// before others were added, and only they can tell it so.
 	ListenFirst time.Duration

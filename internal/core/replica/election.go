@@ -70,7 +70,7 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
-	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.listenTime()) {
+	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
 		return
 	}
 	r.retimeDisk()
@@ -83,6 +83,8 @@ func (r *Replica) stepElection() {
 		} else if r.recovery.confirmed() && !r.stopping && !r.gossip.diverged {
 			e.failures++
 			_ = r.raft.Campaign()
+		} else if voters != nil && len(voters) == len(r.voters)-1 && r.recordIsAhead() && r.recordHasOtherMembers() {
+			r.markOld()
 		}
 	}
 	r.postponeCampaign()
@@ -219,13 +221,13 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	case !r.hearsQuorum():
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
 	case r.riskDeadline() != 0:
-	case r.record.wentBack && len(r.voters) == 1:
-		obstacle = "waiting for an operator: " + wentBackReason + ", and it knows of no other voter; put the newer one back" + riskAdvice
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s",
 			strings.Join(missing, ", "), confirmed, len(r.voters), riskAdvice)
+	case r.firstDoubt(voters) != "":
+		obstacle = "waiting for an operator, or to be called by a member that has the data: " + r.firstDoubt(voters) + riskAdvice
 	case !founding && len(emptied) > len(r.voters)-r.quorum:
 		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged or were found to be old, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
 	case r.allPredateRoster(voters):

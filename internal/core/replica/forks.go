@@ -9,7 +9,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // This file deals with members that go on by themselves, from disks that are empty or older than the cluster's growth.
@@ -78,9 +77,8 @@ func (r *Replica) noteElder(theirs *wire.Roster) {
 		r.adoptTerm(r.term + 1)
 	}
 	if !r.refounded() { // Its next run must not go on by itself either.
-		state := r.walQueue.State()
-		r.recovery, state.Whole = recovery{}, false
-		r.queueRecord(wal.Record{}, state)
+		r.recovery = recovery{}
+		r.markOld()
 	}
 	r.updateServing()
 }

@@ -115,7 +115,7 @@ func (r *Replica) report() *wire.Report {
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.recovery.level, Whole: r.walQueue.State().Whole, Existing: r.cfg.Existing,
-		Claim: r.claim(), Resumed: r.recovery.resumed,
+		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),

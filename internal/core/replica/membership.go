@@ -89,6 +89,7 @@ func (r *Replica) receiveRoster(next *wire.Roster) {
 	}
 	if next.Version > r.roster.Version && members.WellFormed(next) {
 		r.doubtElection(next)
+		r.noteMissedChange()
 	}
 	r.adoptRoster(next)
 }

@@ -18,7 +18,10 @@ import (
 type runRecord struct {
 	kept     bool // the disk agreed with the record that was found, or the run has been confirmed since
 	wentBack bool // the disk is an older copy than that record describes
-	outgrown bool // the disk is empty, and that record is of a cluster with other members
+
+	// What that record had seen of the cluster, unless the disk is of another history.
+	history  lineage.Lineage
+	hadPeers bool
 
 	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
 	reached *wire.Mark
@@ -39,11 +42,15 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	if len(encoded) == 0 || found.UnmarshalVTUnsafe(encoded) != nil {
 		return record
 	}
-	record.outgrown = history.Empty() && found.HadPeers
+	recorded := lineage.Decode(found.Lineage)
+	conflict := lineage.Compare(history, recorded)
+	if history.Empty() || history.Named() && (conflict == lineage.None || conflict == lineage.Untraced) {
+		record.history, record.hadPeers = recorded, found.HadPeers
+	}
 	if !looksWhole(from) {
 		return record
 	}
-	if recorded := lineage.Decode(found.Lineage); lineage.Compare(history, recorded) != lineage.None {
+	if conflict != lineage.None {
 		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.Term < found.Term // too far to trace
 		return record
 	}
@@ -85,6 +92,7 @@ func (k *runRecord) queue(next walqueue.DiskState) (due bool) {
 // confirm notes that the run is confirmed, with the disk as it is.
 func (k *runRecord) confirm() {
 	k.kept, k.wentBack = true, false
+	k.history, k.hadPeers = lineage.Lineage{}, false
 	if last := markOf(k.synced.Last); precedes(k.reached, last) {
 		k.reached = last
 	}

@@ -47,12 +47,9 @@ func looksWhole(from datadir.Recovered) bool {
 
 func (r *Replica) startRecovery(from datadir.Recovered) {
 	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.summary.Roster.GetVersion())
-	if r.record.outgrown && len(r.voters) == 1 {
-		r.log.Warn("the data folder is empty, but this replica last ran here with other members; listening for them", "for", r.listenTime())
-	}
 	if r.record.wentBack {
 		r.log.Warn(wentBackReason)
-	} else if r.cfg.TrustDisk && looksWhole(from) {
+	} else if r.cfg.TrustDisk && looksWhole(from) && r.strangers() == nil {
 		if !r.record.kept { // it must testify to no less than its earlier runs knew
 			r.record.floors.raise(everyone, markOf(r.memLog.last()))
 			r.record.floors.raise(everyone, &wire.Mark{Term: r.term})

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -100,7 +99,7 @@ func (r *Replica) sawVotersChosen() bool {
 
 // mayResume reports whether a quorum agrees that this run's record is current.
 func (r *Replica) mayResume() bool {
-	if r.claim() == nil || !r.votes() || r.quorum == 1 {
+	if r.claim() == nil || !r.votes() || r.quorum == 1 || r.strangers() != nil {
 		return false
 	}
 	witnesses := 1
@@ -130,13 +129,4 @@ func (r *Replica) voteIsNeeded() bool {
 	allHaveSpoken := present >= len(r.voters) || r.now-r.startedAt > 4*heartbeatEvery
 	logStandsStill := r.now-r.applier.tickAt > 2*leaderTimeout && !r.fetcher.importing()
 	return allHaveSpoken && current < r.quorum || logStandsStill
-}
-
-// listenTime is how long a sole voter waits to be called before it elects itself. One whose record shows
-// other members waits longer, but not for ever, since its operator may have emptied them all to start afresh.
-func (r *Replica) listenTime() time.Duration {
-	if r.record.outgrown {
-		return 10 * leaderTimeout
-	}
-	return r.cfg.ListenFirst
 }

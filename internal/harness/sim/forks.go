@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -30,6 +31,13 @@ func SeedWithForks(seed uint64, trace io.Writer, verbose bool) Result {
 	return play(cfg, trace, verbose, func(c *Cluster) { (&forkStory{Cluster: c}).run() })
 }
 
+// SeedWithEvidence is like SeedWithForks, but one of those with old disks has its machine's record, or flags that
+// name the present members. None of them may then serve while they are cut off.
+func SeedWithEvidence(seed uint64, trace io.Writer, verbose bool) Result {
+	cfg := Config{Seed: seed, Replicas: []int{1, 1, 3}[seed%3], Spares: 9, Records: true}
+	return play(cfg, trace, verbose, func(c *Cluster) { (&forkStory{Cluster: c}).runWithEvidence() })
+}
+
 // A forkStory is the course of one such seed.
 type forkStory struct {
 	*Cluster
@@ -44,7 +52,7 @@ type past struct {
 	disks  []*vfs.Mem
 }
 
-func (s *forkStory) run() {
+func (s *forkStory) shrinkAndGrow() {
 	s.await("the founding", s.Whole)
 	s.live()
 	for fewest := pick(s.rand, 1, 1, 2, 3); len(s.Members()) > fewest; s.live() {
@@ -53,6 +61,50 @@ func (s *forkStory) run() {
 	for size := max(2*len(s.Members())+1, pick(s.rand, 3, 3, 5)); len(s.Members()) < size; s.live() {
 		s.grow()
 	}
+}
+
+func (s *forkStory) runWithEvidence() {
+	s.shrinkAndGrow()
+	s.Run(time.Second) // every record has then seen the last change
+	var records [][]byte
+	for _, m := range s.Machines {
+		records = append(records, m.record)
+		if m.Member() == nil {
+			m.PowerOff()
+		}
+	}
+	s.goBack()
+	s.written = s.write(s.intact[0], trueKey, 1)
+	if witness := pick(s.rand, s.old...); s.chance(0.5) {
+		s.Reached["a record is the evidence"]++
+		witness.record = records[witness.index]
+	} else {
+		s.Reached["flags are the evidence"]++
+		witness = s.old[0] // a founder, which knows who the removed members were
+		witness.named = slices.DeleteFunc(slices.Clone(s.ledger.roster().Members), func(m *wire.Member) bool { return m.Id == witness.id })
+	}
+	for _, m := range s.old {
+		m.Start()
+	}
+	for range 2 {
+		if s.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(s.old, func(m *Machine) bool { return m.Status().Serving }) }) {
+			s.fail("nobody goes on against the evidence", "an old disk serves%s", s.describe())
+		}
+		if len(s.old) < 3 { // One disk of three that is marked as old is a minority, and the record goes with the reboot.
+			powerCycle(s.old)
+		}
+	}
+	s.cut(false, s.Machines...)
+	for _, m := range s.old { // the transport's greeting
+		s.transmit(s.intact[0], m, wire.Control, &wire.Message{Roster: s.ledger.roster()}, s.now)
+	}
+	s.Run(4 * time.Second)
+	s.check()
+	s.mend()
+}
+
+func (s *forkStory) run() {
+	s.shrinkAndGrow()
 	s.goBack()
 	s.written = s.write(s.intact[0], trueKey, pick(s.rand, 1, 60))
 	s.fork()

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 var rareForks = []string{
@@ -11,6 +13,32 @@ var rareForks = []string{
 }
 
 func TestSeedsWithForks(t *testing.T) { testSeeds(t, SeedWithForks, seedsToRun(20), rareForks) }
+
+func TestSeedsWithEvidenceOfALaterCluster(t *testing.T) {
+	testSeeds(t, SeedWithEvidence, max(seedsToRun(10)/4, 1), []string{
+		"one disk went back", "two disks went back", "three disks went back", "a record is the evidence", "flags are the evidence", "old disk caught up",
+	})
+}
+
+func TestAnOldDiskRemembersThatItWasCalled(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2})}
+	s.write(s.Machines[0], trueKey, 2)
+	old := cloneDisks(s.Cluster)[0]
+	s.grow()
+	s.grow()
+	founder := s.Machines[0]
+	s.intact, s.written = s.Machines[1:], s.write(founder, trueKey, 1)
+	s.cut(true, founder)
+	founder.Replace(old)
+	founder.Start()
+	founder.process.replica.Receive(s.intact[0].id, &wire.Message{Roster: s.ledger.roster()}, founder.process.clock())
+	s.Run(100 * ms)
+	powerCycle(s.Machines[:1])
+	s.Run(2 * time.Second)
+	requireWaiting(t, founder, "found to be old")
+	s.cut(false, founder)
+	s.requireTrueHistory(s.Members())
+}
 
 func TestAForkThatHasStoppedStaysStoppedWhenItIsCutOffAgain(t *testing.T) {
 	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2})}

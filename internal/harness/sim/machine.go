@@ -53,10 +53,11 @@ type Machine struct {
 
 	program, newestRun uint32 // the one installed, and the newest that has ever been started
 
-	wanted  bool         // the operator has asked for it to be added
-	invited *wire.Roster // that added it, unless it is a founder
-	process *process     // nil while it is down
-	starts  int          // a planned start is off if this has moved
+	wanted  bool           // the operator has asked for it to be added
+	invited *wire.Roster   // that added it, unless it is a founder
+	named   []*wire.Member // by its flags, if the operator has brought them up to date
+	process *process       // nil while it is down
+	starts  int            // a planned start is off if this has moved
 
 	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
@@ -124,7 +125,7 @@ func (m *Machine) start(trustDisk bool) {
 	c.ledger.started(p, recovered, trustDisk)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
-		Record: m.record, KeepRecord: m.keepRecord,
+		Record: m.record, KeepRecord: m.keepRecord, Named: m.named,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,

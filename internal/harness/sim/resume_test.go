@@ -223,7 +223,7 @@ func TestARestartAmongHealthyPeersCatchesUpBeforeItVotes(t *testing.T) {
 	}
 }
 
-func TestAnEmptiedSoleFounderWhoseRecordShowsPeersListensForThem(t *testing.T) {
+func TestAnEmptiedSoleFounderWhoseRecordShowsPeersWaitsForThem(t *testing.T) {
 	for _, peersCall := range []bool{true, false} {
 		c := founded(t, Config{Replicas: 1, Spares: 2, Records: true})
 		m := c.Machines[0]
@@ -235,11 +235,14 @@ func TestAnEmptiedSoleFounderWhoseRecordShowsPeersListensForThem(t *testing.T) {
 		isolate(c, true, m)
 		m.CopyBack(vfs.NewMem())
 		m.Start()
-		if c.RunUntil(9*time.Second, serve(m)) {
+		if c.RunUntil(time.Minute, serve(m)) {
 			t.Fatal("it founded a second cluster")
 		}
-		if isolate(c, !peersCall, m); !peersCall {
-			c.stopChecking() // the operator meant to start afresh
+		if isolate(c, !peersCall, m); !peersCall { // the operator meant to start afresh
+			requireWaiting(t, m, "steadyhand init")
+			if err := m.AcceptRisk(); err != nil {
+				t.Fatal(err)
+			}
 		}
 		within(t, c, 3*time.Second, "the start", serve(m))
 		if peersCall {
