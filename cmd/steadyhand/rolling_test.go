@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -28,15 +27,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
-
-var previousProgram = flag.String("previous-program", "", "roll from this program, in place of a build with the tag previous")
-
-func previousBinary(t *testing.T) string {
-	if *previousProgram != "" {
-		return *previousProgram
-	}
-	return localtest.PreviousBinary(t)
-}
 
 // startCheckedLoad sends the lab's usual mix until finish. That requires that no command failed,
 // and that every answer was right.
@@ -106,7 +96,7 @@ func backedUp(t *testing.T, flags ...string) (*store.Store, string) {
 }
 
 func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
-	older, newer := previousBinary(t), localtest.Binary(t)
+	older, newer := localtest.ReleasedBinary(t), localtest.Binary(t)
 	c := localtest.StartWith(t, local.Config{Binary: older, Replicas: 3})
 	var relays [2]*local.Relay
 	for i := range relays {
@@ -142,7 +132,7 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 			st, path := backedUp(t, "--endpoints", endpoint)
 			_, held := st.Holder(int64(lease.ID))
 			said, err := exec.CommandContext(patient(t), older, "snapshot", "verify", path).CombinedOutput()
-			if held != finalized || (err != nil) != finalized || strings.Contains(string(said), "has format 12") != finalized {
+			if !held || (err != nil) != finalized || strings.Contains(string(said), "has format 12") != finalized {
 				t.Fatalf("finalized: %t, holder: %t, and the older program says: %v\n%s", finalized, held, err, said)
 			}
 		}
@@ -191,7 +181,7 @@ func mustNotStart(t *testing.T, c *local.Cluster, i int, want string, flags ...s
 
 func TestAnOlderProgramStaysOutOfAFinalizedCluster(t *testing.T) {
 	const why = "the cluster is at version 3, and this program runs none beyond 2"
-	older, newer := previousBinary(t), localtest.Binary(t)
+	older, newer := localtest.PreviousBinary(t), localtest.Binary(t)
 	c := localtest.StartWith(t, local.Config{Binary: older, Replicas: 3})
 	check := plant(t, c)
 	c.Kill(0)

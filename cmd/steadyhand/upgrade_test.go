@@ -192,6 +192,7 @@ func TestWhatAnOlderProgramStoredOpensWhole(t *testing.T) {
 	}
 	for _, archive := range []string{
 		"9e4ca84-of-1", "9e4ca84-of-3", "db2dd87-of-1", "db2dd87-of-3", "e153f93-of-1", "e153f93-of-3", "e153f93-skip-checkpointed",
+		"cae2f07e-of-1", "cae2f07e-of-3",
 	} {
 		t.Run(archive, func(t *testing.T) {
 			dir := unpack(t, archive)

@@ -1,6 +1,6 @@
 // Package invariant asserts what the core's code takes for granted.
 //
-// Assertions are on in every test binary, which includes the simulator, and off in a server. Callers
+// Assertions are on in every test binary, which includes the simulator, and in the replicas that tests start. Callers
 // guard them with Enabled, so that a server pays for one predictable branch and evaluates nothing:
 //
 //	if invariant.Enabled {

@@ -4,6 +4,7 @@ package localtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,24 +40,57 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
+// LastRelease is the commit from which an upgrade must roll, and to which it must roll back.
+const LastRelease = "cae2f07e"
+
 var (
-	current  = sync.OnceValues(func() (string, error) { return build("") })
-	previous = sync.OnceValues(func() (string, error) { return build("previous") })
+	current  = sync.OnceValues(func() (string, error) { return buildOwn("assertions") })
+	previous = sync.OnceValues(func() (string, error) { return buildOwn("assertions,previous") })
+	released = sync.OnceValues(buildRelease)
 )
 
-func build(tag string) (string, error) {
-	binary := filepath.Join(buildDir, tag, "steadyhand")
-	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", racing()), "-tags", tag, "-o", binary, "./cmd/steadyhand")
-	// Build in the main module, even for another module's tests, to get its own dependencies.
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/quarrystone/steadyhand").Output()
+// mainModule is where to build, even for another module's tests, to get the program's own dependencies.
+func mainModule() (dir string, err error) {
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/quarrystone/steadyhand").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the main module: %w", err)
 	}
-	cmd.Dir = strings.TrimSpace(string(root))
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building steadyhand: %w\n%s", err, out)
+	return strings.TrimSpace(string(out)), nil
+}
+
+func buildOwn(tags string) (string, error) {
+	root, err := mainModule()
+	if err != nil {
+		return "", err
 	}
-	return binary, nil
+	binary := filepath.Join(buildDir, tags, "steadyhand")
+	return binary, run(root, "go", "build", fmt.Sprintf("-race=%t", racing()), "-tags", tags, "-o", binary, "./cmd/steadyhand")
+}
+
+func buildRelease() (string, error) {
+	root, err := mainModule()
+	if err != nil {
+		return "", err
+	}
+	source := filepath.Join(buildDir, LastRelease)
+	if err := run(root, "git", "archive", "--prefix", LastRelease+"/", "-o", source+".tar", LastRelease); err != nil {
+		return "", fmt.Errorf("%w: %w", errNoHistory, err)
+	}
+	if err := run(buildDir, "tar", "-xf", source+".tar"); err != nil {
+		return "", err
+	}
+	return filepath.Join(source, "steadyhand"), run(source, "go", "build", "-trimpath", "./cmd/steadyhand")
+}
+
+var errNoHistory = errors.New("the last release is built from the repository's history")
+
+func run(dir, program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, out)
+	}
+	return nil
 }
 
 func racing() bool {
@@ -76,13 +110,21 @@ func PreviousBinary(t testing.TB) string {
 	return built(t, previous)
 }
 
+// ReleasedBinary returns the path of the program of LastRelease. It skips the test in a copy of the source without that commit.
+func ReleasedBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, released)
+}
+
 func built(t testing.TB, build func() (string, error)) string {
 	t.Helper()
 	if buildDir == "" {
 		t.Fatal("this package's TestMain must call localtest.Main")
 	}
 	binary, err := build()
-	if err != nil {
+	if errors.Is(err, errNoHistory) {
+		t.Skip(err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	return binary
@@ -120,8 +162,6 @@ func StartWith(t testing.TB, cfg local.Config) *local.Cluster {
 		cfg.Binary = Binary(t)
 	}
 	cfg.Env = append(cfg.Env, "GORACE=halt_on_error=1")
-	// Unless a test names a folder, its replicas keep no record, so that each restart is like a reboot.
-	cfg.Flags = append([]string{"--runtime-dir="}, cfg.Flags...)
 	c, err := local.Start(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,5 @@
+//go:build assertions
+
+package invariant
+
+func init() { Enabled = true }
