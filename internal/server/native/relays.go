@@ -15,7 +15,7 @@ import (
 const (
 	// relaySilentAfter is four of a relay's reports.
 	relaySilentAfter = 2 * time.Second
-	// lostRelayKept is how long a relay stays listed if its connection ended in silence, as a frozen one's may.
+	// lostRelayKept is how long a silent relay stays listed. The connection of one whose machine has died may never end.
 	lostRelayKept = 5 * time.Minute
 	// sheddingPause is how long no relay sheds after one has left, which may have been the other endpoint of those it keeps out.
 	sheddingPause = 2 * time.Second
@@ -92,7 +92,7 @@ func (l *relayList) closed(connection uint64, now time.Time) {
 	}
 }
 
-// review forgets the relays that were lost long ago. It reports whether there are several, of which half at least are well,
+// review forgets the relays that fell silent long ago. It reports whether there are several, of which half at least are well,
 // and none has just left.
 func (l *relayList) review(now time.Time) (toSpare bool) {
 	l.mu.Lock()
@@ -100,7 +100,7 @@ func (l *relayList) review(now time.Time) (toSpare bool) {
 	all, well := 0, 0
 	for connection, r := range l.relays {
 		switch {
-		case r.lost && now.Sub(r.heardAt) >= lostRelayKept:
+		case now.Sub(r.heardAt) >= lostRelayKept:
 			delete(l.relays, connection)
 		case r.lost || r.report.Stopping:
 		case r.verdict(now) == "":

@@ -33,8 +33,12 @@ func TestRelaysAreJudgedAndForgotten(t *testing.T) {
 	l.closed(2, now)
 	l.heard(4, &api.RelayReport{Id: 4, Name: "a"}, now)
 	expect("a=;b=silent;", false)
-	now = now.Add(lostRelayKept)
+	now = now.Add(lostRelayKept - time.Nanosecond)
 	expect("a=silent;", false)
+	now = now.Add(time.Nanosecond)
+	expect("", false)
+	l.heard(4, &api.RelayReport{Id: 4, Name: "a"}, now)
+	expect("a=;", false)
 }
 
 func TestANameCannotDrawOnATerminal(t *testing.T) {
