@@ -9,7 +9,7 @@ import (
 )
 
 func TestAFounderThatWentOnFromAnOldDiskStopsAndOverwritesNobody(t *testing.T) {
-	c, old := localtest.Start(t, 1), t.TempDir()
+	c, old := localtest.Start(t, 1, rebooting), t.TempDir()
 	putValue(t, c, 0, "early")
 	c.Kill(0)
 	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))

@@ -73,6 +73,9 @@ func steadyhand(t *testing.T, args ...string) (stdout, stderr string, code int) 
 	return out.String(), errOut.String(), cmd.ProcessState.ExitCode()
 }
 
+// rebooting keeps no record, so that each restart is like a reboot.
+const rebooting = "--runtime-dir="
+
 // mustRefuse requires a failure that says want. A panic would have exit code 2.
 func mustRefuse(t *testing.T, want string, args ...string) {
 	t.Helper()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestANativeWatchEndsAtAnAcceptedRisk(t *testing.T) {
-	c := localtest.Start(t, 3)
+	c := localtest.Start(t, 3, rebooting)
 	cli, err := client.New(clientv3.Config{Endpoints: c.Endpoints()})
 	must(t, err)
 	defer cli.Close()
