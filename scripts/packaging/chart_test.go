@@ -49,6 +49,18 @@ func TestTheChartRefusesBadValues(t *testing.T) {
 	}
 }
 
+func TestOnlyAControllerThatWaitsForEveryPodRollsAnUpdate(t *testing.T) {
+	for kubernetes, strategy := range map[string]string{"1.32.0": "OnDelete", "v1.36.4-eks-1": "OnDelete", "v1.37.0-gke.1": "RollingUpdate"} {
+		out, err := exec.Command("helm", "template", chart, "--set", "image=steadyhand:check,relays.count=2", "--kube-version", kubernetes).Output()
+		must(t, err)
+		for _, want := range []string{"updateStrategy: {type: " + strategy, "minReadySeconds: 60"} {
+			if n := strings.Count(string(out), want); n != 2 {
+				t.Errorf("for Kubernetes %s, %d sets have %q", kubernetes, n, want)
+			}
+		}
+	}
+}
+
 // install lints and renders the chart with two relays, and adds its pods to the network.
 func install(t *testing.T, n *network, values string, given folders) (replicas, relays []*container) {
 	flags := []string{"--namespace", "team", "--set", "image=steadyhand:check,relays.count=2," + values}

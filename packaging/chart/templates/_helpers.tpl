@@ -78,3 +78,19 @@ securityContext:
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
 {{- end }}
+
+{{/* Before Kubernetes 1.37, a rolling update of parallel pods replaces a ready one while another is down. This takes the chart's context. */}}
+{{- define "steadyhand.rolls" -}}
+{{ if semverCompare ">=1.37.0-0" .Capabilities.KubeVersion.Version }}true{{ end }}
+{{- end }}
+
+{{- define "steadyhand.updates" -}}
+{{- if include "steadyhand.rolls" . -}}
+# Without a partition, an unready pod may be made again from the old template, and deleted for that, endlessly.
+updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
+{{- else -}}
+updateStrategy: {type: OnDelete}
+{{- end }}
+# Name servers keep a pod's old address for 30 s, and a client may then spend 20 s on calling it.
+minReadySeconds: 60
+{{- end }}

@@ -10,9 +10,7 @@ spec:
   replicas: {{ .Values.relays.count }}
   serviceName: {{ include "steadyhand.set" $relay }}
   podManagementPolicy: Parallel
-  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
-  # Clients need a few seconds to come back to one relay before the next stops.
-  minReadySeconds: 15
+  {{- include "steadyhand.updates" . | nindent 2 }}
   selector:
     matchLabels: {{- include "steadyhand.labels" $relay | nindent 6 }}
   template:

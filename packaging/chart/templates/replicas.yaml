@@ -24,10 +24,7 @@ spec:
   serviceName: {{ $set }}
   # At the founding, and after most pods were lost, none is ready until all have started.
   podManagementPolicy: Parallel
-  # Without a partition, an unready pod may be made again from the old template, and deleted for that, endlessly.
-  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
-  # A replica may count as slow for a few seconds after it is ready.
-  minReadySeconds: 15
+  {{- include "steadyhand.updates" . | nindent 2 }}
   selector:
     matchLabels: {{- include "steadyhand.labels" $replica | nindent 6 }}
   template:
