@@ -570,3 +570,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B904](bugs/b904-bump-ahead-of-clock.md): fencing tokens went back after a restore with a bump.
 - [B905](bugs/b905-rounded-revision.md): a JSON watch from a rounded revision skipped events.
 - [B1000](bugs/b1000-widened-permissions-stay.md): permissions that an old import had widened outlived every upgrade.
+- [B928 and B929](bugs/b928-update-past-unready-pod.md): the chart's update could stop two pods, or leave clients with no address.
+- [B930](bugs/b930-unit-holds-up-boot.md): a replica that could not catch up held up its machine's boot.
+- [B952](bugs/b952-dead-relay-stays.md): a relay whose machine had died made `status` fail for good.
