@@ -37,14 +37,20 @@ func parseJWT(credential []byte) (t Token, ok bool) {
 		return Token{}, false
 	}
 	t.Name, _ = claims["username"].(string)
-	expiry, err := claims.GetExpirationTime()
-	if t.Name == "" || err != nil {
+	if t.Expires, ok = JWTTime(claims, "exp", math.MaxUint32); t.Name == "" || !ok {
 		return Token{}, false
-	}
-	t.Expires = math.MaxUint32
-	if expiry != nil {
-		t.Expires = min(max(expiry.Unix(), 0), t.Expires)
 	}
 	slot.Store(&parsedJWT{text, t})
 	return t, true
+}
+
+// JWTTime reads a claim in Unix seconds, within the range of a Token's, and reports false if it is no number.
+// Package jwt would take zero for absent, and let a huge number overflow.
+func JWTTime(claims map[string]any, name string, ifAbsent int64) (_ int64, ok bool) {
+	claim, present := claims[name]
+	if !present {
+		return ifAbsent, true
+	}
+	seconds, ok := claim.(float64)
+	return int64(min(max(seconds, 0), math.MaxUint32)), ok
 }

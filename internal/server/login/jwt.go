@@ -103,8 +103,7 @@ func (j *jwts) resolve(text []byte, token api.Token, users *auth.State) ([]byte,
 
 // claimOf reports false if a claim is missing or malformed, or the token is not valid yet.
 func claimOf(claims jwt.MapClaims, token api.Token, now time.Time) (_ service.Claim, ok bool) {
-	notBefore, err := claims.GetNotBefore()
-	if err != nil || notBefore != nil && now.Before(notBefore.Time) {
+	if notBefore, isTime := api.JWTTime(claims, "nbf", 0); !isTime || now.Unix() < notBefore {
 		return service.Claim{}, false
 	}
 	sealed, _ := claims[sealedClaim].(string)

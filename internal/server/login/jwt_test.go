@@ -147,21 +147,25 @@ func TestJWTsSignedElsewhere(t *testing.T) {
 		token string
 		want  error
 	}{
-		"good":             {good, nil},
-		"no expiry":        {with("exp", nil), nil},
-		"a later revision": {with("revision", 1e6), nil},
-		"an old revision":  {with("revision", 4), invalid},
-		"no revision":      {with("revision", nil), invalid},
-		"no name":          {with("username", nil), invalid},
-		"an unknown name":  {with("username", "other"), rpctypes.ErrGRPCPermissionDenied},
-		"expired":          {with("exp", now-1), invalid},
-		"a zero expiry":    {with("exp", 0), nil}, // which etcd takes for none too
-		"not valid yet":    {with("nbf", now+600), invalid},
-		"another key":      {signedElsewhere(jwt.SigningMethodHS256, []byte("other"), nil), invalid},
-		"another method":   {signedElsewhere(jwt.SigningMethodHS384, secret, nil), invalid},
-		"unsigned":         {signedElsewhere(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil), invalid},
-		"a bare claim":     {string(service.Claim{Name: []byte("app"), Revision: 5}.Encode()), invalid},
-		"a simple token":   {rootAndApp.Token(rootAndApp.User("root"), now+600).String(), invalid},
+		"good":              {good, nil},
+		"no expiry":         {with("exp", nil), nil},
+		"a later revision":  {with("revision", 1e6), nil},
+		"an old revision":   {with("revision", 4), invalid},
+		"no revision":       {with("revision", nil), invalid},
+		"no name":           {with("username", nil), invalid},
+		"an unknown name":   {with("username", "other"), rpctypes.ErrGRPCPermissionDenied},
+		"expired":           {with("exp", now-1), invalid},
+		"a zero expiry":     {with("exp", 0), invalid},
+		"expired eons ago":  {with("exp", -1e300), invalid},
+		"expires in eons":   {with("exp", 1e300), nil},
+		"a text for expiry": {with("exp", "0"), invalid},
+		"valid in eons":     {with("nbf", 1e300), invalid},
+		"not valid yet":     {with("nbf", now+600), invalid},
+		"another key":       {signedElsewhere(jwt.SigningMethodHS256, []byte("other"), nil), invalid},
+		"another method":    {signedElsewhere(jwt.SigningMethodHS384, secret, nil), invalid},
+		"unsigned":          {signedElsewhere(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil), invalid},
+		"a bare claim":      {string(service.Claim{Name: []byte("app"), Revision: 5}.Encode()), invalid},
+		"a simple token":    {rootAndApp.Token(rootAndApp.User("root"), now+600).String(), invalid},
 	} {
 		if err := judge(d, rootAndApp, c.token); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
