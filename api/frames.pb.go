@@ -39,11 +39,12 @@ const (
 	Kind_KIND_FORGO    Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place; or with the ID of a login, which may then be refused unchecked
 	Kind_KIND_ACTIVITY Kind = 8 // Request whose command has root's credential, and an ActivityRequest as its body; the answer's body is an Activity
 	// From the replica. Clients skip kinds that they do not know.
-	Kind_KIND_ANSWER     Kind = 16 // Answer
-	Kind_KIND_NOTICE     Kind = 17 // Notice
-	Kind_KIND_WATCH_DATA Kind = 18 // WatchData
-	Kind_KIND_GOODBYE    Kind = 19 // Failure: why the replica is about to close the connection
-	Kind_KIND_RECEIPT    Kind = 95 // Receipt
+	Kind_KIND_ANSWER      Kind = 16 // Answer
+	Kind_KIND_NOTICE      Kind = 17 // Notice
+	Kind_KIND_WATCH_DATA  Kind = 18 // WatchData
+	Kind_KIND_GOODBYE     Kind = 19 // Failure: why the replica is about to close the connection
+	Kind_KIND_RECEIPT     Kind = 95 // Receipt
+	Kind_KIND_REVOCATIONS Kind = 96 // Revocations
 )
 
 // Enum value maps for Kind.
@@ -63,6 +64,7 @@ var (
 		18: "KIND_WATCH_DATA",
 		19: "KIND_GOODBYE",
 		95: "KIND_RECEIPT",
+		96: "KIND_REVOCATIONS",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -79,6 +81,7 @@ var (
 		"KIND_WATCH_DATA":    18,
 		"KIND_GOODBYE":       19,
 		"KIND_RECEIPT":       95,
+		"KIND_REVOCATIONS":   96,
 	}
 )
 
@@ -199,6 +202,8 @@ type Request struct {
 	Renewer uint64 `protobuf:"fixed64,310,opt,name=renewer,proto3" json:"renewer,omitempty"`
 	// Also in that ping. It is ignored from a stranger.
 	Relay *RelayReport `protobuf:"bytes,411,opt,name=relay,proto3" json:"relay,omitempty"`
+	// A ping with this gets Revocations in place of the notice, unless this connection has been sent the present ones.
+	WantRevocations bool `protobuf:"varint,412,opt,name=want_revocations,json=wantRevocations,proto3" json:"want_revocations,omitempty"`
 	// How many calls the client has begun, and not sent, since its last request. A swamped replica tells a crowd from its bystanders by what they want.
 	HeldBack uint32 `protobuf:"varint,311,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// See Receipt. These concern the command's credential.
@@ -326,6 +331,13 @@ func (x *Request) GetRelay() *RelayReport {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *Request) GetWantRevocations() bool {
+	if x != nil {
+		return x.WantRevocations
+	}
+	return false
 }
 
 func (x *Request) GetHeldBack() uint32 {
@@ -583,6 +595,8 @@ type Notice struct {
 	TokenSeconds uint32 `protobuf:"varint,410,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
 	// Several relays report to this replica, and half at least are well. One that is starved may then shed its clients.
 	RelaysToSpare bool `protobuf:"varint,411,opt,name=relays_to_spare,json=relaysToSpare,proto3" json:"relays_to_spare,omitempty"`
+	// A digest of the Revocations, or zero if there are none.
+	Revocations uint64 `protobuf:"fixed64,412,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
 	// types of the alarms that are raised, as etcd numbers them.
 	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
@@ -717,6 +731,13 @@ func (x *Notice) GetRelaysToSpare() bool {
 		return x.RelaysToSpare
 	}
 	return false
+}
+
+func (x *Notice) GetRevocations() uint64 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
 }
 
 func (x *Notice) GetStalled() bool {
@@ -1222,6 +1243,51 @@ func (x *Receipt) GetReceipt() []byte {
 	return nil
 }
 
+// Revocations are the lists of revoked certificates that bind a replica's clients. A relay holds its own clients to them.
+type Revocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lists         []byte                 `protobuf:"bytes,2,opt,name=lists,proto3" json:"lists,omitempty"` // in PEM
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_api_frames_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_api_frames_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_api_frames_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Revocations) GetLists() []byte {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
 type WatchData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1233,7 +1299,7 @@ type WatchData struct {
 
 func (x *WatchData) Reset() {
 	*x = WatchData{}
-	mi := &file_api_frames_proto_msgTypes[8]
+	mi := &file_api_frames_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1311,7 @@ func (x *WatchData) String() string {
 func (*WatchData) ProtoMessage() {}
 
 func (x *WatchData) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[8]
+	mi := &file_api_frames_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1324,7 @@ func (x *WatchData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchData.ProtoReflect.Descriptor instead.
 func (*WatchData) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{8}
+	return file_api_frames_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchData) GetStream() uint64 {
@@ -1286,7 +1352,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xc8\x04\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xf4\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1302,7 +1368,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"relayedFor\x12#\n" +
 	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
 	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x122\n" +
-	"\x05relay\x18\x9b\x03 \x01(\v2\x1b.steadyhand.api.RelayReportR\x05relay\x12\x1c\n" +
+	"\x05relay\x18\x9b\x03 \x01(\v2\x1b.steadyhand.api.RelayReportR\x05relay\x12*\n" +
+	"\x10want_revocations\x18\x9c\x03 \x01(\bR\x0fwantRevocations\x12\x1c\n" +
 	"\theld_back\x18\xb7\x02 \x01(\rR\bheldBack\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
@@ -1324,7 +1391,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe5\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x88\x04\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1341,7 +1408,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
 	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12$\n" +
 	"\rtoken_seconds\x18\x9a\x03 \x01(\rR\ftokenSeconds\x12'\n" +
-	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12\x19\n" +
+	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12!\n" +
+	"\vrevocations\x18\x9c\x03 \x01(\x06R\vrevocations\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
 	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
@@ -1394,11 +1462,13 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06shared\x18\xca\x02 \x01(\bR\x06shared\x12&\n" +
 	"\x0eown_credential\x18\xcb\x02 \x01(\bR\rownCredential\"#\n" +
 	"\aReceipt\x12\x18\n" +
-	"\areceipt\x18\x02 \x01(\fR\areceipt\"j\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\"#\n" +
+	"\vRevocations\x12\x14\n" +
+	"\x05lists\x18\x02 \x01(\fR\x05lists\"j\n" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\x8a\x02\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xa0\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +
@@ -1414,7 +1484,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +
 	"\fKIND_GOODBYE\x10\x13\x12\x10\n" +
-	"\fKIND_RECEIPT\x10_*q\n" +
+	"\fKIND_RECEIPT\x10_\x12\x14\n" +
+	"\x10KIND_REVOCATIONS\x10`*q\n" +
 	"\aOutcome\x12\x11\n" +
 	"\rOUTCOME_FINAL\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01\x12\x13\n" +
@@ -1435,7 +1506,7 @@ func file_api_frames_proto_rawDescGZIP() []byte {
 }
 
 var file_api_frames_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_frames_proto_goTypes = []any{
 	(Kind)(0),            // 0: steadyhand.api.Kind
 	(Outcome)(0),         // 1: steadyhand.api.Outcome
@@ -1447,20 +1518,21 @@ var file_api_frames_proto_goTypes = []any{
 	(*Status)(nil),       // 7: steadyhand.api.Status
 	(*WatchControl)(nil), // 8: steadyhand.api.WatchControl
 	(*Receipt)(nil),      // 9: steadyhand.api.Receipt
-	(*WatchData)(nil),    // 10: steadyhand.api.WatchData
-	(*Command)(nil),      // 11: steadyhand.api.Command
-	(*RelayReport)(nil),  // 12: steadyhand.api.RelayReport
-	(*Observation)(nil),  // 13: steadyhand.api.Observation
+	(*Revocations)(nil),  // 10: steadyhand.api.Revocations
+	(*WatchData)(nil),    // 11: steadyhand.api.WatchData
+	(*Command)(nil),      // 12: steadyhand.api.Command
+	(*RelayReport)(nil),  // 13: steadyhand.api.RelayReport
+	(*Observation)(nil),  // 14: steadyhand.api.Observation
 }
 var file_api_frames_proto_depIdxs = []int32{
-	11, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
-	12, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
+	12, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
+	13, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
 	4,  // 2: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
 	1,  // 3: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
 	6,  // 4: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	13, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	14, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
 	6,  // 6: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
-	12, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
+	13, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
 	4,  // 8: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
@@ -1482,7 +1554,7 @@ func file_api_frames_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_frames_proto_rawDesc), len(file_api_frames_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -573,3 +573,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B928 and B929](bugs/b928-update-past-unready-pod.md): the chart's update could stop two pods, or leave clients with no address.
 - [B930](bugs/b930-unit-holds-up-boot.md): a replica that could not catch up held up its machine's boot.
 - [B952](bugs/b952-dead-relay-stays.md): a relay whose machine had died made `status` fail for good.
+- [B916](bugs/b916-revoked-through-relay.md): a revoked certificate wrote through a relay.
+- [B917](bugs/b917-jwt-expiry-zero.md): a JWT with an expiry of 0 never expired.
+- [B1060](bugs/b1060-anonymous-lists.md): a list that named no key replaced that of a CA with the same name.

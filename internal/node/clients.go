@@ -21,6 +21,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.LimitFrames(n.cfg.Budget.FrameBytes)
 	nativeServer.LimitAllStreams(n.cfg.Budget.WatchStreams)
 	nativeServer.TrustRelays(n.cfg.RelayNetworks)
+	nativeServer.ShareRevocations(n.keys.clients.Lists)
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	nativeServer.LimitRequests(n.cfg.Budget.Requests.Bytes)
 	etcdServer.LimitRequests(n.cfg.Budget.Requests.Bytes)

@@ -24,11 +24,12 @@ import (
 func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	upstream.Log = cfg.Log
 	upstream.Idle = cfg.Idle
-	r, err := relay.New(upstream)
+	keys, err := cfg.loadKeys(&cluster{roster: new(wire.Roster)})
 	if err != nil {
 		return err
 	}
-	keys, err := cfg.loadKeys(&cluster{roster: new(wire.Roster)})
+	upstream.ClientTLS = keys.clients
+	r, err := relay.New(upstream)
 	if err != nil {
 		return err
 	}
@@ -50,6 +51,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	}
 	nativeServer, etcdServer := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log)
 	nativeServer.RestWith(cfg.Idle)
+	nativeServer.ShareRevocations(keys.clients.Lists)
 	nativeServer.LimitRequests(upstream.RequestBytes)
 	etcdServer.LimitRequests(upstream.RequestBytes)
 	gateway.AddProbes(etcdServer.Probes(), r)

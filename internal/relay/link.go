@@ -87,6 +87,8 @@ type link struct {
 	bookings map[uint64]booking       // by the ID of a call
 	out      []byte                   // frames of this pass of the loop
 	queued   int64                    // all the bytes that have ever been
+
+	heldNotices []*api.Notice // also the loop's; see checkRevocations
 }
 
 func (l *link) enqueue(kind api.Kind, m api.Message) {
@@ -197,6 +199,9 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		}
 		l.arriving.Store(arriving)
 		kind, message, err := frames.Next()
+		if err == nil && kind == api.Kind_KIND_REVOCATIONS {
+			err = r.adoptRevocations(l, message)
+		}
 		if err != nil {
 			return err
 		}
@@ -299,10 +304,12 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 	case api.Kind_KIND_NOTICE:
 		n := new(api.Notice)
 		if err = n.UnmarshalVTUnsafe(message); err == nil && l.main == nil {
-			err = r.noticed(l, n)
+			err = r.checkRevocations(l, n)
 		} else if err == nil {
 			err = r.sideNoticed(l, n)
 		}
+	case api.Kind_KIND_REVOCATIONS:
+		err = r.releaseNotices(l)
 	case api.Kind_KIND_RECEIPT:
 		var given api.Receipt
 		if err = given.UnmarshalVTUnsafe(message); err == nil {

@@ -57,6 +57,8 @@ type Config struct {
 	Endpoints []string     // their client URLs; given a majority, the relay follows the members
 	TLS       *secure.Keys // for https, and for endpoints without a scheme
 	Log       *slog.Logger
+	// ClientTLS, unless nil, is what the relay's own clients are checked by. It is given the voters' revocation lists.
+	ClientTLS *secure.Keys
 	// RequestBytes is the largest request. Zero leaves the default.
 	RequestBytes int
 	// Greet, unless nil, prepares each new connection in place of TLS. The endpoints are then not client URLs, so the

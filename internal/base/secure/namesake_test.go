@@ -3,6 +3,7 @@ package secure
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -86,5 +87,27 @@ func TestAListThatLeavesTheFileStillRevokesWhatAnEarlierKeyIssued(t *testing.T) 
 		if got := old.admittedBy(k); got != step.admitted {
 			t.Errorf("step %d: let in: %t", i, got)
 		}
+	}
+}
+
+func TestAListThatNamesNoKeyDoesNotReplaceANamesakes(t *testing.T) {
+	anonymous := func(file []byte) revocations {
+		r, err := parseRevocations(file)
+		must(t, err)
+		r["CN=authority"][0].AuthorityKeyId = nil // as in a list of version 1
+		return r
+	}
+	one, other := newNamesake(t, 2), newNamesake(t, 3)
+	lists := anonymous(one.revoking)
+	for range 3 {
+		next := anonymous(other.revoking)
+		next.inherit(lists, nil)
+		lists = next
+	}
+	if lists.check(tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{one.issued}}}) == nil {
+		t.Error("a revoked certificate is let in again")
+	}
+	if n := len(lists["CN=authority"]); n != 2 {
+		t.Errorf("%d lists are kept for two authorities", n)
 	}
 }

@@ -43,7 +43,7 @@ func (o *openConns) list() []weak.Pointer[tlsconn.Conn] {
 
 // track lists a new connection. It checks it once more, since the files may have changed during the handshake.
 func (k *Keys) track(conn *tlsconn.Conn) error {
-	if k.settings.TrustedCAFile == "" {
+	if !k.ChecksCertificates() {
 		return nil
 	}
 	k.open.add(conn)

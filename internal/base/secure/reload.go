@@ -55,6 +55,10 @@ type loaded struct {
 	own            part[ownCertificates]
 	trusted        part[authorities]
 	revoked        part[revocations]
+	adopted        map[string]adoptedLists // by their source
+	binding        revocations             // those, and its own
+	lists          []byte                  // the same, in PEM
+	digest         uint64
 	server, client *tls.Config
 }
 
@@ -77,7 +81,7 @@ func (l *loaded) stillTrusts(state tls.ConnectionState) error {
 	if !slices.ContainsFunc(slices.Concat(state.VerifiedChains...), l.trusted.value.has) {
 		return fmt.Errorf("the authority of the certificate %q is no longer trusted", state.PeerCertificates[0].Subject.CommonName)
 	}
-	return l.revoked.value.check(state)
+	return l.binding.check(state)
 }
 
 // Watch reloads the files until ctx ends, and ends the connections that they no longer allow.
@@ -110,6 +114,8 @@ func (k *Keys) Watch(ctx context.Context) {
 
 // reload may both change some parts, and fail for others.
 func (k *Keys) reload() (changed bool, err error) {
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	s, next := &k.settings, *k.current.Load()
 	newOwn, ownErr := next.own.refresh(s.parseOwn, s.CertFile, s.KeyFile, s.ClientCertFile, s.ClientKeyFile)
 	newTrusted, trustedErr := next.trusted.refresh(s.parseAuthorities, s.TrustedCAFile)
@@ -138,10 +144,11 @@ func (k *Keys) publish(l *loaded) {
 	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
 	server.NextProtos = []string{"http/1.1", "h2"}
 	server.VerifyConnection = func(state tls.ConnectionState) error {
-		return cmp.Or(l.revoked.value.check(state), k.settings.checkAllowed(state))
+		return cmp.Or(l.binding.check(state), k.settings.checkAllowed(state))
 	}
 	client.VerifyConnection = server.VerifyConnection // A connection carries messages both ways, whoever made it.
 	l.server, l.client = server, client
+	l.joinLists()
 	k.current.Store(l)
 }
 

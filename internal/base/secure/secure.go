@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,7 @@ type Keys struct {
 	log          *slog.Logger
 	base         *tls.Config
 	current      atomic.Pointer[loaded]
+	changing     sync.Mutex // orders the changes of current
 	turns        *turns
 	open         *openConns
 	complainedAt atomic.Int64
@@ -118,84 +120,6 @@ func decodePEM(data []byte) (blocks [][]byte, rest []byte, err error) {
 		return nil, nil, errBrokenPEM
 	}
 	return blocks, rest, nil
-}
-
-// revocations holds the lists under each issuer's name. Authorities can share one, as when a CA gets a new key.
-type revocations map[string][]revocationList
-
-type revocationList struct {
-	*x509.RevocationList
-	serials map[string]bool
-}
-
-func (l revocationList) signedBy(ca *x509.Certificate) bool {
-	return ca.CheckSignature(l.SignatureAlgorithm, l.RawTBSRevocationList, l.Signature) == nil
-}
-
-// sameSigner tells namesakes apart by their signatures or, if neither is among cas, by the keys that they name.
-func (l revocationList) sameSigner(other revocationList, cas []*x509.Certificate) bool {
-	for _, ca := range cas {
-		if ca.Subject.String() != l.Issuer.String() {
-			continue
-		}
-		if one, two := l.signedBy(ca), other.signedBy(ca); one || two {
-			return one && two
-		}
-	}
-	return bytes.Equal(l.AuthorityKeyId, other.AuthorityKeyId)
-}
-
-// inherit keeps the lists of authorities that have none in a new file, since one that is cut between two lists looks whole.
-func (r revocations) inherit(old revocations, cas []*x509.Certificate) {
-	for issuer, lists := range old {
-		inFile := r[issuer]
-		for _, list := range lists {
-			if !slices.ContainsFunc(inFile, func(next revocationList) bool { return list.sameSigner(next, cas) }) {
-				r[issuer] = append(r[issuer], list)
-			}
-		}
-	}
-}
-
-// parseRevocations reads one list in DER, or any number in PEM.
-func parseRevocations(data []byte) (revocations, error) {
-	lists, rest, err := decodePEM(data)
-	switch {
-	case err != nil:
-		return nil, err
-	case lists == nil:
-		lists = [][]byte{data}
-	case len(bytes.TrimSpace(rest)) > 0: // It may be the description that comes before another list.
-		return nil, errors.New("there is text after the last list, so the file may be cut short")
-	}
-	revoked := revocations{}
-	for _, der := range lists {
-		list, err := x509.ParseRevocationList(der)
-		if err != nil {
-			return nil, err
-		}
-		issuer, serials := list.Issuer.String(), map[string]bool{}
-		for _, entry := range list.RevokedCertificateEntries {
-			serials[entry.SerialNumber.String()] = true
-		}
-		revoked[issuer] = append(revoked[issuer], revocationList{RevocationList: list, serials: serials})
-	}
-	return revoked, nil
-}
-
-func (r revocations) check(state tls.ConnectionState) error {
-	if len(r) == 0 {
-		return nil
-	}
-	for _, cert := range slices.Concat(state.VerifiedChains...) {
-		// A list binds by name, since a CA may sign with one key the list for what it issued with another.
-		for _, list := range r[cert.Issuer.String()] {
-			if list.serials[cert.SerialNumber.String()] {
-				return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
-			}
-		}
-	}
-	return nil
 }
 
 // ClientConfig returns the present settings for dialling. The caller must not modify them.

@@ -58,6 +58,8 @@ type conn struct {
 	inspected bool        // it has had its free request for the status
 	owner     share.Party // see identify; changed only under the mutex
 
+	sentRevocations uint64 // also the reader's: their digest
+
 	// Also the reader's; see keepReceipt.
 	keptToken   []byte
 	keptAt      time.Time
@@ -519,6 +521,10 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		c.inspected = true
 	} else if err := c.pace(party, len(message), w); err != nil {
 		return err
+	}
+	if kind == api.Kind_KIND_PING && request.WantRevocations {
+		c.sendRevocations()
+		return nil
 	}
 	if kind == api.Kind_KIND_PING {
 		c.renewer.pinged(c.server.backend, request.Renewer, c.server.clock())

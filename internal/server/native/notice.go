@@ -154,6 +154,7 @@ func (c *conn) acknowledge() {
 func (s *Server) noticeFrame(status *service.Status, withMembers bool) []byte {
 	n := noticeOf(status, withMembers)
 	n.RelaysToSpare = s.relaysToSpare
+	_, n.Revocations = s.revocations()
 	return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
 }
 

@@ -72,6 +72,7 @@ type Server struct {
 	clock  func() time.Duration // the gate's
 
 	relays                         []net.IPNet
+	revocations                    func() (lists []byte, digest uint64)
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
 	spareRoom                      *share.Limit // see conn.spare
@@ -105,6 +106,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.offerRoom = share.NewLimit(offeredBytes)
 	s.LimitRequests(service.DefaultRequestBytes)
 	s.LimitUnsent(defaultUnsentBytes)
+	s.ShareRevocations(func() ([]byte, uint64) { return nil, 0 })
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i := range s.turns {
 		s.turns[i] = map[*conn]struct{}{}

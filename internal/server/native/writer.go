@@ -255,6 +255,8 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 		m = &e.data
 	case api.Kind_KIND_RECEIPT:
 		m = new(api.Receipt)
+	case api.Kind_KIND_REVOCATIONS:
+		m = new(api.Revocations)
 	}
 	return api.AppendFrameAround(e.scratch[:0], o.kind, m, len(o.body)+len(o.tail))
 }
