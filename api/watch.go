@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,6 +17,28 @@ var resumedMark = protowire.AppendVarint(protowire.AppendTag(nil, 95, protowire.
 // MarkResumed says that a request carries on a watch that was moved. Such a watch would not have noticed a client's
 // Compact had it stayed, so it ends as compacted only if an event that it needs is gone.
 func MarkResumed(r *pb.WatchCreateRequest) { r.ProtoReflect().SetUnknown(bytes.Clone(resumedMark)) }
+
+// floorField is another such field.
+const floorField = 96
+
+// SetFloor says that "now", for a watch from now, is no earlier than a revision which its client may have been shown. A replica that
+// has yet to reach that revision sends no event up to it. Its answer to the creation still has its own revision.
+func SetFloor(r *pb.WatchCreateRequest, revision int64) {
+	r.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, floorField, protowire.VarintType), uint64(revision)))
+}
+
+// FloorOf returns what SetFloor has given a watch from now, or zero.
+func FloorOf(r *pb.WatchCreateRequest) int64 {
+	unknown := r.ProtoReflect().GetUnknown()
+	number, kind, n := protowire.ConsumeTag(unknown)
+	if n < 0 || number != floorField || kind != protowire.VarintType || r.StartRevision != 0 {
+		return 0
+	}
+	if revision, _ := protowire.ConsumeVarint(unknown[n:]); revision < math.MaxInt64 {
+		return int64(revision)
+	}
+	return 0
+}
 
 // IsResumed reports whether MarkResumed has marked a request.
 func IsResumed(r *pb.WatchCreateRequest) bool {

@@ -263,6 +263,9 @@ func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
 		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
 		return true
 	}
+	if floor := api.FloorOf(r.GetCreateRequest()); floor > revision && !w.isGuard() {
+		w.start, w.next, w.resumed = floor+1, floor+1, true
+	}
 	h.join(st)
 	for taken := w.id == 0; taken; st.nextID++ {
 		w.id = st.nextID

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -93,47 +92,28 @@ func (c *localCall) answer(a service.Answer) {
 	c.owner.floor.raise(revision)
 	if wentBack := a.Err == nil && revision < c.floor; wentBack {
 		if body := linearizable(&c.command); body != nil {
-			c.readAgain(body, a)
+			c.readAgain(body)
 			return
 		}
 	}
 	c.call.Done(a)
 }
 
-// readAgain submits another body in place of a read's own. Without a quorum the stale answer is the best that there is.
-func (c *localCall) readAgain(body []byte, stale service.Answer) {
+// readAgain submits another body in place of a read's own. If no quorum can be asked, it refuses at once, so that the client can go elsewhere.
+func (c *localCall) readAgain(body []byte) {
 	c.owner.await(func(to *runningRelay) {
 		again := c.clone()
 		again.Command.Body = body
 		status, _ := c.owner.cfg.Replica.Status()
-		switch diverted := c.owner.diverted.Load(); {
+		switch peers := c.owner.relay; {
 		case to != nil || !status.CutOff:
 			c.owner.Submit(again)
-		case diverted != nil && c.mayRunTwice():
-			tryBriefly(diverted, again, stale)
+		case peers != nil && peers.canServe():
+			c.owner.newLocalCall(again).forward(peers)
 		default:
-			c.call.Done(stale)
+			c.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 		}
 	})
-}
-
-// longestTry is how long a cut-off replica holds a stale answer while it asks its peers, whom it may no longer reach, for a better one.
-const longestTry = 250 * time.Millisecond
-
-// tryBriefly gives a read the stale answer, well within its timeout, unless the source has answered it by then.
-func tryBriefly(at Source, read *service.Call, stale service.Answer) {
-	var first sync.Once
-	done := read.Done
-	answer := func(a service.Answer) { first.Do(func() { done(a) }) }
-	timer := time.AfterFunc(min(cmp.Or(read.Timeout/2, longestTry), longestTry), func() { answer(stale) })
-	read.Done = func(a service.Answer) {
-		timer.Stop()
-		if a.Err != nil {
-			a = stale
-		}
-		answer(a)
-	}
-	at.Submit(read)
 }
 
 // forwardOr is for a call that has not run.

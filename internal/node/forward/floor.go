@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 // A floor is the highest revision that the Switch's clients have been shown, by any source.
@@ -32,30 +31,25 @@ func (s *Switch) FreshStatus(ctx context.Context) *service.Status {
 	return &status
 }
 
-// afterPeersAnswers makes a watch from now begin after all that the peers have answered, if the replica has yet to apply that.
-func (s *Switch) afterPeersAnswers(r *pb.WatchRequest) *pb.WatchRequest {
-	create := r.GetCreateRequest()
-	if create == nil || create.StartRevision != 0 {
+// withFloor makes a watch from now begin after all that the Switch's clients have been shown, at whichever source creates it.
+func (s *Switch) withFloor(r *pb.WatchRequest) *pb.WatchRequest {
+	if create := r.GetCreateRequest(); create == nil || create.StartRevision != 0 {
 		return r
 	}
-	shown := s.peersFloor.get()
-	if status, _ := s.cfg.Replica.Status(); status.Revision >= shown {
-		return r
-	}
-	from := watching.Cursor{Next: s.floor.get() + 1, Resumed: true}
-	return from.Request(proto.CloneOf(create))
+	r = proto.CloneOf(r)
+	api.SetFloor(r.GetCreateRequest(), s.floor.get())
+	return r
 }
 
 // creationHead has the answer to such a creation say when "now" was, since that is where its client would resume.
-func (ws *watches) creationHead(id int64, head []byte) []byte {
+func (ws *watches) creationHead(id, revision int64, head []byte) []byte {
 	if ws.recreating > 0 {
 		return head
 	}
-	create := ws.unanswered[0].GetCreateRequest()
-	if !api.IsResumed(create) {
-		return head
+	if floor := api.FloorOf(ws.unanswered[0].GetCreateRequest()); floor > revision {
+		return encode(&pb.WatchResponse{WatchId: id, Created: true}, floor)
 	}
-	return encode(&pb.WatchResponse{WatchId: id, Created: true}, create.StartRevision-1)
+	return head
 }
 
 // linearizable returns the body of a serializable read as that of a linearizable one. For any other command it returns nil.

@@ -58,7 +58,8 @@ func TestASerializableReadNeverGoesBack(t *testing.T) {
 		r.setBehind(false)
 		expect("back at the replica", r.replica, 6, 7)
 		r.replica.status.CutOff = true
-		expect("at a replica that is cut off, and has nothing better", r.replica, 6, 6)
+		expect("at a replica that is cut off, and must refuse", r.replica, 6, 0)
+		expect("at one that is cut off, and has caught up", r.replica, 7, 7)
 	}
 }
 
@@ -110,8 +111,8 @@ func TestASerializableReadSeesADivertedWriteThoughTheReplicaIsCutOff(t *testing.
 		want  int64
 	}{
 		"answer":   {0, at(7), 7},
-		"refuse":   {0, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused}, 6},
-		"are late": {longestTry + 1, at(7), 6},
+		"refuse":   {0, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused}, 0},
+		"are late": {time.Second, at(7), 7},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
@@ -135,6 +136,27 @@ func TestASerializableReadSeesADivertedWriteThoughTheReplicaIsCutOff(t *testing.
 				t.Errorf("when the peers %s, the read is not answered once at revision %d", name, c.want)
 			}
 		})
+	}
+}
+
+func TestAWatchFromNowBeginsAfterAnAnsweredWriteAtWhicheverSourceCreatesIt(t *testing.T) {
+	for _, c := range []struct{ behindWhenAsked, behindWhenCreated bool }{{true, true}, {false, true}, {true, false}} {
+		r := newRig(t)
+		r.setBehind(c.behindWhenAsked)
+		sources := map[bool]*side{false: r.replica, true: r.peers}
+		written := r.put("k")
+		r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, sources[c.behindWhenAsked], 0, written)
+		next := r.put("k")
+		creator := sources[c.behindWhenCreated]
+		lacked := creator.tasks
+		creator.tasks = nil
+		r.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}})
+		r.setBehind(c.behindWhenCreated)
+		creator.tasks = append(creator.tasks, lacked...)
+		creator.step(allTasks)
+		if got := r.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != next {
+			t.Errorf("%+v: after a write at revision %d, got %v", c, written, got)
+		}
 	}
 }
 

@@ -99,10 +99,7 @@ func (st *stream) Request(r *pb.WatchRequest) {
 		st.watches.leapToPlaces()
 		st.end(api.ErrNotServing)
 	}
-	if st.set == &st.owner.local {
-		r = st.owner.afterPeersAnswers(r)
-	}
-	st.request(r)
+	st.request(st.owner.withFloor(r))
 }
 
 // leavesBehind reports whether a stream that is leaving should wait no longer for its source's notice. It needs st.mu.
@@ -222,7 +219,7 @@ func (l *leg) Send(head, events []byte) (room bool) {
 	}
 	id, response := feeds.ParseHead(head, events)
 	if response.Created && !response.Canceled {
-		head = st.watches.creationHead(id, head)
+		head = st.watches.creationHead(id, response.Revision, head)
 	}
 	switch st.watches.take(id, response) {
 	case hide:

@@ -6,7 +6,7 @@
 //   - A write goes to one side only, unless that has refused it, which says that it went no further, or both copies have one identity.
 //   - Each call is answered once. Only reads and renewals are taken back from a replica that has not answered.
 //   - A watch stream has one source at a time, and each goes on from where the last had got to, in the same history.
-//   - A serializable read is no older than any answer or event given before it began, unless the replica is cut off.
+//   - A serializable read, and the start of a watch from now, are no older than any answer or event given before they began.
 //   - A credential is passed on as it came, and the replica that answers judges it.
 package forward
 
@@ -20,7 +20,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 )
 
 const (
@@ -76,7 +75,6 @@ type Switch struct {
 	undecided *queue.Queue[waiter]
 
 	floor            floor
-	peersFloor       floor // of the relay's answers alone
 	calls            localCalls
 	lender           *lender
 	local, forwarded streamSet
@@ -94,20 +92,7 @@ type waiter func(*runningRelay)
 
 type runningRelay struct {
 	Relay
-	stop  context.CancelFunc
-	owner *Switch
-}
-
-// Submit notes how far along the peers have shown themselves to be.
-func (r *runningRelay) Submit(call *service.Call) {
-	done := call.Done
-	call.Done = func(a service.Answer) {
-		revision := feeds.RevisionOf(a.Body)
-		r.owner.floor.raise(revision)
-		r.owner.peersFloor.raise(revision)
-		done(a)
-	}
-	r.Relay.Submit(call)
+	stop context.CancelFunc
 }
 
 // New returns a Switch, which must be Run.
@@ -233,7 +218,7 @@ func (s *Switch) tendRelay(ctx context.Context, behind bool) {
 			return // There is no peer, so it is soon stranded.
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s.relay = &runningRelay{relay, stop, s}
+		s.relay = &runningRelay{relay, stop}
 		s.relays.Go(func() { relay.Run(ctx) })
 	}
 }

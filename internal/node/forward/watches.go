@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/relay/feeds"
@@ -175,7 +176,7 @@ func (ws *watches) takeCreation(id int64, r watching.Response) verdict {
 	create := ws.takeUnanswered().GetCreateRequest()
 	delete(ws.claimed, create.WatchId)
 	if !r.Canceled {
-		w := &watch{create: feeds.Trim(create, id), cursor: watching.Cursor{Next: create.StartRevision}, place: place}
+		w := &watch{create: feeds.Trim(create, id), cursor: watching.Cursor{Next: create.StartRevision, Floor: api.FloorOf(create)}, place: place}
 		w.cursor.Take(r)
 		w.answersBefore = ws.answers
 		if ws.byID == nil {

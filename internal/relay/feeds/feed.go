@@ -282,7 +282,12 @@ func (f *feed) create(t *topic) {
 		f.guard(w)
 	}
 	f.creating = append(f.creating, creation{topic: t})
-	f.send(t.credential, f.cursorOf(t).Request(t.spec.request(t.id)))
+	request := f.cursorOf(t).Request(t.spec.request(t.id))
+	if t.cursor.Next == 0 {
+		t.cursor.Floor = max(t.floor, f.set.shown)
+		api.SetFloor(request.GetCreateRequest(), t.cursor.Floor)
+	}
+	f.send(t.credential, request)
 }
 
 // guard has the replica check w's permission from now on, unless its topic's is the same.

@@ -58,6 +58,34 @@ func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
 	}
 }
 
+func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
+	b := newBench(t, 0)
+	b.settle()
+	written := int64(len(b.keys))
+	b.Shown(written)
+	c := b.watchFrom(0)
+	b.settle()
+	b.put("k")
+	b.put("k")
+	b.settle()
+	if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
+		t.Errorf("after a write at revision %d, got %v", written, got)
+	}
+}
+
+func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack(t *testing.T) {
+	b := newBench(t, 0)
+	b.Shown(1000)
+	b.reconnect(0)
+	b.reconnect(1)
+	c := b.watchFrom(0)
+	b.settle()
+	b.put("k")
+	if b.settle(); len(c.responses) != 2 {
+		t.Errorf("got %v", c.responses)
+	}
+}
+
 func TestAPartingNoticeNamesNoFutureRevision(t *testing.T) {
 	b := newBench(t, 0)
 	b.put("other")

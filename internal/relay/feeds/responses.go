@@ -135,6 +135,7 @@ func (f *feed) confirm(t *topic) {
 // takeFirstCreation takes the answer that w's client is waiting for.
 func (f *feed) takeFirstCreation(w *watch, r *response) {
 	s, t := w.stream, w.topic
+	early := t.cursor.BelowFloor(r.Response)
 	if t.cursor.Take(r.Response) == watching.Refused {
 		s.release(t.spec.bytes(), 0)
 		s.deliver(r.head, nil)
@@ -153,7 +154,11 @@ func (f *feed) takeFirstCreation(w *watch, r *response) {
 	s.live++
 	f.addTopic(t)
 	f.confirm(t)
-	s.deliver(r.headFor(w.id), nil)
+	if early {
+		s.deliver(r.header.creation(w.id, t.cursor.Floor), nil)
+	} else {
+		s.deliver(r.headFor(w.id), nil)
+	}
 }
 
 // takeProgress passes on the answer to a probe.

@@ -85,6 +85,7 @@ type Set struct {
 	linked map[uint64]*feed // by the number of its stream at the replica
 	visits queue.Schedule[*feed]
 
+	shown      int64 // see Shown
 	lastStream uint64
 	// The IDs that the relay gives to topics and guards follow alias. That is random, and no client is shown any of them.
 	alias, lastID int64
@@ -134,6 +135,7 @@ func (set *Set) indexOf(l Link) int {
 func (set *Set) Connected(l Link) {
 	if set.indexOf(l) < 0 {
 		set.links = append(set.links, &link{Link: l})
+		set.shown = 0 // The cluster may have been put back to copies of its folders, and a watch would then miss its events.
 	}
 }
 
@@ -209,5 +211,8 @@ func (set *Set) EndAll() {
 	for set.visits.Len() > 0 {
 		set.visits.First().eachStream(func(s *stream) { s.end(api.ErrNotServing) })
 	}
-	set.parted.places = nil
+	set.parted.places, set.shown = nil, 0
 }
+
+// Shown says that a client has had an answer at a revision. Later watches from now begin after it, whichever replica has them.
+func (set *Set) Shown(revision int64) { set.shown = max(set.shown, revision) }

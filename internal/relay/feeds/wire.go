@@ -184,6 +184,11 @@ func (h header) cancellation(id int64) []byte {
 	return h.encode(&pb.WatchResponse{WatchId: id, Canceled: true})
 }
 
+func (h header) creation(id, revision int64) []byte {
+	h.revision = revision
+	return h.encode(&pb.WatchResponse{WatchId: id, Created: true})
+}
+
 func (h header) notice(id, revision int64) []byte {
 	h.revision = revision
 	return h.encode(&pb.WatchResponse{WatchId: id})
