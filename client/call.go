@@ -214,6 +214,8 @@ func (r *router) reasonToStop(c *call) error {
 		return c.ctx.Err()
 	case r.closed:
 		return errClosed
+	case r.pool.onlyHTTP():
+		return ErrNotNative
 	case c.history.Differs(r.pool.history) && !r.pool.bornAt.IsZero(): // without a leader, the client may yet move
 		return ErrHistoryChanged
 	case c.requireLeader && r.pool.noLeader && (r.pool.streamsEnd || c.class != renewal && c.command.Op != api.Op_OP_AUTHENTICATE):

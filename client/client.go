@@ -18,10 +18,11 @@
 //   - A client follows its endpoints to a restored cluster, and never mixes the two histories:
 //     watches, and writes in doubt, end with [ErrHistoryChanged].
 //
-// Three things differ. etcd's client buffers an unread watch without limit. Here a watch runs
+// Four things differ. etcd's client buffers an unread watch without limit. Here a watch runs
 // about a megabyte ahead of its reader and then waits; if the cluster trims what it needs
 // meanwhile, it ends with rpctypes.ErrCompacted. In an overload a call may end with
-// rpctypes.ErrTooManyRequests before its deadline. And gRPC's options reach only some calls: see [New].
+// rpctypes.ErrTooManyRequests before its deadline. gRPC's options reach only some calls: see [New].
+// And a load balancer must pass plain TCP: see [ErrNotNative].
 package client
 
 import (

@@ -64,6 +64,7 @@ type fakeReplica struct {
 	dials    int
 	down     bool
 	thawed   chan struct{} // open while frozen
+	delay    time.Duration // of each read and write
 	conns    []net.Conn
 	streams  []*fakeStream
 }
@@ -180,9 +181,11 @@ type freezable struct {
 
 func (f freezable) wait() {
 	var thawed chan struct{}
-	if f.r.cluster.locked(func() { thawed = f.r.thawed }); thawed != nil {
+	var delay time.Duration
+	if f.r.cluster.locked(func() { thawed, delay = f.r.thawed, f.r.delay }); thawed != nil {
 		<-thawed
 	}
+	time.Sleep(delay)
 }
 
 func (f freezable) Read(p []byte) (int, error)  { defer f.wait(); return f.Conn.Read(p) }

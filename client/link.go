@@ -80,7 +80,9 @@ func (l *link) run(ctx context.Context) {
 			l.socket = l.secure.Socket()
 		}
 		l.eager = newEagerWriter(l.socket)
+		prompt := time.AfterFunc(promptAfter, l.promptHTTP)
 		err = l.readFrames()
+		prompt.Stop()
 		l.lookIfOwed()
 	}
 	l.router.broken(l, err)
@@ -90,7 +92,9 @@ func (l *link) run(ctx context.Context) {
 func (l *link) Read(p []byte) (int, error) {
 	l.lookIfOwed()
 	n, err := l.input.Read(p)
-	l.received.Add(int64(n))
+	if l.received.Add(int64(n)) == int64(n) && isHTTP(p[:n]) {
+		return 0, ErrNotNative
+	}
 	l.heard.Store(int64(time.Since(l.router.clock.epoch)))
 	return n, err
 }
@@ -109,7 +113,10 @@ func (l *link) readFrames() error {
 	var answer api.Answer
 	var data api.WatchData
 	for {
-		size, _ := frames.NextSize() // NextInto reports any error.
+		size, err := frames.NextSize()
+		if err != nil {
+			return err
+		}
 		spare := frameBuffers.get()
 		if size > largeBytes {
 			l.router.arrives(l, frames.NextAnswerID(), size)

@@ -25,6 +25,7 @@ type endpoint struct {
 	address  address
 	history  api.History // that it was last heard serving
 	stranger bool        // that history is of an unrelated cluster, and had a leader
+	failure  error       // of its latest connection, until another has brought a notice
 	route    *route
 	link     *link
 }
@@ -183,6 +184,8 @@ func (p *pool) fail(l *link, now time.Time, err error) {
 }
 
 func (p *pool) logFailure(e *endpoint, err error) {
+	e.failure = err
+	p.changed = p.changed || p.onlyHTTP()
 	if e.route.Failures() == 1 {
 		p.cli.GetLogger().Warn("connection failed", zap.String("endpoint", e.name), zap.Error(err))
 	}
@@ -274,7 +277,7 @@ func (p *pool) noticed(l *link, n *api.Notice, now time.Time) {
 		}
 		p.identify(n.Members)
 	}
-	l.notice, l.probedAt = n, time.Time{}
+	l.notice, l.probedAt, l.endpoint.failure = n, time.Time{}, nil
 	p.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, p.clock.read(now))

@@ -37,13 +37,14 @@ type watch struct {
 	out            chan clientv3.WatchResponse
 	started        chan struct{} // closed once created or ended
 	wake           chan struct{}
-	progressWanted atomic.Bool
+	progressWanted atomic.Int64
 
 	// Owned by the goroutine.
 	cursor           cursor
 	unread           []unreadResponse
 	unreadBytes      int
-	pendingBytes     int // of the fragments that the cursor holds
+	pendingBytes     int  // of the fragments that the cursor holds
+	delivered        bool // an event, of which the policy has yet to hear
 	credit           watching.Credit
 	probeAt          time.Time
 	reopenAt         time.Time
@@ -146,6 +147,7 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 				return cancelled(err)
 			}
 		}
+		w.delivered = len(resp.Events) > 0
 		out, show := w.cursor.take(resp)
 		if out.Canceled {
 			return out
@@ -220,11 +222,16 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 	r := w.r
 	r.mu.Lock()
 	defer r.unlock()
-	if w.progressWanted.Swap(false) {
+	for range w.progressWanted.Swap(0) {
 		w.cursor.requested()
 		if w.link != nil && !w.link.full() {
 			err = w.send(&api.WatchControl{}, watching.ProgressRequest)
 		}
+	}
+	if w.delivered && w.link != nil && !w.link.closed {
+		w.delivered = false
+		r.policy.Delivered(w.link.endpoint.route, r.clock.read(now))
+		r.schedulePlan(now)
 	}
 	if len(w.inbox) > 0 {
 		body, w.inbox[0] = w.inbox[0], nil
@@ -253,6 +260,8 @@ func (w *watch) tend(now time.Time) error {
 	switch {
 	case w.lostHistory(now):
 		return ErrHistoryChanged
+	case !w.cursor.Created && w.r.pool.onlyHTTP():
+		return ErrNotNative
 	case w.requireLeader && w.r.pool.streamsEnd:
 		return rpctypes.ErrNoLeader
 	case w.ended == nil:

@@ -77,6 +77,49 @@ func TestQuietWatchKeepsItsPlaceFreshUnseen(t *testing.T) {
 	})
 }
 
+func TestEachRequestForProgressGetsANotice(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		const asked = 100
+		cli := c.client()
+		watch := cli.Watch(t.Context(), "quiet")
+		for range asked {
+			cli.RequestProgress(t.Context())
+		}
+		time.Sleep(100 * time.Millisecond)
+		if got := len(pending(watch)); got != asked {
+			t.Errorf("%d notices for %d requests", got, asked)
+		}
+	})
+}
+
+func TestAClientThatOnlyWatchesLeavesReplicasThatAreLateOnlyToIt(t *testing.T) {
+	for slow := 1; slow <= 2; slow++ {
+		simulate(t, func(t *testing.T, c *fakeCluster) {
+			const delay, recovery = 100 * time.Millisecond, 5 * time.Second
+			cli := c.client()
+			watch := cli.Watch(t.Context(), "k")
+			var faultAt time.Time
+			for n := range 400 {
+				if n == 20 {
+					for _, r := range c.connected(cli)[:slow] {
+						c.locked(func() { r.delay = delay })
+					}
+					faultAt = time.Now()
+				}
+				began := time.Now()
+				c.serveAfter(0)(&service.Call{
+					Command: &api.Command{Op: api.Op_OP_PUT, Session: 1, Sequence: uint64(n), Body: encode(&pb.PutRequest{Key: []byte("k")})},
+					Done:    func(service.Answer) {},
+				})
+				if <-watch; time.Since(began) >= delay && began.Sub(faultAt) > recovery {
+					t.Fatalf("with %d slow, an event took %v, %v after the fault", slow, time.Since(began), began.Sub(faultAt))
+				}
+				time.Sleep(250 * time.Millisecond)
+			}
+		})
+	}
+}
+
 func TestUnreadWatchIsBoundedAndBlocksNothing(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()

@@ -68,7 +68,7 @@ func (ws *watcher) RequestProgress(ctx context.Context) error {
 	defer ws.mu.Unlock()
 	for w, theirs := range ws.watches {
 		if theirs == key {
-			w.progressWanted.Store(true)
+			w.progressWanted.Add(1)
 			signal(w.wake)
 		}
 	}

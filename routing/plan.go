@@ -126,7 +126,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 		if e.pingDue && e.phase == connected {
 			plan.Ping = append(plan.Ping, e)
 		}
-		if e.reading.probeDue {
+		if r.timeIfDue(e, now); e.reading.probeDue {
 			plan.Probe = append(plan.Probe, e)
 		}
 		e.pingDue, e.reading.probeDue = false, false
@@ -365,7 +365,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 		if e == r.connected[want-1] {
 			return
 		}
-		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= e.redialAt {
+		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= max(e.redialAt, e.shunnedTo) {
 			r.dial(plan, e, true, now)
 			return
 		}

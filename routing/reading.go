@@ -27,6 +27,9 @@ type reading struct {
 	probeDue, probing bool
 	probedAt          time.Duration
 	holdsBack         bool // some call
+
+	timeAt time.Duration // when to probe it for its round trip, or zero; see Delivered
+	timed  bool          // the probe that is out is for that
 }
 
 // Behind reports whether writes other than renewals should not be sent to e. A plan says when that may have changed.
@@ -40,13 +43,20 @@ func (r *Router[T]) Behind(e *Endpoint[T], now time.Duration) bool {
 	isDoubted := func(e *Endpoint[T]) bool { return now < e.reading.doubtedTo || r.probeIsLate(&e.reading, now) }
 	noneIsRead := now >= r.trustedTo+probeAfter
 	behind := isDoubted(e) || (noneIsRead && slices.ContainsFunc(r.connected, isDoubted))
-	if !g.probing && (behind || now >= g.busySince+probeAfter) {
+	if behind || now >= g.busySince+probeAfter {
+		r.probe(g, now)
+	}
+	g.holdsBack = g.holdsBack || behind
+	return behind
+}
+
+// probe has the next plan send one, unless one is out.
+func (r *Router[T]) probe(g *reading, now time.Duration) {
+	if !g.probing {
 		g.probeDue, g.probing = true, true
 		g.probedAt = now
 		r.due = 0
 	}
-	g.holdsBack = g.holdsBack || behind
-	return behind
 }
 
 func (r *Router[T]) probeIsLate(g *reading, now time.Duration) bool {
@@ -80,6 +90,7 @@ func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
 		r.trust(g, now+probeRest)
 	}
 	g.probing = false
+	r.timeEcho(e, now)
 	r.release(g) // Those that must still wait cause another probe.
 }
 

@@ -54,6 +54,7 @@ type Router[T any] struct {
 	evidence
 	pool
 	hedging
+	timing
 }
 
 // An Endpoint is one address of a replica, with at most one connection at a time.
@@ -79,6 +80,7 @@ type Endpoint[T any] struct {
 	penalty   time.Duration
 	lateAt    time.Duration // see chargeLate
 	race      race[T]
+	shunnedTo time.Duration // see shunFor
 
 	dialedAt, redialAt time.Duration
 	paid               bool // for the dial
@@ -126,6 +128,7 @@ type Notice struct {
 func New[T any](config Config, rng *rand.Rand) *Router[T] {
 	r := &Router[T]{config: config, rng: rng}
 	r.urgent, r.replaceAt, r.unansweredSince = true, Never, Never
+	r.comparedAt = Never
 	r.tokens = minBurst
 	r.tolerance = 1 + rng.Float64()/2
 	return r
