@@ -63,14 +63,15 @@ func TestEtcdctlAndCurlOverTLS(t *testing.T) {
 	must(err)
 	cert, err := ca.Issue("root", "127.0.0.1")
 	must(err)
-	var flags []string
+	flags := []string{"--log-level=debug"}
 	for _, side := range []string{"--", "--peer-"} {
 		flags = append(flags, side+"cert-file", cert.CertFile, side+"key-file", cert.KeyFile, side+"trusted-ca-file", ca.File, side+"client-cert-auth")
 	}
-	endpoints := localtest.StartWith(t, local.Config{Replicas: 3, TLS: ca.Trusting(cert), Flags: flags}).Endpoints()
+	c := localtest.StartWith(t, local.Config{Replicas: 3, TLS: ca.Trusting(cert), Flags: flags})
+	endpoints := c.Endpoints()
 	identity := []string{"--cacert", ca.File, "--cert", cert.CertFile, "--key", cert.KeyFile}
 
-	ctl := tool{t: t, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}.with(identity...)
+	ctl := tool{t: t, logs: c.Logs, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}.with(identity...)
 	ctl.says(`User root created`, "user", "add", "root", "--no-password")
 	ctl.says(`Authentication Enabled`, "auth", "enable")
 	ctl.says(`OK`, "put", "a", "1")

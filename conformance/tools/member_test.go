@@ -31,8 +31,8 @@ func TestEtcdctlReplacesAMember(t *testing.T) {
 	if target.IsControl() || err != nil {
 		t.Skip("this needs Steadyhand, and etcdctl: ", err)
 	}
-	c := localtest.Start(t, 3)
-	ctl := tool{t: t, command: []string{path, "--endpoints", c.Endpoints()[0], "--command-timeout", patience.String()}}
+	c := localtest.Start(t, 3, "--log-level=debug")
+	ctl := tool{t: t, logs: c.Logs, command: []string{path, "--endpoints", c.Endpoints()[0], "--command-timeout", patience.String()}}
 	ctl.says(`OK`, "put", "k", "v")
 	ctl.says(`removed`, "member", "remove", ctl.says(`(\w+), started, r1,`, "member", "list"))
 
@@ -40,7 +40,7 @@ func TestEtcdctlReplacesAMember(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctl = tool{t: t, command: []string{path, "--endpoints", c.Endpoints()[1], "--command-timeout", patience.String()}}
+	ctl = tool{t: t, logs: c.Logs, command: []string{path, "--endpoints", c.Endpoints()[1], "--command-timeout", patience.String()}}
 	told := ctl.says(`added as learner to cluster(.*)`, "member", "add", c.Name(next), "--peer-urls", c.PeerURL(next))
 	var flags []string
 	for _, setting := range regexp.MustCompile(`ETCD_(\w+)="(.*)"`).FindAllStringSubmatch(told, -1) {

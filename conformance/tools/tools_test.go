@@ -34,6 +34,7 @@ type tool struct {
 	endpoints []string
 	command   []string
 	input     string
+	logs      func() string // of the replicas, at the level debug; nil if the tool is never to be moved on
 }
 
 // newEtcdctl starts a cluster for one test, which runs beside the others.
@@ -43,8 +44,8 @@ func newEtcdctl(t *testing.T) tool {
 	if err != nil {
 		t.Fatal("building etcdctl: ", err)
 	}
-	endpoints := target.Steadyhand(t, target.Options{})
-	return tool{t: t, endpoints: endpoints, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}
+	endpoints, logs := target.SteadyhandWithLogs(t, target.Options{})
+	return tool{t: t, endpoints: endpoints, logs: logs, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}
 }
 
 // require skips the test if a command fails for want of a package, except in continuous integration.
@@ -91,10 +92,24 @@ func (c tool) fails(want string, args ...string) {
 // movedOn is the line that etcd's client logs when a replica that is slow for a moment has it try another.
 var movedOn = regexp.MustCompile(`(?m)^\{.*"retrying of unary invoker failed".*there is no connection available"\}\n?`)
 
+// withoutMoves leaves out those lines, but only if a replica has found itself unwell.
+func (c tool) withoutMoves(out []byte) []byte {
+	if !movedOn.Match(out) || c.logs == nil {
+		return out
+	}
+	for range 100 { // A replica writes its log in the background.
+		if strings.Contains(c.logs(), "changed how etcd's own clients are treated") {
+			return movedOn.ReplaceAll(out, nil)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return out
+}
+
 func (c tool) ends(well bool, want string, args []string) string {
 	c.t.Helper()
 	out, err := c.prepare(args).CombinedOutput()
-	out = movedOn.ReplaceAll(out, nil)
+	out = c.withoutMoves(out)
 	groups := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(out))
 	if (err == nil) != well || groups == nil {
 		c.t.Fatalf("%q: error %v, want success %t and %q in:\n%s", args, err, well, want, out)
@@ -104,7 +119,7 @@ func (c tool) ends(well bool, want string, args []string) string {
 
 // A running program is one whose output is read as it comes.
 type running struct {
-	t     *testing.T
+	tool
 	cmd   *exec.Cmd
 	input io.Writer
 	lines *bufio.Scanner
@@ -121,7 +136,7 @@ func (c tool) start(args ...string) *running {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { _ = cmd.Wait() })
-	return &running{c.t, cmd, in, bufio.NewScanner(out)}
+	return &running{c, cmd, in, bufio.NewScanner(out)}
 }
 
 // prints requires the next lines to match regular expressions, whole.
@@ -136,7 +151,7 @@ func (r *running) prints(lines ...string) {
 
 func (r *running) nextLine() bool {
 	for r.lines.Scan() {
-		if !movedOn.Match(r.lines.Bytes()) {
+		if line := r.lines.Bytes(); len(r.withoutMoves(line)) == len(line) {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/idle"
@@ -41,8 +42,12 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 			ledAt = now
 		}
 		next := stanceFor(status, n.starvation.woke(late, now), now.Sub(ledAt) < electionTime)
-		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
-			n.log.Info("changed how etcd's own clients are treated", "stance", next)
+		if server.Adopt(next); next != stance {
+			level := slog.LevelDebug // Deflecting comes and goes with every pause.
+			if max(next, stance) > etcdapi.Deflecting {
+				level = slog.LevelInfo
+			}
+			n.log.Log(ctx, level, "changed how etcd's own clients are treated", "stance", next)
 		}
 		if way.due(next, status) {
 			n.goodbyes.Store(new(server.Goodbyes()))

@@ -44,7 +44,7 @@ func TestEveryWatchEndsWithItsHistory(t *testing.T) {
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := localtest.Start(t, 3)
+			c := localtest.Start(t, 3, "--runtime-dir=") // Each restart stands for a reboot.
 			file := backUp(t, c)
 			relayURL, _ := startRelay(t, c)
 			watches := map[string]clientv3.WatchChan{}

@@ -63,7 +63,7 @@ func TestOnlyAControllerThatWaitsForEveryPodRollsAnUpdate(t *testing.T) {
 
 // install lints and renders the chart with two relays, and adds its pods to the network.
 func install(t *testing.T, n *network, values string, given folders) (replicas, relays []*container) {
-	flags := []string{"--namespace", "team", "--set", "image=steadyhand:check,relays.count=2," + values}
+	flags := []string{"--namespace", "team", "--kube-version", "1.37.2", "--set", "image=steadyhand:check,relays.count=2," + values}
 	run(t, "helm", append([]string{"lint", "--strict", chart}, flags...)...)
 	all := parse(t, run(t, "helm", append([]string{"template", "steadyhand", chart}, flags...)...))
 	replicas, relays = podsOf(t, all, "steadyhand-replica", given), podsOf(t, all, "steadyhand-relay", given)

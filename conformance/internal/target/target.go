@@ -43,17 +43,25 @@ type Options struct {
 // Steadyhand starts a new three-replica cluster and returns its endpoints.
 func Steadyhand(t *testing.T, opts Options) []string {
 	t.Helper()
+	endpoints, _ := SteadyhandWithLogs(t, opts)
+	return endpoints
+}
+
+// SteadyhandWithLogs is Steadyhand, with a way to read what the replicas have logged so far.
+func SteadyhandWithLogs(t *testing.T, opts Options) (endpoints []string, logs func() string) {
+	t.Helper()
 	if *control {
-		return Etcd(t, opts)
+		return Etcd(t, opts), func() string { return "" }
 	}
-	var flags []string
+	flags := []string{"--log-level=debug"}
 	if opts.CheapPasswords {
 		flags = append(flags, "--bcrypt-cost", "4")
 	}
 	if opts.ProgressInterval != 0 {
 		flags = append(flags, "--watch-progress-notify-interval", opts.ProgressInterval.String())
 	}
-	return localtest.Start(t, 3, flags...).Endpoints()
+	c := localtest.Start(t, 3, flags...)
+	return c.Endpoints(), c.Logs
 }
 
 // Etcd starts a new single etcd server in this process and returns its endpoint.

@@ -174,6 +174,15 @@ func (c *Cluster) LogPath(i int) string { return c.replicas[i].logPath }
 // Log returns the contents of LogPath, or a note of why it cannot.
 func (c *Cluster) Log(i int) string { return c.replicas[i].log() }
 
+// Logs returns those of all the replicas.
+func (c *Cluster) Logs() string {
+	var all strings.Builder
+	for _, r := range c.replicas {
+		all.WriteString(r.log())
+	}
+	return all.String()
+}
+
 // PID returns the id of replica i's latest process.
 func (c *Cluster) PID(i int) int { return c.replicas[i].process.Load().cmd.Process.Pid }
 

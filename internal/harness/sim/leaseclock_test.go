@@ -185,6 +185,28 @@ func TestALeaseLastsItsTTLFromARenewalDuringALongTick(t *testing.T) {
 	within(t, c, 2*time.Second, "the expiry", func() bool { return leases(c) == 0 })
 }
 
+func TestALeaseLastsItsTTLFromARenewalAnywhereInRepeatedStalls(t *testing.T) {
+	answered := 0
+	for offset := time.Duration(0); offset < 8*time.Second; offset += 1500 * ms {
+		c := founded(t, Config{})
+		grant(t, c, 40)
+		repeat(c, 8*time.Second, func() { hangLogs(c, 7900*ms) })
+		c.Run(32*time.Second + offset)
+		sent := c.Now()
+		renewal := renew(c, c.Leader(), 1)
+		within(t, c, time.Minute, "the expiry", func() bool { return leases(c) == 0 })
+		if renewal.Err != nil {
+			continue
+		}
+		if answered++; c.Now()-sent < 40*time.Second {
+			t.Errorf("renewed %v into a stall, the lease lasted %v", offset, c.Now()-sent)
+		}
+	}
+	if answered == 0 {
+		t.Error("no renewal was answered")
+	}
+}
+
 func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStallThatCounts(t *testing.T) {
 	c := founded(t, Config{})
 	grant(t, c, 20)

@@ -82,15 +82,14 @@ func (c caller) attempt(o *checker.Op, request func(context.Context) error) (err
 	ctx, identified := c.ctx, false
 	o.Sent = c.now()
 	for n := 0; n <= c.resends; n++ {
-		timeout := c.timeout
-		hasty := n == 0 && c.haste > 0
+		hasty, once := n == 0 && c.haste > 0, request
 		if hasty {
-			timeout = c.haste
+			once = hangingUpAfter(c.haste, request)
 		} else if n > 0 {
 			c.retries.Add(1)
 		}
-		err = within(ctx, timeout, request)
-		outOfTime := errors.Is(err, context.DeadlineExceeded) || hasty && errors.Is(err, rpctypes.ErrTooManyRequests)
+		err = within(ctx, c.timeout, once)
+		outOfTime := errors.Is(err, context.DeadlineExceeded) || hasty && errors.Is(err, context.Canceled)
 		if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 			ctx, identified = client.WithIdentity(c.ctx, unknown.Identity), true
 		} else if !outOfTime {
@@ -106,6 +105,16 @@ func (c caller) attempt(o *checker.Op, request func(context.Context) error) (err
 		o.Outcome = checker.Unknown
 	}
 	return err
+}
+
+// hangingUpAfter cancels a request. A deadline so near would have the client end it as "too many requests", like a real refusal.
+func hangingUpAfter(wait time.Duration, request func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer time.AfterFunc(wait, cancel).Stop()
+		return request(ctx)
+	}
 }
 
 func within(ctx context.Context, timeout time.Duration, request func(context.Context) error) error {

@@ -10,17 +10,20 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 )
 
-// B772. The client ends a call that is held back with this error, just before its deadline.
-func TestOnlyAHastyAttemptIsMadeAgainAfterARefusal(t *testing.T) {
-	for haste, want := range map[time.Duration]int{0: 1, time.Millisecond: 2} {
-		c := caller{Generator: new(Generator), ctx: t.Context(), timeout: time.Second, resends: 2, haste: haste}
+func TestAHastyAttemptIsMadeAgainAfterItsOwnHangUpAndNeverAfterARefusal(t *testing.T) {
+	for refused, want := range map[bool]int{true: 1, false: 2} {
+		c := caller{Generator: new(Generator), ctx: t.Context(), timeout: time.Minute, resends: 2, haste: time.Millisecond}
 		attempts := 0
-		err := c.attempt(new(checker.Op), func(context.Context) error {
-			attempts++
-			return rpctypes.ErrTooManyRequests
+		err := c.attempt(new(checker.Op), func(ctx context.Context) error {
+			if attempts++; refused {
+				return rpctypes.ErrTooManyRequests
+			} else if attempts == 1 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
 		})
-		if err == nil || attempts != want {
-			t.Errorf("with a haste of %v it made %d attempts, not %d, and returned %v", haste, attempts, want, err)
+		if (err != nil) != refused || attempts != want {
+			t.Errorf("refused: %t; it made %d attempts, not %d, and returned %v", refused, attempts, want, err)
 		}
 	}
 }
