@@ -6,6 +6,7 @@
 //   - One file is written at a time, and the next begins only when the disk has reported every chunk.
 //   - The log is released only up to a file that is durably in the chain.
 //   - The log and the increments leave room for a base, since only a base frees the disk.
+//   - Where that room is lost all the same, they leave some for the deletes that make a base fit: see shortage.go.
 package checkpointer
 
 import (
@@ -83,6 +84,9 @@ type Checkpointer struct {
 
 	latest     checkpoint.Meta
 	chainBytes int64
+	beforeLast checkpoint.Prefix
+	// smallBytes is the leases and sessions in the latest file, which the next makes needless.
+	smallBytes int64
 	logBytes   int64 // of log written since latest
 	// longestHistory is the most that the store has had while that log was kept.
 	longestHistory int64
@@ -112,6 +116,8 @@ type Checkpointer struct {
 
 type file struct {
 	base, begun bool
+	replaces    bool // the last increment
+	smallBytes  int64
 	own         bool // it is not a copy from a peer
 	bytes       int64
 	began, took time.Duration
@@ -129,6 +135,7 @@ type file struct {
 // New carries on from a recovered folder.
 func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 	c := &Checkpointer{cfg: cfg, latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: now}
+	c.beforeLast, c.smallBytes = from.BeforeLast, cfg.Store.SmallStateBytes
 	c.load = load{since: now, pastReads: cfg.Store.PastReads, leanFrom: now}
 	c.lastRoomRate = mostRoomRate
 	c.startMeasuringDisk(now)
@@ -194,7 +201,12 @@ func (c *Checkpointer) Step(v View) *state.Export {
 }
 
 func (c *Checkpointer) beginExport(v View) {
-	c.cursor = c.begin(c.baseDue() && !v.CopyWaits, v.Now)
+	base := c.baseDue(v) && !v.CopyWaits
+	replaces := !base && c.replacementDue()
+	c.cursor = c.begin(base, v.Now)
+	if replaces {
+		c.cursor, c.file.replaces = c.beforeLast.Cursor, true
+	}
 	c.exporting = true
 	c.file.own = true
 	if c.roomNearlyOut() {
@@ -261,13 +273,14 @@ func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 		c.cfg.Log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
 		c.discarded = true
 		c.latest = checkpoint.Meta{}
-		c.chainBytes = 0
+		c.beforeLast, c.chainBytes = checkpoint.Prefix{}, 0
 	}
 }
 
 func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 	f := &c.file
 	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
+	write.Replace = f.replaces
 	write.Behind = write.Urgent || c.behind()
 	f.begun = true
 	f.bytes += int64(len(chunk.Data))
@@ -275,6 +288,7 @@ func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 	if chunk.Current {
 		f.Index, f.Term = c.cfg.Store.Index, c.cfg.Store.Term
 		f.covers = c.logBytes
+		f.smallBytes = c.cfg.Store.SmallStateBytes
 		f.pastReads = c.cfg.Store.PastReads
 	}
 	if chunk.Final {
@@ -336,6 +350,7 @@ func (c *Checkpointer) fail(err error, now time.Duration) {
 	c.retryAt = now + retryBackoff
 	if errors.Is(err, vfs.ErrFull) {
 		c.disk.ranOut = true
+		c.disk.baseRanOut = c.disk.baseRanOut || c.file.base
 	}
 	c.cfg.Log.Warn("a checkpoint failed, and will be tried again", "error", err)
 }
@@ -343,13 +358,15 @@ func (c *Checkpointer) fail(err error, now time.Duration) {
 // committed is told that a file has joined the chain.
 func (c *Checkpointer) committed(f file) {
 	c.failures = 0
-	c.disk.ranOut = false
+	c.disk.ranOut = c.disk.baseRanOut && !f.base
 	if f.base {
-		c.chainBytes = 0
+		c.beforeLast = checkpoint.Prefix{}
 		c.discarded = false
+	} else if !f.replaces {
+		c.beforeLast = checkpoint.Prefix{Cursor: c.latest.Cursor, Bytes: c.chainBytes}
 	}
-	c.latest = f.Meta
-	c.chainBytes += f.bytes
+	c.latest, c.smallBytes = f.Meta, f.smallBytes
+	c.chainBytes = c.beforeLast.Bytes + f.bytes
 	c.logBytes -= f.covers
 	c.file.covers -= f.covers
 	for i := range c.deferred {

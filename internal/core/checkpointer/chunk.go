@@ -37,6 +37,7 @@ const (
 type Chunk struct {
 	Action      Action
 	Begin, Base bool // it starts a file; that file needs no earlier one
+	Replace     bool // that file takes the place of the last increment
 	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
@@ -73,6 +74,11 @@ func (c Chunk) perform(chain *checkpoint.Chain) error {
 	}
 	if c.Begin {
 		if err := chain.Begin(c.Base); err != nil {
+			return err
+		}
+	}
+	if c.Begin && c.Replace {
+		if err := chain.ReplaceLast(); err != nil {
 			return err
 		}
 	}

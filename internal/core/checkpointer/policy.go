@@ -43,31 +43,41 @@ func (c *Checkpointer) logBetweenFiles() int64 {
 	return min(max(c.cfg.Store.Bytes/2, c.cfg.MinLogBytes), c.cfg.MaxLogBytes)
 }
 
-// due staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
+// due holds for a file that ran out of room, since only its success shows that the shortage is over.
 func (c *Checkpointer) due(v View) bool {
+	d := &c.disk
+	retry := d.ranOut && (d.baseMayFit || !d.baseRanOut)
+	return (c.logIsLong(v) || retry) && v.Applied > c.newest().Index
+}
+
+// logIsLong staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
+func (c *Checkpointer) logIsLong(v View) bool {
 	limit := c.logBetweenFiles()
 	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
 	if c.roomShort() {
 		limit = min(limit, max(c.RoomBesideBase()/4, c.minLogBytes()))
 	}
-	// One that ran out of room stays due, since only its success shows that the shortage is over.
-	newest := c.newest()
-	return (c.logBytes-newest.covers >= limit || c.disk.ranOut) && v.Applied > newest.Index
+	if c.shortage() {
+		limit = min(limit, max(c.LogRoom()/4, int64(c.cfg.ChunkBytes)))
+	}
+	return c.logBytes-c.newest().covers >= limit
 }
 
 // baseDue reports whether the chain should start again: it is long, or an increment, which is about as
-// large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
-func (c *Checkpointer) baseDue() bool {
+// large as its log and the small state, would take the base's room. Where a base does not fit, an increment may.
+func (c *Checkpointer) baseDue(v View) bool {
 	chainBytes, rebased := c.futureChainBytes()
-	if rebased {
+	if rebased || !c.disk.baseMayFit {
 		return false
+	}
+	if c.disk.baseRanOut {
+		return !c.incrementHasItsTurn(v)
 	}
 	// A new base, with all its history, must not already count as a long chain.
 	baseBytes := max(c.nextBaseBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
 	chainIsLong := chainBytes > 2*baseBytes
-	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
-	roomAfterIncrement := c.RoomBesideBase() - (c.logBytes - c.newest().covers)
-	return chainIsLong || (roomAfterIncrement < c.logDuringBase() && baseMayFit)
+	roomAfterIncrement := c.RoomBesideBase() - (c.logBytes - c.newest().covers) - c.cfg.Store.SmallStateBytes
+	return chainIsLong || roomAfterIncrement < c.logDuringBase()
 }
 
 // WorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to

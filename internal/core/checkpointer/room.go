@@ -29,8 +29,10 @@ type diskMeasure struct {
 	lower      int // the measurements since it was last reached
 
 	baseMayFit bool
-	ranOut     bool // a file has failed for want of room, none has been written since, and room is still short
-	tight      int  // the measurements since there was room for a base
+	ranOut     bool  // a file has failed for want of room, none has been written since, and room is still short
+	baseRanOut bool  // that was a base, so no increment shows that the shortage is over
+	tight      int   // the measurements since there was room for a base
+	leastUsed  int64 // by the chain and the log, since then
 }
 
 // startMeasuringDisk doubts a disk that is nearly full, as it would a fall.
@@ -38,6 +40,7 @@ func (c *Checkpointer) startMeasuringDisk(now time.Duration) {
 	d := &c.disk
 	d.capacity = c.cfg.Disk.DiskCapacity()
 	d.measuredAt = now
+	d.leastUsed = c.chainBytes + c.logBytes
 	if c.cfg.Disk.DiskRoom() < d.capacity/3 || d.capacity < leastCapacity {
 		d.capacity = math.MaxInt64
 	}
@@ -45,14 +48,13 @@ func (c *Checkpointer) startMeasuringDisk(now time.Duration) {
 
 func (c *Checkpointer) measureDisk(now time.Duration) {
 	d := &c.disk
-	needed := c.cfg.Store.Bytes
-	if c.exporting || len(c.queued) > 0 {
-		needed -= c.file.bytes
-	}
 	d.ranOut = d.ranOut && c.roomShort() // With ample room, puts need not wait for a long file to prove it.
-	d.baseMayFit = c.cfg.Disk.DiskRoom() >= needed
-	if d.baseMayFit && !d.ranOut {
+	d.baseMayFit = c.roomBeforeFile() >= c.cfg.Store.Bytes
+	d.baseRanOut = d.baseRanOut && d.ranOut
+	d.leastUsed = min(d.leastUsed, c.chainBytes+c.logBytes)
+	if !c.shortage() {
 		d.tight = 0
+		d.leastUsed = c.chainBytes + c.logBytes
 	}
 	if now/measureEvery == d.measuredAt/measureEvery {
 		return
@@ -66,6 +68,15 @@ func (c *Checkpointer) measureDisk(now time.Duration) {
 		d.highest = 0
 		d.lower = 0
 	}
+}
+
+// roomBeforeFile counts what an unfinished file has taken, and would give back if it failed.
+func (c *Checkpointer) roomBeforeFile() int64 {
+	room := c.cfg.Disk.DiskRoom()
+	if c.exporting || len(c.queued) > 0 {
+		return max(room, room+c.file.bytes) // the sum may overflow
+	}
+	return room
 }
 
 // minLogBytes is the least log between two checkpoints. It must be small beside the disk.
@@ -154,20 +165,18 @@ func (c *Checkpointer) roomNearlyOut() bool {
 // quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
 // when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (c *Checkpointer) logCrowdsCheckpoint() bool {
-	return c.logBytes > c.minLogBytes() && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
+	long := c.logBytes > c.minLogBytes() || c.atReserve()
+	return long && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
 }
 
 // NoRoomForBase reports whether the state has outgrown the disk all the same, as when another program has taken its space.
 func (c *Checkpointer) NoRoomForBase() bool { return c.disk.tight > shortageMeasures }
 
-// awaitsRoom reports whether checkpoints should wait. Increments would use up the room for a delete while puts are still taken.
-func (c *Checkpointer) awaitsRoom() bool {
-	return !c.disk.baseMayFit && !c.NoRoomForBase() && c.cfg.Disk.DiskRoom() > 2*c.minLogBytes()
-}
-
 // StuckForRoom reports whether the log waits for a base that fits only in the place of the chain.
 func (c *Checkpointer) StuckForRoom() bool {
-	return c.NoRoomForBase() && c.logCrowdsCheckpoint() && c.chainTakesTheRoom()
+	// If all the disks shrank together, the leader is about to refuse puts, and the log can then go on.
+	leaderHasDecided := c.disk.tight > shortageMeasures+int(time.Second/measureEvery)
+	return leaderHasDecided && c.logCrowdsCheckpoint() && c.chainTakesTheRoom()
 }
 
 // chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.

@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - A minority's disks limit nothing while the other voters work.
-//   - Less history is kept first, then growth is refused, and last every put. Deletes and renewals never are.
+//   - Less history and fewer results are kept first, then growth is refused, and last every put. Deletes and renewals never are.
 package disklimit
 
 import (
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 type Voter struct {
 	Holds         int64 // the largest base, or zero if the state is far from it
 	NoRoomForBase bool
+	LogRoom       int64 // with NoRoomForBase
 	SyncDelay     time.Duration
 	Unfit         bool
 	Present       bool
@@ -38,6 +40,7 @@ type View struct {
 	Voters     []Voter // itself too
 	Quorum     int
 	StateBytes int64 // in a base, without the history
+	KeptBytes  int64 // the results for retries, among those
 	// The history's limit lies between these.
 	LeastHistory, MostHistory int64
 }
@@ -46,6 +49,7 @@ type View struct {
 type Limit struct {
 	NoGrowth, NoPuts bool
 	HistoryBytes     int64
+	KeptBytes        int64 // of results for retries, or zero for the usual limit
 }
 
 // A Limiter serves one leader for one term. The zero value is ready.
@@ -78,7 +82,7 @@ func (l *Limiter) Decide(v View, now time.Duration) {
 	case lasted < absenceLasts:
 		l.limit = withEveryone
 	case lasted < checkpointer.ShortageLasts:
-		l.limit.HistoryBytes = withEveryone.HistoryBytes
+		l.limit.HistoryBytes, l.limit.KeptBytes = withEveryone.HistoryBytes, withEveryone.KeptBytes
 	}
 }
 
@@ -135,10 +139,19 @@ func (v View) allowedBy(s survey) Limit {
 	if s.holds == 0 {
 		return Limit{HistoryBytes: v.MostHistory}
 	}
+	left := s.holds - v.StateBytes + v.KeptBytes
 	if s.anyShort && s.withRoom < v.Quorum {
-		return Limit{NoGrowth: true, NoPuts: true, HistoryBytes: v.LeastHistory}
+		return Limit{NoGrowth: true, NoPuts: true, HistoryBytes: v.LeastHistory, KeptBytes: v.keptLimit(min(left, v.LogRoom()))}
 	}
 	// The history's limit lags by a tick, so it has only half of what is left.
 	history := min(max((s.holds-v.StateBytes)/2, v.LeastHistory), v.MostHistory)
-	return Limit{NoGrowth: v.BaseBytes() >= s.holds, HistoryBytes: history}
+	return Limit{NoGrowth: v.BaseBytes() >= s.holds, HistoryBytes: history, KeptBytes: v.keptLimit(left)}
+}
+
+// keptLimit gives results half of the room that is left. They cannot be refused as growth is.
+func (v View) keptLimit(left int64) int64 {
+	if kept := max(left/2, v.LeastHistory); kept < store.MaxKeptResultBytes {
+		return kept
+	}
+	return 0
 }

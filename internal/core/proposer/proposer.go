@@ -1,7 +1,7 @@
 // Package proposer holds the batches that a leader has taken, until it packs them into entries.
 //
 //   - Batches are logged in the order that they were taken.
-//   - A batch is logged in the bytes that its frontend made, less any commands that were left out.
+//   - A batch is logged in the bytes that its frontend made, less any commands that were left out, and the bodies of refused puts.
 //   - Anything may be left out, since a frontend sends again what it does not see applied.
 //   - Beyond a full window only renewals are taken, and few of those.
 //
@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
@@ -145,6 +146,20 @@ func (p *Proposer) Pop(now time.Duration) []wire.EncodedBatch {
 
 // Encode returns e with the given batches, in bytes that last until the next call.
 func (p *Proposer) Encode(e *wire.Entry, batches []wire.EncodedBatch) []byte {
+	if e.NoPuts {
+		batches = shortened(batches)
+	}
 	p.buffer = wire.AppendEntry(p.buffer[:0], batches, e)
 	return p.buffer
+}
+
+func shortened(batches []wire.EncodedBatch) (short []wire.EncodedBatch) {
+	for _, encoded := range batches {
+		batch := encoded.Decode()
+		for _, c := range batch.GetCommands() {
+			store.ShortenRefused(c)
+		}
+		short = append(short, batch.Encode())
+	}
+	return short
 }

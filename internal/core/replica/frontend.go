@@ -54,6 +54,9 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if request.RelayWait > 0 {
 		r.horizon.Relayed(request.RelayWait, r.now)
 	}
+	if kind == store.Write && r.refuseBeyondRation(request) {
+		return
+	}
 	r.frontend.Submit(r.frontendView(), request, kind, now)
 }
 

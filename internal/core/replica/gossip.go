@@ -126,6 +126,7 @@ func (r *Replica) report() *wire.Report {
 		LinkQueues:  capacity.Link.Queues,
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
+		LogRoom: r.logRoom(),
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)), LacksHistory: r.summary.LacksHistory,
 	}

@@ -134,8 +134,7 @@ func (r *Replica) committedInTerm() bool {
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
-	e.NoSpace = e.NoSpace || o.disks.Limit().NoGrowth
-	e.NoPuts = o.disks.Limit().NoPuts
+	r.limitEntry(e)
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision

@@ -84,6 +84,7 @@ type Replica struct {
 	gossip      gossip
 	fetcher     fetcher
 	checkpoints *checkpointer.Checkpointer
+	rations     rations
 	donor       *catchup.Donor
 	archive     *catchup.Archive
 	maintenance maintenance

@@ -3,19 +3,77 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // This file joins package disklimit to the rest of the replica.
 
-const warnOfDisksEvery = time.Minute
+const (
+	warnOfDisksEvery = time.Minute
+	// loneCommandBytes is the log that a command takes beyond its body and credential, if it has an entry to itself.
+	loneCommandBytes = 256
+	// leastRationedRoom is a frontend's share of a disk that has no room. The log still has the rest of its segments.
+	leastRationedRoom = 256 << 10
+)
+
+// rations are kept apart, so that no flood of other writes keeps out those that free room.
+type rations struct{ adding, freeing, other disklimit.Ration }
+
+// logRoom is what this replica reports as such.
+func (r *Replica) logRoom() int64 {
+	if !r.checkpoints.NoRoomForBase() {
+		return 0
+	}
+	return r.checkpoints.LogRoom()
+}
+
+// refuseBeyondRation answers a write that the log has no room for while puts are refused, and reports whether it did.
+func (r *Replica) refuseBeyondRation(call *service.Call) bool {
+	c := call.Command
+	if !r.putsRefused() || !r.serving || service.IsRenewal(c) {
+		return false
+	}
+	ration, bytes := &r.rations.other, len(c.Body)
+	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: time.Second}
+	switch {
+	case store.Adds(c):
+		ration, bytes = &r.rations.adding, 0
+		if c.Session == 0 { // Otherwise a copy may run elsewhere, and only the log can tell.
+			refusal = service.Answer{Err: rpctypes.ErrGRPCNoSpace}
+		}
+	case c.Op == api.Op_OP_DELETE_RANGE || c.Op == api.Op_OP_LEASE_REVOKE:
+		ration = &r.rations.freeing
+	}
+	share := r.diskView(make([]disklimit.Voter, 0, 8)).LogRoom() / int64(len(r.peers)+1)
+	if ration.Take(loneCommandBytes+len(c.Credential)+bytes, max(share, leastRationedRoom), r.now) {
+		return false
+	}
+	r.frontend.TurnAway(r.frontendView(), call, refusal)
+	return true
+}
+
+// limitEntry puts the leader's decision in an entry.
+func (r *Replica) limitEntry(e *wire.Entry) {
+	limit := r.leaderState.disks.Limit()
+	e.NoSpace = e.NoSpace || limit.NoGrowth
+	e.NoPuts = limit.NoPuts
+	if r.clusterVersion() >= version.Third {
+		e.KeptResultBytes = limit.KeptBytes
+	}
+}
 
 // diskView appends the voters to the given memory.
 func (r *Replica) diskView(voters []disklimit.Voter) disklimit.View {
 	voters = append(voters, disklimit.Voter{
 		Holds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), SyncDelay: r.diskDelay(),
-		Unfit: r.unfit(), Present: true, Acknowledges: true,
+		Unfit: r.unfit(), Present: true, Acknowledges: true, LogRoom: r.logRoom(),
 	})
 	for _, p := range r.peers {
 		if p.Learner {
@@ -23,13 +81,13 @@ func (r *Replica) diskView(voters []disklimit.Voter) disklimit.View {
 		}
 		voters = append(voters, disklimit.Voter{
 			Holds: p.report.DiskHolds, NoRoomForBase: p.report.NoRoomForBase, SyncDelay: time.Duration(p.report.DiskDelay),
-			Unfit: p.report.Unfit, Present: p.present(r.now),
+			Unfit: p.report.Unfit, Present: p.present(r.now), LogRoom: p.report.LogRoom,
 			Acknowledges: p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing,
 		})
 	}
 	state := r.summary.ExportBytes
 	return disklimit.View{
-		Voters: voters, Quorum: r.quorum, StateBytes: state,
+		Voters: voters, Quorum: r.quorum, StateBytes: state, KeptBytes: r.summary.KeptResultBytes,
 		LeastHistory: min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes),
 		MostHistory:  r.limits.historyCeiling(r.summary.Footprint),
 	}

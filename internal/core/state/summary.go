@@ -57,6 +57,8 @@ type Sizes struct {
 	ExportBytes  int64
 	HistoryBytes int64
 	HistoryLimit int64
+
+	SmallStateBytes, KeptResultBytes int64
 }
 
 // Expiries describe the work that waits for a tick.
@@ -95,6 +97,7 @@ func sizesOf(s *store.Store) Sizes {
 	return Sizes{
 		Bytes: s.Bytes(), Quota: s.Quota(), Footprint: s.Footprint(), ExportBytes: s.ExportBytes(),
 		HistoryBytes: s.HistoryBytes(), HistoryLimit: s.HistoryLimit(),
+		SmallStateBytes: s.SmallStateBytes(), KeptResultBytes: s.KeptResultBytes(),
 	}
 }
 

@@ -45,14 +45,17 @@ func (s *Store) ExportBytes() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys
 	}
-	return s.liveBytes + keys*recordPrefix + s.smallStateBytes()
+	return s.liveBytes + keys*recordPrefix + s.SmallStateBytes()
 }
 
-// smallStateBytes is the same for the leases, sessions and kept results, which end an export.
-func (s *Store) smallStateBytes() int64 {
+// SmallStateBytes is the same for the leases, sessions and kept results, which end an export.
+func (s *Store) SmallStateBytes() int64 {
 	const leaseBytes = 40
 	return int64(s.leaseRecords()*leaseBytes + s.holdersBytes(holderPrefix) + s.sessions.ExportBytes())
 }
+
+// KeptResultBytes is the part of that which an entry can limit.
+func (s *Store) KeptResultBytes() int64 { return int64(s.sessions.KeptBytes()) }
 
 // HistoryLimit is the most history that may be kept.
 func (s *Store) HistoryLimit() int64 { return s.historyLimit }

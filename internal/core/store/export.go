@@ -203,5 +203,5 @@ func appendRecord(b []byte, r *record, key, value []byte) []byte {
 // HistoryBytes counts the values of new keys a second time, so after a bulk load the memory in use tells more.
 func (s *Store) WholeExportBytes() int64 {
 	repeatedKeys := int64(s.nextSeq-s.historySeq) * (s.longestKey + usualRecordPrefix)
-	return min(s.ExportBytes()+s.HistoryBytes(), int64(s.arena.Used())+repeatedKeys+s.smallStateBytes())
+	return min(s.ExportBytes()+s.HistoryBytes(), int64(s.arena.Used())+repeatedKeys+s.SmallStateBytes())
 }

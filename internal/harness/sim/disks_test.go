@@ -552,6 +552,12 @@ func requireADeleteMakesRoom(t *testing.T, c *Cluster, put func(key int) error) 
 	t.Helper()
 	c.Run(10 * time.Second)
 	requireValue(t, c, 1, 0)
+	deleteAllAndWriteAgain(t, c, put)
+	within(t, c, 5*time.Second, "the return", c.Whole)
+}
+
+func deleteAllAndWriteAgain(t *testing.T, c *Cluster, put func(key int) error) {
+	t.Helper()
 	if err := persist(t, c, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})); err != nil {
 		t.Fatalf("the delete gave %v", err)
 	}
@@ -559,7 +565,6 @@ func requireADeleteMakesRoom(t *testing.T, c *Cluster, put func(key int) error) 
 	for range 10 {
 		mustPutAll(t, put, 50)
 	}
-	within(t, c, 5*time.Second, "the return", c.Whole)
 }
 
 func TestSmallDisksRefuseGrowthWhileADeleteStillFits(t *testing.T) {

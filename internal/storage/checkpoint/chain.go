@@ -51,6 +51,7 @@ type Chain struct {
 	fs          vfs.FS
 	latest      trailer // zero when there is no checkpoint
 	bytes       int64
+	beforeLast  Prefix // zero if the latest is a base
 	evidence    string // the file for Tidy to set aside
 	unfinished  *draft
 	deferred    []deferredFile // oldest first
@@ -58,10 +59,16 @@ type Chain struct {
 	beforeBegin func() error
 }
 
+// A Prefix is a chain as far as one of its files.
+type Prefix struct {
+	Cursor []byte
+	Bytes  int64
+}
+
 // A draft is a file being written.
 type draft struct {
 	file            vfs.File
-	base            bool
+	base, replaces  bool
 	length, flushed int64
 	sum             uint32
 }
@@ -93,6 +100,19 @@ func (c *Chain) Begin(base bool) error {
 		return fmt.Errorf("begin checkpoint: %w", err)
 	}
 	c.unfinished = &draft{file: file, base: base}
+	return nil
+}
+
+// BeforeLast describes the chain without its last increment. It is zero if there is none.
+func (c *Chain) BeforeLast() Prefix { return c.beforeLast }
+
+// ReplaceLast makes the increment just begun one that goes on from BeforeLast, and takes the last one's place.
+func (c *Chain) ReplaceLast() error {
+	if c.unfinished == nil || c.beforeLast.Bytes == 0 || len(c.deferred) > 0 {
+		c.Abort()
+		return errors.New("there is no increment to replace")
+	}
+	c.unfinished.replaces = true
 	return nil
 }
 
@@ -180,10 +200,13 @@ func (c *Chain) Commit(m Meta) error {
 
 // extend notes that a file has joined the chain.
 func (c *Chain) extend(t trailer, bytes int64) {
+	if t.number != c.latest.number {
+		c.beforeLast = Prefix{c.latest.Cursor, c.bytes}
+	}
 	c.latest = t
-	c.bytes += bytes
+	c.bytes = c.beforeLast.Bytes + bytes
 	if t.base == t.number {
-		c.bytes = bytes
+		c.beforeLast, c.bytes = Prefix{}, bytes
 		c.findSuperseded()
 	}
 }
@@ -198,6 +221,7 @@ func (c *Chain) findSuperseded() {
 // committed the folder is damaged, and a restart will find it so, since the base goes first.
 func (c *Chain) Discard() {
 	c.latest, c.bytes = trailer{number: c.latest.number, base: c.latest.number + 1}, 0
+	c.beforeLast = Prefix{}
 	c.findSuperseded()
 }
 
@@ -232,6 +256,9 @@ func (c *Chain) seal(m Meta) (trailer, error) {
 	if d.base {
 		t.base = t.number
 	}
+	if d.replaces {
+		t.number = before.number
+	}
 	if err := d.write(t.encode()); err != nil {
 		return t, err
 	}
@@ -244,7 +271,7 @@ func (c *Chain) rename(from, to string) error {
 		return err
 	}
 	err := c.fs.SyncDir()
-	if err != nil {
+	if replaced := to == fileName(c.latest.number); err != nil && !replaced {
 		// A crash may bring the file back, so it must stay whole. It is then a
 		// true checkpoint; otherwise the next Commit takes its name.
 		_ = c.fs.Remove(to)

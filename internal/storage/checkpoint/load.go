@@ -58,7 +58,7 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 	if err != nil {
 		return newest, err
 	}
-	var bytes int64
+	var before, loaded Prefix
 	for number := last.base; number <= newest; number++ {
 		if _, exists := slices.BinarySearch(numbers, number); !exists {
 			return number, damage("is missing")
@@ -75,9 +75,9 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 		if t.base != last.base {
 			return number, damage("belongs to another chain")
 		}
-		bytes += size
+		before, loaded = loaded, Prefix{t.Cursor, loaded.Bytes + size}
 	}
-	c.latest, c.bytes = last, bytes
+	c.latest, c.bytes, c.beforeLast = last, loaded.Bytes, before
 	return 0, nil
 }
 

@@ -49,6 +49,8 @@ type Recovered struct {
 	Entries         []*raftpb.Entry
 	Checkpoint      checkpoint.Meta
 	CheckpointBytes int64
+	// BeforeLast is the chain without its last increment, if it has one.
+	BeforeLast checkpoint.Prefix
 	// LogBytes is the size of the log after the checkpoint.
 	LogBytes int64
 	// Damage says, in sentences, what was found corrupt or missing. If there is
@@ -133,6 +135,7 @@ func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery,
 	}
 	got.Damage = damage
 	got.Checkpoint, got.CheckpointBytes = chain.Latest()
+	got.BeforeLast = chain.BeforeLast()
 	if label <= labelUnreadable && !log.Owned() && got.CheckpointBytes > 0 {
 		return nil, wal.Resumption{}, ErrUnowned
 	}

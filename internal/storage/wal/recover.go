@@ -247,6 +247,9 @@ func (r *Recovery) Resume(how Resumption) (*Log, error) {
 		return l, err
 	}
 	if l.active == nil {
+		if err := r.freeUnusedEnds(); err != nil {
+			return nil, l.failUnlessFull(err)
+		}
 		if err := r.beginSegment(how); err != nil {
 			return nil, l.failUnlessFull(err)
 		}
@@ -298,6 +301,30 @@ func (r *Recovery) beginSegment(how Resumption) error {
 	return nil
 }
 
+// freeUnusedEnds gives a disk that is nearly full the room that finished segments never used. That is enough to log a delete.
+func (r *Recovery) freeUnusedEnds() error {
+	if len(r.Damage) > 0 || len(r.chain) == 0 || r.log.fs.Free() >= r.log.segmentBytes {
+		return nil
+	}
+	for _, f := range r.chain[:len(r.chain)-1] {
+		if err := f.cutToLength(r.log.fs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutToLength is only for a segment whose successor has a durable opening.
+func (s *segment) cutToLength(fs vfs.FS) error {
+	file, err := fs.Open(segmentName(s.number))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	s.size = s.length
+	return file.Truncate(s.length)
+}
+
 // reclaimUnopened pools the files after the head, so that a full disk has room
 // to resume. It goes newest first, because a gap would look like damage.
 func (r *Recovery) reclaimUnopened() error {
@@ -334,14 +361,7 @@ func (r *Recovery) tidy() error {
 		return err
 	}
 	// Otherwise every restart would strand most of a segment until the next checkpoint.
-	cut := &l.live[len(r.chain)-1]
-	file, err := l.fs.Open(segmentName(cut.number))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	cut.size = cut.length
-	return file.Truncate(cut.length)
+	return l.live[len(r.chain)-1].cutToLength(l.fs)
 }
 
 func copyFile(fs vfs.FS, f *found, name string) error {

@@ -5,7 +5,7 @@ import "github.com/quarrystone/steadyhand/internal/base/service"
 // Queues measures what is kept under a limit.
 func (ss *Cache) Queues() []service.Queue {
 	return []service.Queue{
-		service.Bytes("kept_results", ss.keptBytes, MaxKeptBytes).Retaining(),
+		service.Bytes("kept_results", ss.keptBytes, ss.keptLimit()).Retaining(),
 		service.Items("result_stubs", ss.stubs.len, MaxStubs).Retaining(),
 		service.Items("sessions", ss.table.len, MaxSessions).Retaining(),
 	}
@@ -16,6 +16,16 @@ func (ss *Cache) ExportBytes() int {
 	const sessionBytes = 96
 	const stubBytes = 24
 	return ss.table.len*sessionBytes + ss.keptBytes + (ss.stubs.len+ss.rings.extra)*stubBytes
+}
+
+// KeptBytes is the size of the results that have spilled, and are not stubs.
+func (ss *Cache) KeptBytes() int { return ss.keptBytes }
+
+func (ss *Cache) keptLimit() int {
+	if ss.loweredLimit > 0 {
+		return min(ss.loweredLimit, MaxKeptBytes)
+	}
+	return MaxKeptBytes
 }
 
 // Len is the number of sessions.

@@ -67,6 +67,8 @@ type Cache struct {
 	// undivided says that the latest entry is from before the limits were divided. Under such an entry
 	// the oldest of all goes first, and nobody is charged.
 	undivided bool
+	// loweredLimit is the latest entry's on kept results, or zero.
+	loweredLimit int
 
 	// The rest may differ between replicas.
 	usedSince int64     // no session has been idle for longer
@@ -153,6 +155,7 @@ func (o *outcome) hash() uint64 {
 // BeginEntry adopts the rules of the entry whose commands follow.
 func (ss *Cache) BeginEntry(e *wire.Entry) {
 	ss.undivided = !e.GetDivideSessions()
+	ss.loweredLimit = int(e.GetKeptResultBytes())
 	ss.rings.mayGrow = e.GetRules() >= ringRules
 }
 
@@ -234,7 +237,7 @@ func (ss *Cache) Keep(s *Session, sequence uint64, payer uint32, result Result) 
 		}
 		ss.giveUp(s, first)
 	}
-	for ss.keptBytes > MaxKeptBytes {
+	for ss.keptBytes > ss.keptLimit() {
 		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
 		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
 		ss.unlist(n)
