@@ -124,7 +124,7 @@ func (r *Replica) report() *wire.Report {
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		LinkQueues:  capacity.Link.Queues,
-		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
+		MemoryHolds: r.limits.StateBytes, OldestRead: r.oldestRead(), HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
 		LogRoom: r.logRoom(),
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
@@ -232,11 +232,15 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 			return
 		}
 		p.supersede(r.now)
+		r.adoptReaders(p)
 		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
 		p.path = netpath.Estimate{}
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return
+	}
+	if report.Importing && !p.report.Importing {
+		r.adoptReaders(p)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot

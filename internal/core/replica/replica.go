@@ -85,6 +85,7 @@ type Replica struct {
 	fetcher     fetcher
 	checkpoints *checkpointer.Checkpointer
 	rations     rations
+	adopted     adoptedReaders
 	donor       *catchup.Donor
 	archive     *catchup.Archive
 	maintenance maintenance

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+)
 
 // The leader decides how much history there is, and logs that in its ticks: a limit in bytes, and a revision to trim to.
 // So no other replica's flags, memory or readers decide what a command does.
@@ -17,7 +21,7 @@ func (l *Limits) historyCeiling(footprint int64) int64 {
 // trimTo is the revision before which no replica wants the history. A peer's readers still count after it
 // falls silent, since their next pages will come to another.
 func (r *Replica) trimTo() int64 {
-	read := r.summary.Horizon.Read
+	read := r.oldestRead()
 	for _, p := range r.peers {
 		if r.now-p.heardAt < mvcc.ReaderTimeout {
 			read = mvcc.OlderRead(read, p.report.OldestRead)
@@ -27,4 +31,28 @@ func (r *Replica) trimTo() int64 {
 		return rev
 	}
 	return 0
+}
+
+// adoptedReaders are those of peers that have forgotten them, by a restart or a copy of the state.
+type adoptedReaders struct {
+	oldest int64
+	until  time.Duration
+}
+
+// adoptReaders takes over those of a peer's last report.
+func (r *Replica) adoptReaders(p *peer) {
+	if until := p.heardAt + mvcc.ReaderTimeout; p.report.OldestRead != 0 && r.now < until {
+		r.adopted = adoptedReaders{mvcc.OlderRead(r.adopted.at(r.now), p.report.OldestRead), max(r.adopted.until, until)}
+	}
+}
+
+func (a adoptedReaders) at(now time.Duration) int64 {
+	if now >= a.until {
+		return 0
+	}
+	return a.oldest
+}
+
+func (r *Replica) oldestRead() int64 {
+	return mvcc.OlderRead(r.summary.Horizon.Read, r.adopted.at(r.now))
 }
