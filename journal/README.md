@@ -576,3 +576,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B916](bugs/b916-revoked-through-relay.md): a revoked certificate wrote through a relay.
 - [B917](bugs/b917-jwt-expiry-zero.md): a JWT with an expiry of 0 never expired.
 - [B1060](bugs/b1060-anonymous-lists.md): a list that named no key replaced that of a CA with the same name.
+- [B920](bugs/b920-refused-puts-fill-disk.md): refused puts filled the disks, and then no delete was answered.
+- [B921](bugs/b921-results-fill-disk.md): results kept for retries filled small disks for good.
+- [B950](bugs/b950-restart-ends-list.md): a list lost its revision when the replica that served it restarted.
