@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -116,28 +117,30 @@ const (
 
 // MayRead reports whether a user from Identify may read all of a range, given as in a request.
 func (s *State) MayRead(u *User, key, end []byte) bool {
-	allowed, _ := s.Allows(u, Read, key, end)
+	allowed, _ := s.Allows(u, Read, key, end, math.MaxInt64)
 	return allowed
 }
 
 // MayWrite is like MayRead.
 func (s *State) MayWrite(u *User, key, end []byte) bool {
-	allowed, _ := s.Allows(u, Write, key, end)
+	allowed, _ := s.Allows(u, Write, key, end, math.MaxInt64)
 	return allowed
 }
 
-// Allows is MayRead or MayWrite, and also says how many times it looked for a key in a role.
+// Allows is MayRead or MayWrite, and also says how many times it looked for a key in a role. It says no once that is over most.
 //
 // It moves through the range as far as any of the user's roles allows, until it is past the end.
 // Nothing is merged for each user, so changing a role costs the same however many have it.
-func (s *State) Allows(u *User, access Access, key, end []byte) (allowed bool, lookups int) {
+func (s *State) Allows(u *User, access Access, key, end []byte, most int64) (allowed bool, lookups int64) {
 	if u.Unlimited() {
 		return true, 0
 	}
 	for moved := true; moved; {
 		moved = false
 		for _, name := range u.record.Roles {
-			lookups++
+			if lookups++; lookups > most {
+				return false, lookups
+			}
 			found := s.role(name).holding(access, key)
 			if found == nil {
 				continue
@@ -167,15 +170,15 @@ func (s *State) AllowedUntil(u *User, access Access, key []byte) (end []byte, al
 	return end, end != nil
 }
 
-// ComparedBytes is the most that comparing a key of some length with one of a user's permissions goes over.
-func (s *State) ComparedBytes(u *User, keyBytes int) int {
+// LongestKey is the length of the longest key in a user's permissions. It looks at every role.
+func (s *State) LongestKey(u *User) int {
 	longest := 0
 	for _, name := range u.record.Roles {
 		if r := s.role(name); r != nil {
 			longest = max(longest, r.longest)
 		}
 	}
-	return min(keyBytes, longest)
+	return longest
 }
 
 // Roles is how many roles a user has.

@@ -60,14 +60,14 @@ func (f *Frontend) forward() {
 		most := min(free, f.room(class))
 		for bytes[class] < most && f.waiting[class].len() > 0 {
 			c := f.waiting[class].pop()
-			if f.expireWrite(c) {
+			if f.expireWrite(c) || c.inSet && f.deferSet(c) {
 				continue
 			}
 			if c.inSet {
 				c.span = renewals.Add(c.Command)
 				c.forwarded = true
 				calls = append(calls, c)
-				bytes[class] += (c.span.To-c.span.From)*renewedBytes + len(c.Command.Credential)
+				bytes[class] += c.bytesInSet()
 				continue
 			}
 			if !c.forwarded && c.Command.Session == f.cfg.Boot {

@@ -27,6 +27,7 @@ type call struct {
 	duplicate     *call // a later copy of the same write, which waits for the same result
 
 	inSet bool       // it is a renewal, and is not logged as a command
+	paced bool       // it has been in frontend.costlySets
 	span  lease.Span // in the batch that last carried it
 
 	deferred    bool      // it is in frontend.costly

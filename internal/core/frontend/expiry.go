@@ -51,6 +51,7 @@ func (f *Frontend) ExpireWrites(v View) {
 	}
 	f.paused = slices.DeleteFunc(f.paused, expire)
 	f.costly.Sweep(f.view.Now, func(c *call) bool { return c.write && expire(c) })
+	f.costlySets.Sweep(f.view.Now, expire)
 	if due {
 		// A batch keeps its place in the window when its callers have gone, since it is still ahead of the next.
 		for i := range f.sent {

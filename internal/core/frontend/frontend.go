@@ -79,6 +79,8 @@ type Frontend struct {
 	costly   *pace.Queue[*call]            // deferred by the store, reads included
 	reads    reads
 
+	costlySets *pace.Queue[*call] // renewals of many leases, whose parties are in debt
+
 	sent    []sentBatch // in order, and not yet seen in the log
 	number  uint64      // of the latest batch
 	sentAt  time.Duration
@@ -103,11 +105,12 @@ type Frontend struct {
 // New returns a frontend that holds no calls.
 func New(cfg Config) *Frontend {
 	return &Frontend{
-		cfg:       cfg,
-		admission: admission.New(cfg.Room, cfg.BatchBytes),
-		calls:     map[identity]*call{},
-		spacing:   spacing{least: cfg.BatchSpacing},
-		costly:    pace.New[*call](cfg.CostUnit),
+		cfg:        cfg,
+		admission:  admission.New(cfg.Room, cfg.BatchBytes),
+		calls:      map[identity]*call{},
+		spacing:    spacing{least: cfg.BatchSpacing},
+		costly:     pace.New[*call](cfg.CostUnit),
+		costlySets: pace.New[*call](mostSetCost),
 	}
 }
 
@@ -173,6 +176,7 @@ func (f *Frontend) admit(c *service.Call) (admission.Ticket, error) {
 func (f *Frontend) Step(v View) {
 	f.view = v
 	f.stepCostly()
+	f.stepCostlySets()
 	f.resumeChanges()
 	// A replica that was long paused or cut off has an old index to date writes by, and what it hears first may be
 	// as old. It may also have to copy the state, and so miss a write's result. A new batch of its own shows that it is back.
@@ -187,9 +191,14 @@ func (f *Frontend) Step(v View) {
 				f.forward()
 			}
 		}
-	case (len(f.calls) > 0 || f.oldestRenewal() != nil) && f.due(f.sentAt+NudgeAfter):
+	case f.awaitsLog() && f.due(f.sentAt+NudgeAfter):
 		f.forward()
 	}
+}
+
+// awaitsLog reports whether any write is unanswered. A renewal that takes turns counts only while a batch is on its way.
+func (f *Frontend) awaitsLog() bool {
+	return len(f.calls) > 0 || f.oldestRenewal() != nil || len(f.sent) > 0 && f.admission.Held(admission.Renewal) > 0
 }
 
 // due reports whether the time has come, and otherwise asks for a step when it does.

@@ -18,6 +18,10 @@ import (
 // renewedBytes is what each lease counts as in the window of renewals: the most that it takes in a set.
 const renewedBytes = 26
 
+func (c *call) bytesInSet() int {
+	return (c.span.To-c.span.From)*renewedBytes + len(c.Command.Credential)
+}
+
 func (f *Frontend) takeRenewal(c *call) {
 	f.noteDeadlines(c)
 	c.inSet = true
@@ -26,10 +30,10 @@ func (f *Frontend) takeRenewal(c *call) {
 }
 
 // oldestRenewal returns the unanswered renewal that has waited longest, or nil. One that has had to
-// become a command waits by its sender's own doing, and does not count.
+// become a command, or to take a turn, waits by its sender's own doing, and does not count.
 func (f *Frontend) oldestRenewal() *call {
 	for len(f.renewals) > 0 {
-		if c := f.renewals[0]; c.inSet && !answered(c) {
+		if c := f.renewals[0]; c.inSet && !c.paced && !answered(c) {
 			return c
 		}
 		f.renewals[0], f.renewals = nil, f.renewals[1:]
@@ -59,6 +63,7 @@ func (f *Frontend) timeRenewals(now time.Duration) {
 func (f *Frontend) AnswerRenewals(v View, b *wire.Batch, sets []store.Renewed) {
 	f.view = v
 	if b.Boot != f.cfg.Boot || f.view.Diverged {
+		f.noteOthersTurn(b, sets)
 		return
 	}
 	sent := f.sent
@@ -76,6 +81,7 @@ func (f *Frontend) AnswerRenewals(v View, b *wire.Batch, sets []store.Renewed) {
 }
 
 func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
+	f.billSet(c, set)
 	switch {
 	case set.Err != nil:
 		f.answer(c, service.Answer{Err: set.Err})

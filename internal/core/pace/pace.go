@@ -131,7 +131,10 @@ func (q *Queue[T]) Postpone(now time.Duration) {
 }
 
 // Pop removes the command whose turn has come, and charges what it is expected to cost.
-func (q *Queue[T]) Pop(now time.Duration) (T, Turn) {
+func (q *Queue[T]) Pop(now time.Duration) (T, Turn) { return q.PopAtMost(q.most, now) }
+
+// PopAtMost is Pop for a command that cannot cost more than some positive amount.
+func (q *Queue[T]) PopAtMost(cost int64, now time.Duration) (T, Turn) {
 	i, _ := q.first()
 	c := q.waiting[i]
 	item := c.items[0]
@@ -140,8 +143,20 @@ func (q *Queue[T]) Pop(now time.Duration) (T, Turn) {
 	if len(c.items) == 0 {
 		q.waiting = slices.Delete(q.waiting, i, i+1)
 	}
-	q.charge(c, c.expected, now)
-	return item, Turn{holder: c.holder, advance: c.expected}
+	advance := min(c.expected, cost)
+	q.charge(c, advance, now)
+	return item, Turn{holder: c.holder, advance: advance}
+}
+
+// Bill charges a party for a command that ran without a turn.
+func (q *Queue[T]) Bill(p share.Party, cost int64, now time.Duration) {
+	q.parties[p] = q.parties[p].plus(cost, partyPace, now)
+}
+
+// InDebt reports whether a holder's party has lately spent more than its share, or the holder has commands waiting.
+func (q *Queue[T]) InDebt(h share.Holder, now time.Duration) bool {
+	c := q.clients[h]
+	return c != nil && len(c.items) > 0 || q.parties[h.Party].downTo(q.most/2, partyPace) > now
 }
 
 func (q *Queue[T]) charge(c *client[T], cost int64, now time.Duration) {

@@ -198,8 +198,8 @@ func (p *permissionCheck) request(op api.Op, r *request.Request) bool {
 }
 
 func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
-	allowed, lookups := p.auth.Allows(p.user, access, key, end)
-	return p.charge(int64(lookups)*p.lookupCost(len(key)+len(end))) && allowed
+	allowed, lookups := p.auth.Allows(p.user, access, key, end, (p.meter.limit-p.meter.spent)/lookupCost)
+	return p.charge(lookups*p.lookupCost(len(key)+len(end))) && allowed
 }
 
 // lookupCost is the cost of looking for a key of some length in one of the user's roles.
@@ -208,7 +208,25 @@ func (p *permissionCheck) lookupCost(keyBytes int) int64 {
 	if keyBytes <= shortKey {
 		return lookupCost
 	}
-	return lookupCost + int64(p.auth.ComparedBytes(p.user, keyBytes))/2
+	return lookupCost + int64(min(keyBytes, p.longestKeys.of(p.auth, p.user)))/2
+}
+
+// longestKeys remembers auth.State.LongestKey, since to find that can cost far more than the lookup that it prices.
+type longestKeys struct {
+	state  *auth.State
+	byUser map[*auth.User]int
+}
+
+func (l *longestKeys) of(state *auth.State, u *auth.User) int {
+	if l.state != state {
+		*l = longestKeys{state, map[*auth.User]int{}}
+	}
+	longest, known := l.byUser[u]
+	if !known {
+		longest = state.LongestKey(u)
+		l.byUser[u] = longest
+	}
+	return longest
 }
 
 // keyCost is the cost of looking for an entry's key in all of them.
@@ -269,8 +287,11 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 		return all
 	}
 	for e := index.first(nil); e != 0; {
+		if !p.charge(2*seekCost + p.keyCost(e)) {
+			return false
+		}
 		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).Key())
-		if !p.charge(2*seekCost+int64(len(end))+p.keyCost(e)) || !allowed {
+		if !p.charge(int64(len(end))) || !allowed {
 			return false
 		}
 		if end == nil {

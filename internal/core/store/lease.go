@@ -46,6 +46,20 @@ type Renewed struct {
 	TTLs []int64
 	// Err says that the credential was refused, and there are no TTLs.
 	Err error
+
+	checkCosts []int32 // for each lease, unless the user may do anything
+}
+
+// MostRenewalCost is the most that one lease of a set costs.
+const MostRenewalCost = visitCost + setCheckCost
+
+// Cost is that of the leases from one place in the set up to another.
+func (r Renewed) Cost(from, to int) int64 {
+	cost := CostOfVisiting(to - from)
+	for i := from; i < min(to, len(r.checkCosts)); i++ {
+		cost += int64(r.checkCosts[i])
+	}
+	return cost
 }
 
 // Leases is the number of leases.
@@ -156,13 +170,18 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 		return Renewed{Err: refusal}
 	}
 	ttls := make([]int64, len(set.Leases))
+	var costs []int32
 	for i, id := range set.Leases {
 		if i%prefetch.Window == 0 {
 			s.prefetchRenewals(user, set.Leases[i:min(i+prefetch.Window, len(ttls))])
 		}
-		if !s.mayRenewInSet(user, id) {
-			ttls[i] = api.RenewAlone
-			continue
+		if !user.Unlimited() {
+			allowed, cost := s.mayRenewInSet(user, id)
+			costs = append(costs, cost)
+			if !allowed {
+				ttls[i] = api.RenewAlone
+				continue
+			}
 		}
 		session, sequence := b.Boot, b.Number
 		if i < min(len(set.Sessions), len(set.Sequences)) {
@@ -170,7 +189,7 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 		}
 		ttls[i] = s.leases.Renew(id, lease.NewStamp(session, sequence, user.ID()), true)
 	}
-	return Renewed{Revision: s.rev, TTLs: ttls}
+	return Renewed{Revision: s.rev, TTLs: ttls, checkCosts: costs}
 }
 
 func (s *Store) prefetchRenewals(user *auth.User, ids []int64) {
@@ -198,13 +217,11 @@ func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
 	return Result{Body: service.RenewalResponse(s.rev, ids[0], ttls)}, true
 }
 
-func (s *Store) mayRenewInSet(user *auth.User, id int64) bool {
-	if user.Unlimited() {
-		return true
-	}
+func (s *Store) mayRenewInSet(user *auth.User, id int64) (allowed bool, cost int32) {
 	s.meter = meter{limit: setCheckCost, over: ErrDeferred}
 	check := permissionCheck{Store: s, meter: &s.meter, user: user}
-	return check.lease(id, auth.Write)
+	allowed = check.lease(id, auth.Write)
+	return allowed, int32(min(s.meter.spent, setCheckCost))
 }
 
 func (s *Store) revoke(id int64) error {

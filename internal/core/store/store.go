@@ -90,6 +90,8 @@ type Store struct {
 	awaited   func(*api.Command) bool
 	renewed   func(*wire.Batch, []Renewed)
 
+	longestKeys longestKeys
+
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
 	running *api.Command
