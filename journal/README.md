@@ -579,3 +579,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B920](bugs/b920-refused-puts-fill-disk.md): refused puts filled the disks, and then no delete was answered.
 - [B921](bugs/b921-results-fill-disk.md): results kept for retries filled small disks for good.
 - [B950](bugs/b950-restart-ends-list.md): a list lost its revision when the replica that served it restarted.
+- [B915](bugs/b915-renewal-sets.md): one user's renewals stopped the cluster.
+- [B906](bugs/b906-fresh-result-dropped.md): a new result was dropped at once, while old ones stayed.

@@ -21,7 +21,7 @@ func TestARelayRefusesACertificateThatTheReplicasHaveRevoked(t *testing.T) {
 
 	s.do(s.ca.Revoke(stolen))
 	eventually(t, func() error {
-		brief, cancel := context.WithTimeout(ctx, time.Second)
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if byGRPC(brief, relay, thief, "", write) == nil || failure(open.Put(brief, "key", "after")) == nil {
 			return errors.New("a revoked certificate writes through a relay")

@@ -203,7 +203,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	}
 	s.index, s.term, s.position = index, term, 0
 	s.rules = e.GetRules()
-	s.sessions.BeginEntry(e)
+	s.sessions.BeginEntry(e, s.runs(version.Third))
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(e.GetTick().GetHistoryName())
 	s.auth = s.sealing().begin(s.auth, e)

@@ -5,7 +5,7 @@ import "github.com/quarrystone/steadyhand/internal/base/service"
 // Queues measures what is kept under a limit.
 func (ss *Cache) Queues() []service.Queue {
 	return []service.Queue{
-		service.Bytes("kept_results", ss.keptBytes, ss.keptLimit()).Retaining(),
+		service.Bytes("kept_results", ss.keptBytes, ss.keptLimit()+ss.newestBytes()).Retaining(),
 		service.Items("result_stubs", ss.stubs.len, MaxStubs).Retaining(),
 		service.Items("sessions", ss.table.len, MaxSessions).Retaining(),
 	}

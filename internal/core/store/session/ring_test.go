@@ -13,7 +13,7 @@ import (
 func growingSessions() *Cache {
 	ss := new(Cache)
 	ss.Reset()
-	ss.BeginEntry(&wire.Entry{Rules: version.Rules, DivideSessions: true})
+	ss.BeginEntry(&wire.Entry{Rules: version.Rules, DivideSessions: true}, true)
 	return ss
 }
 

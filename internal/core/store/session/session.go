@@ -26,8 +26,8 @@ const (
 	MaxSessions    = 100_000
 	maxIdlePerTick = 1000
 
-	// A result that is not in its session's ring is said to spill. Past MaxKeptBytes the oldest
-	// spilled results of whoever has the most become stubs, which say only that the command ran.
+	// A result that is not in its session's ring is said to spill. Past MaxKeptBytes some
+	// spilled results become stubs, which say only that the command ran; see limitKept.
 	MaxKeptBytes   = 64 << 20
 	MaxResultBytes = 2 << 20
 	ResultOverhead = 128
@@ -67,6 +67,8 @@ type Cache struct {
 	// undivided says that the latest entry is from before the limits were divided. Under such an entry
 	// the oldest of all goes first, and nobody is charged.
 	undivided bool
+	// sparesNewest is false before version.Third, when the heaviest party lost its results however new they were.
+	sparesNewest bool
 	// loweredLimit is the latest entry's on kept results, or zero.
 	loweredLimit int
 
@@ -152,8 +154,9 @@ func (o *outcome) hash() uint64 {
 	return splitmix.Hash(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|stub|uint64(o.payer)<<40)
 }
 
-// BeginEntry adopts the rules of the entry whose commands follow.
-func (ss *Cache) BeginEntry(e *wire.Entry) {
+// BeginEntry adopts the rules of the entry whose commands follow, and of the cluster version.
+func (ss *Cache) BeginEntry(e *wire.Entry, sparesNewest bool) {
+	ss.sparesNewest = sparesNewest
 	ss.undivided = !e.GetDivideSessions()
 	ss.loweredLimit = int(e.GetKeptResultBytes())
 	ss.rings.mayGrow = e.GetRules() >= ringRules
@@ -237,12 +240,7 @@ func (ss *Cache) Keep(s *Session, sequence uint64, payer uint32, result Result) 
 		}
 		ss.giveUp(s, first)
 	}
-	for ss.keptBytes > ss.keptLimit() {
-		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
-		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
-		ss.unlist(n)
-		ss.spill(stub)
-	}
+	ss.limitKept()
 	for ss.stubs.len > MaxStubs {
 		oldest := &ss.firstToGo(&ss.stubs, &ss.stubPayers).item
 		ss.giveUp(oldest.session, oldest.sequence)

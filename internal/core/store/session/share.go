@@ -12,7 +12,7 @@ import (
 
 // This file divides the limits on sessions and kept results. Anyone may use what is free. Once a
 // limit is reached, whoever holds the most gives up their oldest, so a party within an equal share
-// never loses anything. The accounts follow from the sessions and results, and are not exported.
+// never loses anything; kept.go has more on results. The accounts follow from the sessions and results, and are not exported.
 
 // These stand where a user's ID would, for sessions and results that belong to no user. A session
 // that is opened with authentication off starts with the ID 0, as a newcomer.
