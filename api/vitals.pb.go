@@ -30,14 +30,17 @@ type Vitals struct {
 	Troubles []string               `protobuf:"bytes,75,rep,name=troubles,proto3" json:"troubles,omitempty"` // what else an operator must mend
 	Window   int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`     // the time that the rest covers
 	// The calls that it answered, counted by how long they took, in twenty buckets a decade from 0.1 ms.
-	Latencies     []uint64     `protobuf:"varint,4,rep,packed,name=latencies,proto3" json:"latencies,omitempty"`
-	Failed        uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`                  // calls that it refused, or gave up on
-	SyncP99       int64        `protobuf:"varint,6,opt,name=sync_p99,json=syncP99,proto3" json:"sync_p99,omitempty"` // or the sync in progress, if that is longer
-	LoopDelay     int64        `protobuf:"varint,7,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
-	RoundTrips    []*RoundTrip `protobuf:"bytes,8,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	Copying       bool         `protobuf:"varint,9,opt,name=copying,proto3" json:"copying,omitempty"` // it is copying state from a peer
-	CopiedBytes   int64        `protobuf:"varint,10,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	Build         *Build       `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
+	Latencies   []uint64     `protobuf:"varint,4,rep,packed,name=latencies,proto3" json:"latencies,omitempty"`
+	Failed      uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`                  // calls that it refused, or gave up on
+	SyncP99     int64        `protobuf:"varint,6,opt,name=sync_p99,json=syncP99,proto3" json:"sync_p99,omitempty"` // or the sync in progress, if that is longer
+	LoopDelay   int64        `protobuf:"varint,7,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	RoundTrips  []*RoundTrip `protobuf:"bytes,8,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	Copying     bool         `protobuf:"varint,9,opt,name=copying,proto3" json:"copying,omitempty"` // it is copying state from a peer
+	CopiedBytes int64        `protobuf:"varint,10,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// Round trips to etcd's Go clients, as the kernel has them: most are at least the first, and at most the second. Zero if unknown.
+	NearClients   int64  `protobuf:"varint,944,opt,name=near_clients,json=nearClients,proto3" json:"near_clients,omitempty"`
+	FarClients    int64  `protobuf:"varint,945,opt,name=far_clients,json=farClients,proto3" json:"far_clients,omitempty"`
+	Build         *Build `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +148,20 @@ func (x *Vitals) GetCopying() bool {
 func (x *Vitals) GetCopiedBytes() int64 {
 	if x != nil {
 		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *Vitals) GetNearClients() int64 {
+	if x != nil {
+		return x.NearClients
+	}
+	return 0
+}
+
+func (x *Vitals) GetFarClients() int64 {
+	if x != nil {
+		return x.FarClients
 	}
 	return 0
 }
@@ -503,7 +520,7 @@ var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\x87\x03\n" +
+	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xcd\x03\n" +
 	"\x06Vitals\x12\x18\n" +
 	"\aclients\x18\x01 \x01(\rR\aclients\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x1a\n" +
@@ -518,7 +535,10 @@ const file_api_vitals_proto_rawDesc = "" +
 	"roundTrips\x12\x18\n" +
 	"\acopying\x18\t \x01(\bR\acopying\x12!\n" +
 	"\fcopied_bytes\x18\n" +
-	" \x01(\x03R\vcopiedBytes\x12,\n" +
+	" \x01(\x03R\vcopiedBytes\x12\"\n" +
+	"\fnear_clients\x18\xb0\a \x01(\x03R\vnearClients\x12 \n" +
+	"\vfar_clients\x18\xb1\a \x01(\x03R\n" +
+	"farClients\x12,\n" +
 	"\x05build\x18\xef\x03 \x01(\v2\x15.steadyhand.api.BuildR\x05build\"i\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +

@@ -50,6 +50,20 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FarClients != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FarClients))
+		i--
+		dAtA[i] = 0x3b
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.NearClients != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NearClients))
+		i--
+		dAtA[i] = 0x3b
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Build != nil {
 		size, err := m.Build.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -503,6 +517,12 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.Build != nil {
 		l = m.Build.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NearClients != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NearClients))
+	}
+	if m.FarClients != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FarClients))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1006,6 +1026,44 @@ func (m *Vitals) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 944:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NearClients", wireType)
+			}
+			m.NearClients = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NearClients |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 945:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FarClients", wireType)
+			}
+			m.FarClients = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FarClients |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

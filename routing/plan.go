@@ -365,7 +365,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 		if e == r.connected[want-1] {
 			return
 		}
-		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= max(e.redialAt, e.shunnedTo) {
+		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= e.redialAt {
 			r.dial(plan, e, true, now)
 			return
 		}

@@ -1,6 +1,9 @@
 package routing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Races need calls. So a connection that brings events, and has had no call, is timed by a probe now and then. If
 // that is late, all the connections are probed at once, and each is penalized by what it took beyond the first.
@@ -10,8 +13,6 @@ const (
 	timeEvery = 2 * time.Second
 	// The usual round trip grows at most so many times with each probe.
 	roundTripGrowth = 4
-	// shunFor is how long a client that has other good connections stays away from an endpoint that lost by far. Only being late again could tell more.
-	shunFor = 10 * time.Minute
 )
 
 // timing is the part of a router that compares round trips.
@@ -71,7 +72,8 @@ func (r *Router[T]) penalizeEcho(e *Endpoint[T], lag, now time.Duration) {
 	r.decay(now)
 	e.penalty += lag
 	r.due = 0
-	if r.reputation(e, now) == Slow {
-		e.shunnedTo = now + shunFor
+	if r.reputation(e, now) == Slow { // The penalty will fade, and only late events could renew it. So e becomes the last choice.
+		at := slices.Index(r.endpoints, e)
+		r.endpoints = append(slices.Delete(r.endpoints, at, at+1), e)
 	}
 }

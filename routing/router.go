@@ -80,7 +80,6 @@ type Endpoint[T any] struct {
 	penalty   time.Duration
 	lateAt    time.Duration // see chargeLate
 	race      race[T]
-	shunnedTo time.Duration // see shunFor
 
 	dialedAt, redialAt time.Duration
 	paid               bool // for the dial

@@ -149,6 +149,10 @@ func (n *node) shareFigures(ctx context.Context) {
 		now := n.now()
 		v := vitalsBetween(recent[0].Figures, f)
 		v.Window = int64(now - recent[0].at)
+		if s := m.servers.Load(); s != nil {
+			near, far := s.etcd.ClientRoundTrips()
+			v.NearClients, v.FarClients = int64(near), int64(far)
+		}
 		status, _ = n.Status()
 		space.observe(f.Queues, status.Alarms, now)
 		noteDetours(v, status.Members)

@@ -28,6 +28,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 	var ledAt time.Time
 	var stance etcdapi.Stance
 	var way wayMaker
+	var side clientSide
 	for ctx.Err() == nil {
 		led := n.cfg.Idle.Idle() // An idle replica has a leader until it is stirred.
 		late := restFromSteering(ctx, n.cfg.Idle, server)
@@ -42,6 +43,9 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 			ledAt = now
 		}
 		next := stanceFor(status, n.starvation.woke(late, now), now.Sub(ledAt) < electionTime)
+		if side.isFar(status, now) && next <= etcdapi.Deflecting && !status.Swamped {
+			next = etcdapi.Distant
+		}
 		if server.Adopt(next); next != stance {
 			level := slog.LevelDebug // Deflecting comes and goes with every pause.
 			if max(next, stance) > etcdapi.Deflecting {
@@ -97,15 +101,19 @@ func (n *node) makeWay() {
 	}
 }
 
+func selfIn(s *service.Status) service.Member {
+	for _, m := range s.Members {
+		if m.ID == s.MemberID {
+			return m
+		}
+	}
+	return service.Member{}
+}
+
 // stanceFor chooses the cheapest remedy that will do. Bringing thousands of connections back is
 // dear, so a hiccup is no reason to move them. Only a replica that can answer nothing turns everyone away.
 func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance {
-	var self service.Member
-	for _, m := range s.Members {
-		if m.ID == s.MemberID {
-			self = m
-		}
-	}
+	self := selfIn(s)
 	// A slow disk delays nobody, until its backlog is full and the replica drops out. The exception
 	// is a leader just replaced, which is sent no entries until it has synced its successor's first.
 	harmless := self.Slow == health.Disk.String() && s.Serving && !s.CutOff

@@ -46,7 +46,8 @@ func (w *watches) pilesUp() bool {
 	case !w.usher.stance().dismisses():
 		p.found = false
 	case !p.found && p.movable && p.watches <= mostWatchesToMove:
-		p.found = w.sink.hasBacklog() && !w.stream.Stranded() && visitOf(w.stream).maySendOn(p.began)
+		late := w.sink.holds(backlogStepBytes) || w.usher.stance() == Distant && w.sink.holds(1)
+		p.found = late && !w.stream.Stranded() && visitOf(w.stream).maySendOn(p.began)
 	}
 	return p.found
 }

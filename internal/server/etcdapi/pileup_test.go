@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -53,5 +54,19 @@ func TestAWatchWithFewEventsStaysAtASlowReplica(t *testing.T) {
 	f.server.Adopt(Slow)
 	if feed(w, 10, 2*shortestStream) {
 		t.Error("the stream is sent on")
+	}
+}
+
+func TestAWatchWithFewEventsLeavesADistantReplica(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	go stockClient(t, f).Watch(t.Context(), "quiet")
+	w := <-f.watches
+	if _, far := f.server.ClientRoundTrips(); far == 0 && runtime.GOOS == "linux" {
+		t.Error("the client's round trip is not known")
+	}
+	f.server.Adopt(Distant)
+	if !feed(w, 10, 10*time.Second) {
+		t.Error("the stream stays")
 	}
 }

@@ -23,6 +23,8 @@ const (
 
 	// Slow is Deflecting, but also sends away each client that turns out to have somewhere else.
 	Slow
+	// Distant is Slow, but every event is late though none piles up here. So any event moves a stream: see pileUp.
+	Distant
 	// Starved is Slow, but reads nothing more from those that it sends away.
 	Starved
 	// Shedding is for a replica that can answer nothing, and sends them all away. Writes already submitted get
@@ -31,11 +33,11 @@ const (
 )
 
 func (s Stance) String() string {
-	return [...]string{"welcoming", "deflecting", "cut off", "slow", "starved", "shedding"}[s]
+	return [...]string{"welcoming", "deflecting", "cut off", "slow", "distant", "starved", "shedding"}[s]
 }
 
 func (s Stance) deflects() bool  { return s == Deflecting || s.dismisses() }
-func (s Stance) dismisses() bool { return s == Slow || s == Starved }
+func (s Stance) dismisses() bool { return s == Slow || s == Distant || s == Starved }
 
 const (
 	// shedGrace is how long writes in flight may take to finish once their clients have been

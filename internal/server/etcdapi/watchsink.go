@@ -172,10 +172,10 @@ func (s *watchSink) isFull() bool {
 	return s.full
 }
 
-func (s *watchSink) hasBacklog() bool {
+func (s *watchSink) holds(bytes int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.bytes >= backlogStepBytes
+	return s.bytes >= bytes
 }
 
 func (s *watchSink) hasEnded() bool {
