@@ -45,6 +45,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
+- [slow-links](slow-links.md): so do two whose link is only slow, and a leader that needs such a link hands over.
 - [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
@@ -581,3 +582,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B950](bugs/b950-restart-ends-list.md): a list lost its revision when the replica that served it restarted.
 - [B915](bugs/b915-renewal-sets.md): one user's renewals stopped the cluster.
 - [B906](bugs/b906-fresh-result-dropped.md): a new result was dropped at once, while old ones stayed.
+- [B940](bugs/b940-leader-slow-to-two.md): a leader that slowed every write was kept, and called healthy.
+- [B942](bugs/b942-slow-way-to-leader.md): one slow way to the leader held up a fifth of all calls.
+- [B943](bugs/b943-copies-fill-narrow-link.md): a follower filled its own narrow link with copies.
+- [B1040 and B1041](bugs/b1040-late-to-clients.md), open: clients stay with replicas that are late only to them.
+- [B1042](bugs/b1042-narrow-way-in.md): a leader with a narrow way in was kept.

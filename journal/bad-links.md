@@ -39,4 +39,4 @@ Only the last was built. The others were ruled out by reasoning.
 ## What it costs, and what it leaves
 
 The intermediary receives and sends one more copy of the log. It is never the leader or a slow replica while there is another.
-Only one hop is tried, so a replica that reaches no neighbour of the leader is still cut off, and says so. A link that is slow but never silent is not bypassed.
+Only one hop is tried, so a replica that reaches no neighbour of the leader is still cut off, and says so. [Links that are only slow](slow-links.md) came later.

@@ -1274,9 +1274,10 @@ type Report struct {
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
-	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                         // the peers whose direct link to the sender is silent
-	SlowLinks   []uint64      `protobuf:"fixed64,540,rep,packed,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`   // those whose direct link has been far slower than a detour
-	RoundTrips  []uint32      `protobuf:"varint,541,rep,packed,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"` // of its direct link to each member of its roster, in microseconds; zero if unknown
+	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                             // the peers whose direct link to the sender is silent
+	SlowLinks   []uint64      `protobuf:"fixed64,540,rep,packed,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`       // those whose direct link has been far slower than a detour
+	RoundTrips  []uint32      `protobuf:"varint,541,rep,packed,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`     // of its direct link to each member of its roster, in microseconds; zero if unknown
+	NarrowPeers []uint64      `protobuf:"fixed64,542,rep,packed,name=narrow_peers,json=narrowPeers,proto3" json:"narrow_peers,omitempty"` // those that it has found as slow to reach by detours
 	Accusations []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
@@ -1616,6 +1617,13 @@ func (x *Report) GetSlowLinks() []uint64 {
 func (x *Report) GetRoundTrips() []uint32 {
 	if x != nil {
 		return x.RoundTrips
+	}
+	return nil
+}
+
+func (x *Report) GetNarrowPeers() []uint64 {
+	if x != nil {
+		return x.NarrowPeers
 	}
 	return nil
 }
@@ -2495,7 +2503,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xfd\x12\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa1\x13\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2546,7 +2554,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"slow_links\x18\x9c\x04 \x03(\x06R\tslowLinks\x12 \n" +
 	"\vround_trips\x18\x9d\x04 \x03(\rR\n" +
-	"roundTrips\x12=\n" +
+	"roundTrips\x12\"\n" +
+	"\fnarrow_peers\x18\x9e\x04 \x03(\x06R\vnarrowPeers\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1a\n" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +

@@ -1157,6 +1157,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.NarrowPeers) > 0 {
+		for iNdEx := len(m.NarrowPeers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NarrowPeers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NarrowPeers)*8))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.RoundTrips) > 0 {
 		var pksize2 int
 		for _, num := range m.RoundTrips {
@@ -2917,6 +2928,9 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.NarrowPeers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.NarrowPeers)*8)) + len(m.NarrowPeers)*8
 	}
 	if m.LogRoom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogRoom))
@@ -7583,6 +7597,58 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTrips", wireType)
+			}
+		case 542:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.NarrowPeers = append(m.NarrowPeers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.NarrowPeers) == 0 {
+					m.NarrowPeers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.NarrowPeers = append(m.NarrowPeers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowPeers", wireType)
 			}
 		case 920:
 			if wireType != 0 {

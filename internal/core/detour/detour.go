@@ -1,12 +1,11 @@
-// Package detour finds a way round a broken link between two replicas.
+// Package detour finds a way round a broken or slow link between two replicas.
 //
 // When two replicas cannot reach each other but both reach a third, each sends its messages for
 // the other to that third one, which passes them on. The protocol already tolerates loss,
 // duplication and reordering, so this needs no safety argument, and everything that depends on the
 // link (appends, forwarded writes, read rounds, votes) carries on unchanged.
 //
-// The evidence is silence, never delay: a backlog makes a link slow, and moving the backlog to
-// another replica would only spread it.
+// The evidence is silence, or a delay that the way through the third replica does not have (delay.go).
 //
 // The package does no I/O and reads no clock.
 package detour
@@ -25,10 +24,12 @@ type Table struct {
 	self    uint64
 	timeout time.Duration
 	peers   []*peer
+	updated time.Duration
 }
 
 type peer struct {
 	id      uint64
+	rank    int           // of its ID among the members'
 	heardAt time.Duration // the latest message that came over the direct link
 
 	unheard    []uint64 // those from whom it says that it has no direct message
@@ -40,6 +41,13 @@ type peer struct {
 	holdUntil   time.Duration
 	failedAt    time.Duration // when the direct link was last found not to work
 	via         uint64
+	down        bool // the detour is for silence
+
+	timer    timer
+	lateness lateness
+	timings  Timings // its own
+	trial    trial
+	failures map[uint64]failure // by intermediary
 
 	// brokenFor adds up the spells in which it was broken, until there has been none for as long as a detour is held.
 	brokenFor time.Duration
@@ -55,13 +63,16 @@ func NewTable(self uint64, timeout time.Duration) *Table {
 // SetPeers replaces the peers, and keeps what is known of those that stay.
 func (t *Table) SetPeers(ids []uint64, now time.Duration) {
 	var peers []*peer
+	members := slices.Sorted(slices.Values(append([]uint64{t.self}, ids...)))
 	for _, id := range ids {
 		p := t.find(id)
 		if p == nil {
 			p = &peer{id: id, heardAt: now - t.timeout, reportedAt: now - t.timeout, holdUntil: now}
 		}
+		p.rank, p.timings.RoundTrips = slices.Index(members, id), nil
+		p.failures = map[uint64]failure{}
 		if !slices.Contains(ids, p.via) {
-			p.via = 0
+			p.via, p.down = 0, false
 		}
 		peers = append(peers, p)
 	}
@@ -103,7 +114,7 @@ func (t *Table) Unheard(now time.Duration) []uint64 {
 	return ids
 }
 
-// Unreliable lists the peers whose messages take a detour, or would if the link's recent outages had come in one.
+// Unreliable lists the peers whose links are bypassed for silence, or would be if their recent outages had come in one.
 func (t *Table) Unreliable(now time.Duration) (ids []uint64) {
 	for _, p := range t.peers {
 		if t.unreliable(p, now) {
@@ -114,7 +125,7 @@ func (t *Table) Unreliable(now time.Duration) (ids []uint64) {
 }
 
 func (t *Table) unreliable(p *peer, now time.Duration) bool {
-	return p.via != 0 || p.brokenFor >= t.timeout && now-p.brokenAt < holdFactor*t.timeout
+	return p.down || p.brokenFor >= t.timeout && now-p.brokenAt < holdFactor*t.timeout
 }
 
 // Mending reports whether a link that still counts as unreliable has worked ever since the given time.
@@ -130,16 +141,37 @@ func (t *Table) Via(id uint64) uint64 {
 	return 0
 }
 
+// Down reports whether id's detour is for a link that is silent, and not merely slow.
+func (t *Table) Down(id uint64) bool {
+	p := t.find(id)
+	return p != nil && p.down
+}
+
 // Update chooses the routes, and returns the peers whose route has changed. It prefers an
 // intermediary that is not to be avoided. A replica that is slow on most links, as one is that is starved
 // or loses packets, falls silent on one after another. A detour would only put its backlog in a healthy
 // replica's way, so its silence is no evidence against a link.
 func (t *Table) Update(now time.Duration, avoid, slow func(id uint64) bool) (changed []uint64) {
+	elapsed := min(now-t.updated, smoothing)
+	t.updated = now
 	for _, p := range t.peers {
-		if slow(p.id) || slow(t.self) {
+		p.timer.advance(elapsed, now)
+		if now-p.reportedAt >= holdFactor*t.timeout {
+			p.timings = Timings{}
+		}
+	}
+	for _, p := range t.peers {
+		excused := slow(p.id) || slow(t.self)
+		if excused {
 			p.broken = false
 		}
+		t.weigh(p, excused, elapsed, now)
 		via := t.route(p, now, avoid)
+		if p.down = via != 0; !p.down {
+			via = t.routeRoundDelay(p, now, avoid, slow)
+		} else {
+			p.trial = trial{}
+		}
 		if via != p.via {
 			p.via = via
 			changed = append(changed, p.id)
@@ -157,7 +189,7 @@ func (t *Table) route(to *peer, now time.Duration, avoid func(id uint64) bool) u
 		to.broken = false
 		return 0
 	}
-	via := t.intermediary(to, now, avoid)
+	via := t.intermediary(to, now, avoid, func(*peer) bool { return true })
 	broken := !direct && via != 0
 	if broken && !to.broken {
 		to.brokenSince = now
@@ -191,28 +223,36 @@ func (t *Table) saysUnheard(p *peer, id uint64, now time.Duration) bool {
 	return now-p.reportedAt < t.timeout && slices.Contains(p.unheard, id)
 }
 
-// intermediary returns a peer with working links to both ends, or 0. Among equals it keeps the
+// intermediary returns an eligible peer with working links to both ends, or 0. Among equals it keeps the
 // present one, since each change reorders messages.
-func (t *Table) intermediary(to *peer, now time.Duration, avoid func(id uint64) bool) uint64 {
+func (t *Table) intermediary(to *peer, now time.Duration, avoid func(id uint64) bool, eligible func(*peer) bool) uint64 {
 	var best uint64
-	bestRank := -1
+	bestRank, bestCost := -1, unknownCost
 	for _, p := range t.peers {
-		if p == to || now-p.reportedAt >= t.timeout || !t.works(p, now) {
+		if !t.reachesBoth(p, to, now) || !eligible(p) {
 			continue
 		}
-		if t.saysUnheard(p, to.id, now) || t.saysUnheard(to, p.id, now) {
-			continue
+		rank, cost := 0, p.costTo(to)
+		if !t.slowLeg(p, to) {
+			rank += 8
 		}
-		rank := 0
 		if !avoid(p.id) {
-			rank += 2
+			rank += 4
 		}
 		if p.id == to.via {
+			rank += 2
+		}
+		if p.id == to.trial.via {
 			rank++
 		}
-		if rank > bestRank {
-			best, bestRank = p.id, rank
+		if rank > bestRank || rank == bestRank && cost < bestCost {
+			best, bestRank, bestCost = p.id, rank, cost
 		}
 	}
 	return best
+}
+
+// reachesBoth reports whether p has working links to this replica and to another peer.
+func (t *Table) reachesBoth(p, to *peer, now time.Duration) bool {
+	return p != to && now-p.reportedAt < t.timeout && t.works(p, now) && !t.saysUnheard(p, to.id, now) && !t.saysUnheard(to, p.id, now)
 }

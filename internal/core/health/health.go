@@ -354,6 +354,14 @@ func (d *Detector) Lossy(id uint64, now time.Duration) bool {
 	})
 }
 
+// Loss is the share of packets lost between this replica and id, or zero unless that is a pattern.
+func (d *Detector) Loss(id uint64, now time.Duration) float64 {
+	if g := &d.member(id).loss; g.tripped(now) {
+		return g.share
+	}
+	return 0
+}
+
 // LinksLosing counts this replica's links that have just lost any packet. That proves nothing, but it is
 // highest at a replica with a bad card long before there is a verdict.
 func (d *Detector) LinksLosing(now time.Duration) (links uint32) {

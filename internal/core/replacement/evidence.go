@@ -86,6 +86,17 @@ func (r *Replacer) accountForChanges() {
 
 // LogReason tells the operator why the latest order to campaign or hand over was given.
 func (r *Replacer) LogReason() {
+	leader, resource, evidence := r.cfg.Self, health.Network, "some of its links are slow"
+	if r.view.Role != raft.StateLeader || r.reason != failover.None {
+		leader = r.leader
+		resource, evidence = r.charge()
+	}
+	r.cfg.Log.Info("replacing the leader",
+		"leader", r.cfg.Name(leader), "term", r.view.Term, "resource", resource.String(), "evidence", evidence)
+}
+
+// charge is what the policy held against the leader.
+func (r *Replacer) charge() (health.Resource, string) {
 	verdict := r.cfg.Health.Verdict(r.leader)
 	resource, evidence := verdict.Resource, verdict.Evidence()
 	// With no verdict and no reason of its own, this replica has joined others that found the leader silent.
@@ -99,6 +110,5 @@ func (r *Replacer) LogReason() {
 			evidence = "other replicas have found it silent"
 		}
 	}
-	r.cfg.Log.Info("replacing the leader",
-		"leader", r.cfg.Name(r.leader), "term", r.view.Term, "resource", resource.String(), "evidence", evidence)
+	return resource, evidence
 }

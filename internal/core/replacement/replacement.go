@@ -1,5 +1,6 @@
 // Package replacement carries out what package failover decides. A leader with a slow disk delays nobody,
-// and hands over by itself. Any other is removed without its help, in three one-way trips and an election:
+// and hands over by itself, as does one with some slow links (links.go).
+// Any other is removed without its help, in three one-way trips and an election:
 //
 //  1. Each follower whose policy says so reports that it wants a change.
 //  2. Once a quorum does, each fences the leader: it drops the leader's messages. Its log now stands still,
@@ -59,6 +60,8 @@ type View struct {
 	LeaderReport *wire.Report
 	// LongWrite and NoLongWrite are as in failover.Evidence.
 	LongWrite, NoLongWrite bool
+	// SlowLinks and NarrowPeers are as in its reports.
+	SlowLinks, NarrowPeers []uint64
 }
 
 // A Voter is a peer, with its latest report.
@@ -96,6 +99,7 @@ type Replacer struct {
 	deposed  uint64 // the leader whose replacement was last counted
 
 	fence fence // the latest
+	row   hemmedInRow
 }
 
 type fence struct {
@@ -134,11 +138,12 @@ func (r *Replacer) Step(v View, voters []Voter) Order {
 		return Order{Campaign: v.Role == raft.StateFollower && r.isSuccessor()}
 	}
 	reason := r.judgeLeader()
+	heir := r.betterLinkedPeer()
 	if v.Role == raft.StateLeader {
-		if r.onlyDiskIsSlow(reason) {
-			return Order{HandOverTo: r.transferee()}
+		if heir == 0 && r.onlyDiskIsSlow(reason) {
+			heir = r.transferee(func(uint64) bool { return true })
 		}
-		return Order{}
+		return Order{HandOverTo: heir}
 	}
 
 	var wantsIn uint64

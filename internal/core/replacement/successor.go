@@ -36,10 +36,10 @@ func (r *Replacer) seniority(id uint64) int {
 	return (rank(r.leader) - rank(id) + len(members)) % len(members)
 }
 
-// transferee returns the best peer to hand over to, or zero.
-func (r *Replacer) transferee() (best uint64) {
+// transferee returns the best eligible peer to hand over to, or zero.
+func (r *Replacer) transferee(eligible func(id uint64) bool) (best uint64) {
 	for _, p := range r.voters {
-		if r.couldSucceed(p) && (best == 0 || r.betterTransferee(p.ID, best)) {
+		if r.couldSucceed(p) && eligible(p.ID) && (best == 0 || r.betterTransferee(p.ID, best)) {
 			best = p.ID
 		}
 	}

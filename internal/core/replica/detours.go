@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 )
 
@@ -13,7 +16,19 @@ func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
 	if m.ToBoot == 0 {
 		m.ToBoot = p.boot
 	}
-	via := r.routes.Via(p.ID)
+	if lane == wire.Bulk && !r.routes.Down(p.ID) {
+		r.sendVia(0, p, lane, m) // A catch-up fills whatever link it is given, and can choose another donor.
+		return
+	}
+	if via, ok := r.routes.Trial(p.ID); ok {
+		encoded, _ := m.MarshalVT()
+		r.sendVia(via, p, wire.Log, &wire.Message{Boot: r.boot, Padding: &wire.Padding{Data: encoded}})
+	}
+	r.sendVia(r.routes.Via(p.ID), p, lane, m)
+}
+
+// sendVia sends a message by way of another peer, or directly if via is 0.
+func (r *Replica) sendVia(via uint64, p *peer, lane wire.Lane, m *wire.Message) {
 	if via == 0 {
 		r.cfg.Effects.Send(p.ID, lane, m)
 		return
@@ -22,11 +37,48 @@ func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
 	r.cfg.Effects.Send(via, lane, &wire.Message{Boot: r.boot, Detour: wrapped})
 }
 
-// probeDirectLink sends an empty message over a link that is being bypassed, so that its repair is noticed.
+// probeDirectLink goes with each report that is a probe. A link that is being bypassed gets one of its own, so that its repair is noticed.
 func (r *Replica) probeDirectLink(p *peer) {
+	sentAt := r.gossip.reportedAt
+	r.routes.Probed(p.ID, sentAt)
 	if r.routes.Via(p.ID) != 0 {
-		r.cfg.Effects.Send(p.ID, wire.Log, &wire.Message{Boot: r.boot})
+		r.cfg.Effects.Send(p.ID, wire.Log, &wire.Message{Boot: r.boot, LinkProbe: &wire.Echo{SentAt: int64(sentAt)}})
 	}
+}
+
+// noteDirectLink learns from a message about the link by which it came.
+func (r *Replica) noteDirectLink(from uint64, m *wire.Message) {
+	r.routes.Heard(from, r.now)
+	probe, echo := m.LinkProbe, m.LinkEcho
+	switch bypassed := r.routes.Via(from) != 0; {
+	case bypassed && m.Report.GetProbe(): // Its ordinary answer takes the detour.
+		probe = &wire.Echo{SentAt: m.Report.SentAt}
+	case !bypassed && m.Echo != nil:
+		echo = m.Echo
+	}
+	if probe != nil && r.peer(from) != nil {
+		r.cfg.Effects.Send(from, wire.Log, &wire.Message{Boot: r.boot, ToBoot: m.Boot, LinkEcho: probe})
+	}
+	if echo != nil && m.ToBoot == r.boot {
+		r.routes.Echoed(from, time.Duration(echo.SentAt), r.now)
+	}
+}
+
+// describeLinks adds what this replica knows of its direct links to a report.
+func (r *Replica) describeLinks(report *wire.Report) {
+	timings := r.routes.Timings()
+	report.Unheard, report.SlowLinks, report.RoundTrips = r.routes.Unheard(r.now), timings.Slow, timings.RoundTrips
+	report.NarrowPeers = r.routes.Narrow(r.now)
+}
+
+// noteLinks takes the same from p's latest report.
+func (r *Replica) noteLinks(p *peer) {
+	timings := detour.Timings{Slow: p.report.SlowLinks}
+	if p.report.RosterVersion == r.roster.Version {
+		timings.RoundTrips = p.report.RoundTrips
+	}
+	r.routes.Reported(p.ID, p.report.Unheard, r.now)
+	r.routes.Timed(p.ID, timings)
 }
 
 // receiveDetour takes a wrapped message that is for this replica, or passes it on. It goes on
@@ -44,12 +96,18 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 // stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
 func (r *Replica) stepRoutes() {
 	avoid := func(id uint64) bool { return id == r.leader || r.health.Slow(id) }
+	for _, p := range r.peers {
+		r.routes.Losing(p.ID, r.health.Loss(p.ID, r.now))
+	}
 	changed := r.routes.Update(r.now, avoid, r.slowOnMostLinks)
 	for _, id := range changed {
 		r.gossip.urgent = true
-		if via := r.routes.Via(id); via != 0 {
+		switch via := r.routes.Via(id); {
+		case r.routes.Down(id):
 			r.log.Warn("a link is down, and messages take a detour", "peer", r.name(id), "via", r.name(via))
-		} else {
+		case via != 0:
+			r.log.Warn("a link is slow, and messages take a detour", "peer", r.name(id), "via", r.name(via))
+		default:
 			r.log.Info("messages go directly again", "peer", r.name(id))
 		}
 	}

@@ -18,6 +18,9 @@ import (
 // delivers. It is then lost like any message, and raft sends the entries again, whole.
 const gapTimeout = 250 * time.Millisecond
 
+// narrowLasts is how long a link is spared its copies. It looks well as soon as they stop.
+const narrowLasts = 30 * time.Second
+
 // spreadBatch sends copies of a batch that is about to go to the leader. It returns who has one.
 func (r *Replica) spreadBatch(c *wire.Copy) (holders []uint64) {
 	r.filler.Keep(c)
@@ -35,7 +38,16 @@ func (r *Replica) spreadBatch(c *wire.Copy) (holders []uint64) {
 func (r *Replica) worthCopying(bytes int) bool {
 	carried := max(r.gossip.capacity.Link.Best, r.peer(r.leader).report.LinkBest)
 	least := fanout.LeastBytes(r.limits.LinkBytesASecond, r.limits.BatchSpacing, len(r.peers))
-	return bytes >= least && bytes <= fanout.MostBytes(carried, len(r.peers))
+	return bytes >= least && bytes <= fanout.MostBytes(carried, len(r.peers)) && r.linkCanSpareCopies()
+}
+
+// linkCanSpareCopies reports whether this follower's link should take the burden off the leader's. Copies multiply
+// what it sends, so one that has lately been full takes it only while the leader's has a queue too.
+func (r *Replica) linkCanSpareCopies() bool {
+	if r.gossip.capacity.Link.Full > 0 {
+		r.gossip.narrowUntil = r.now + narrowLasts
+	}
+	return r.now >= r.gossip.narrowUntil || !r.health.Slow(r.cfg.ID) && r.peer(r.leader).report.LinkQueues
 }
 
 // wouldUseCopy reports whether p takes the leader's appends, and would have a copy before the one that needs it.

@@ -81,6 +81,7 @@ type gossip struct {
 	capacity       health.Capacity // as last assessed
 	linkTest       linkTest
 	longWriteUntil time.Duration // a leader has lately said that it was sending one
+	narrowUntil    time.Duration // this replica's link has lately been too narrow for copies
 
 	hashes   []stateHash
 	diverged bool
@@ -126,8 +127,8 @@ func (r *Replica) report() *wire.Report {
 		LinkQueues:  capacity.Link.Queues,
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.oldestRead(), HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
-		LogRoom: r.logRoom(),
-		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
+		LogRoom:     r.logRoom(),
+		RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)), LacksHistory: r.summary.LacksHistory,
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
@@ -135,6 +136,7 @@ func (r *Replica) report() *wire.Report {
 	}
 	report.StateDelay = int64(r.handoff.delay(r.now))
 	r.reportTickAge(report)
+	r.describeLinks(report)
 	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
 	report.NewestVersion = r.upgrade.newest
@@ -245,7 +247,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
 	r.countPackets(p, &p.packetsIn, packets)
-	r.routes.Reported(p.ID, report.Unheard, r.now)
+	r.noteLinks(p)
 	r.noteTickAge(report)
 
 	testimony := health.Testimony{

@@ -23,6 +23,7 @@ func (r *Replica) replacementView() replacement.View {
 		Now: r.now, Role: r.role, Term: r.term, Leader: r.leader, LastTerm: last.Term, LastIndex: last.Index,
 		Roster: r.roster, Quorum: r.quorum, DiskDelay: r.diskDelay(),
 		Votes: r.votes(), Confirmed: r.recovery.confirmed(), Unfit: r.unfit(),
+		SlowLinks: r.routes.Slow(), NarrowPeers: r.routes.Narrow(r.now),
 	}
 	if p := r.peer(r.leader); p != nil {
 		v.LeaderReport = p.report

@@ -153,7 +153,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 // Receive handles a message from a peer. It ignores one that makes no sense.
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
-	r.routes.Heard(from, r.now)
+	r.noteDirectLink(from, m)
 	switch {
 	case m.Arriving:
 		r.noteArriving(r.peer(from), m.Boot)

@@ -322,6 +322,10 @@ func payloadBytes(m *wire.Message) (n int) {
 	switch {
 	case m.Detour != nil:
 		return payloadBytes(m.Detour.Message)
+	case m.Padding != nil: // It may stand for another message.
+		if original := new(wire.Message); original.UnmarshalVTUnsafe(m.Padding.Data) == nil {
+			return payloadBytes(original)
+		}
 	case m.Raft != nil:
 		for _, e := range m.Raft.Entries {
 			n += len(e.Data)

@@ -231,7 +231,7 @@ func brokenLinks(members []*api.Member) (findings []string) {
 				continue
 			}
 			named[link] = true
-			findings = append(findings, fmt.Sprintf("The link between %s and %s is down, and %s carries their messages.",
+			findings = append(findings, fmt.Sprintf("The link between %s and %s is down or slow, and %s carries their messages.",
 				m.Name, names[trip.To], names[trip.Via]))
 		}
 	}

@@ -64,8 +64,12 @@ type call struct {
 func newClient(l *Load, id uint64) *client {
 	c := &client{load: l, id: id, planAt: routing.Never}
 	c.router = routing.New[*endpoint](routing.Config{Connections: leastConnections, DialTimeout: dialTimeout}, l.rand)
-	for i := range l.cluster.Machines {
-		c.router.Add(&endpoint{index: i})
+	machines := l.cluster.Machines
+	leader := slices.Index(machines, l.cluster.Leader())
+	for i := range machines {
+		if l.cfg.Pinned == 0 || i == (leader+int(id)%l.cfg.Pinned)%len(machines) {
+			c.router.Add(&endpoint{index: i})
+		}
 	}
 	c.plan()
 	return c

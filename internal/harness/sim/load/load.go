@@ -6,6 +6,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -21,8 +22,8 @@ import (
 
 const (
 	// Timeout is how long a caller waits.
-	Timeout = 5 * time.Second
-	keys    = 5000
+	Timeout   = 5 * time.Second
+	usualKeys = 5000
 )
 
 // Config describes a load.
@@ -37,6 +38,11 @@ type Config struct {
 	// LeaseTTL is in whole seconds. There are so many leases that each is renewed three times in it.
 	LeaseTTL time.Duration
 	Bursts   []Burst
+	// Keys, if not zero, is fewer than the usual number, which a light load takes long to write.
+	Keys int
+	// Pinned, if not zero, gives each client one endpoint, among so many from the leader on. Like etcd's
+	// clients, it then has no way round a replica that is late.
+	Pinned int
 }
 
 // A Burst multiplies the rate for a time, by a factor that moves steadily from From to To.
@@ -87,7 +93,7 @@ func New(c *sim.Cluster, cfg Config, scale int, seed uint64) (*Load, error) {
 	l := &Load{
 		cfg: cfg, scale: scale, cluster: c, rand: rand.New(rand.NewPCG(seed, 3)), copies: make([]int, len(c.Machines)),
 	}
-	for i := range keys {
+	for i := range cmp.Or(cfg.Keys, usualKeys) {
 		key := fmt.Appendf(nil, "key%06d", i)
 		value := make([]byte, cfg.ValueBytes/2+l.rand.IntN(cfg.ValueBytes+1))
 		l.puts = append(l.puts, encode(&pb.PutRequest{Key: key, Value: value}))
@@ -168,7 +174,7 @@ func (l *Load) command(due time.Duration) {
 	}
 	switch draw := l.rand.Float64(); {
 	case draw < l.cfg.Reads:
-		l.submit(api.Op_OP_RANGE, l.gets[l.rand.IntN(keys)], record)
+		l.submit(api.Op_OP_RANGE, l.gets[l.rand.IntN(len(l.gets))], record)
 	case draw < l.cfg.Reads+l.cfg.Renewals:
 		next := &l.leases[l.nextLease%len(l.leases)]
 		l.nextLease++
@@ -183,7 +189,7 @@ func (l *Load) command(due time.Duration) {
 			next.answeredAt = now
 		})
 	default:
-		l.submit(api.Op_OP_PUT, l.puts[l.rand.IntN(keys)], record)
+		l.submit(api.Op_OP_PUT, l.puts[l.rand.IntN(len(l.puts))], record)
 	}
 }
 

@@ -53,6 +53,8 @@ type Card struct {
 	Loss float64
 	// Delay is added to all that it sends.
 	Delay time.Duration
+	// Out and In are the faulty paths to and from other cards. The key nil stands for every card that is not listed.
+	Out, In map[*Card]*Path
 
 	// Dropped counts the segments that found the queue full, and Sent the bytes that left.
 	Dropped, Sent int
@@ -77,7 +79,7 @@ func (c *Card) enqueue(bytes, segments int, now time.Duration) (leaves time.Dura
 		c.Dropped += segments
 		return 0, false
 	}
-	bytes = segments * (bytes + headerBytes*packets(bytes))
+	bytes = segments * onWire(bytes)
 	c.Sent += bytes
 	c.freeAt = max(c.freeAt, now) + time.Duration(segments)*c.SegmentTime
 	if c.BytesASecond > 0 {
@@ -91,6 +93,8 @@ func (c *Card) enqueue(bytes, segments int, now time.Duration) (leaves time.Dura
 }
 
 func packets(bytes int) int { return (bytes + packetBytes - 1) / packetBytes }
+
+func onWire(bytes int) int { return bytes + headerBytes*packets(bytes) }
 
 // Options describe a connection.
 type Options struct {
@@ -281,9 +285,14 @@ func (c *Conn) sendSegment(now time.Duration) {
 		c.lose(bytes, now)
 		return
 	}
-	arrives := leaves + c.from.Delay + n.Latency + time.Duration(n.Rand.ExpFloat64()*float64(n.Jitter))
+	crossed, carried := pathBetween(c.from, c.to).carry(c.options.Weight*onWire(bytes), leaves, n.Rand)
+	if !carried {
+		c.lose(bytes, now)
+		return
+	}
+	arrives := crossed + c.from.Delay + n.Latency + time.Duration(n.Rand.ExpFloat64()*float64(n.Jitter))
 	c.lastArrival = max(c.lastArrival, arrives)
-	acknowledged := c.lastArrival + c.to.Delay + n.Latency + n.Jitter
+	acknowledged := c.lastArrival + c.to.Delay + n.Latency + n.Jitter + pathBetween(c.to, c.from).wait(now)
 	c.flights = append(c.flights, flight{bytes, c.unsent[0].written, leaves, acknowledged})
 	c.flightBytes += bytes
 	c.unsentBytes -= bytes

@@ -46,6 +46,8 @@ const (
 	Same
 	// Heir is the machine that takes over from the first fault's. It is struck as it does.
 	Heir
+	// Seated is the machine in the fault's Seat.
+	Seated
 )
 
 // A Fault makes one machine slow for a time.
@@ -56,14 +58,23 @@ type Fault struct {
 	Amount  float64
 	// On and Off, if not zero, make it intermittent.
 	On, Off time.Duration
+
+	Seat Seat
+	// Out and In, unless both are empty, confine Delay, Loss or Bandwidth to the paths to and from those seats.
+	Out, In []Seat
+	// Apart gives each of those paths a queue of its own, as a proxy does.
+	Apart bool
 }
 
 func (f Fault) String() string {
-	text := [...]string{Leader: "leader ", Follower: "follower ", Same: "the same one ", Heir: "its heir "}[f.Target]
+	text := [...]string{Leader: "leader ", Follower: "follower ", Same: "the same one ", Heir: "its heir ", Seated: f.Seat.String() + " "}[f.Target]
 	if f.Kind == Freeze {
 		text += "frozen"
 	} else {
 		text += fmt.Sprintf(kindFormats[f.Kind], f.Amount)
+	}
+	if f.partial() {
+		text += fmt.Sprintf(" to %v from %v", f.Out, f.In)
 	}
 	if f.On > 0 {
 		text += fmt.Sprintf(", on %v and off %v", f.On, f.Off)
@@ -83,7 +94,7 @@ func (r *run) planFaults() {
 				}
 				return
 			}
-			m := r.choose(f.Target)
+			m := r.victim(f)
 			r.Victims[i] = r.index(m)
 			r.faultyUntil[r.index(m)] = f.At + f.For
 			on := f.For
@@ -104,6 +115,13 @@ func (r *run) planFaults() {
 	}
 }
 
+func (r *run) victim(f Fault) *sim.Machine {
+	if f.Target == Seated {
+		return r.seated(f.Seat)
+	}
+	return r.choose(f.Target)
+}
+
 func (r *run) choose(target Target) *sim.Machine {
 	healthy := func(m *sim.Machine) bool { return r.faultyUntil[r.index(m)] <= r.now() }
 	if (target == Leader || target == Heir) && healthy(r.leader) {
@@ -122,6 +140,11 @@ func (r *run) choose(target Target) *sim.Machine {
 
 // inject applies a fault for one stretch.
 func (r *run) inject(f Fault, m *sim.Machine, lasts time.Duration) {
+	if f.partial() {
+		setFor(r.cluster, lasts, &m.Card.Out, r.paths(f, f.Out))
+		setFor(r.cluster, lasts, &m.Card.In, r.paths(f, f.In))
+		return
+	}
 	switch f.Kind {
 	case Fsync:
 		setFor(r.cluster, lasts, &m.Fsync, m.Fsync+time.Duration(f.Amount*float64(ms)))

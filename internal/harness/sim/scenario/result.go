@@ -35,6 +35,7 @@ type Second struct {
 	Copies    [replicas]int // of calls, from clients
 	Dropped   int           // segments, by full cards
 	Pending   int           // writes that the replicas held at its end
+	Detours   int           // ends of links that were being bypassed then
 }
 
 // A Cause says why a leader changed, as far as the scenario knows.
@@ -66,6 +67,11 @@ func (r *Result) Count(cause Cause) (n int) {
 		}
 	}
 	return n
+}
+
+// Moves returns the changes that put another machine in the lead.
+func (r *Result) Moves() []Change {
+	return slices.DeleteFunc(slices.Clone(r.Changes), func(c Change) bool { return c.From == c.To })
 }
 
 // calmUntil is the time of the first fault, burst or handover.
@@ -151,7 +157,7 @@ func (r *Result) Timeline() string {
 	var out strings.Builder
 	fmt.Fprintf(&out, "%s, seed %d; second 0 is %.6f in the trace\n", r.Name, r.Seed, r.Began.Seconds())
 	fmt.Fprintf(&out, "%3s %7s %7s %8s %8s %7s %6s %6s %-26s %-21s %-21s %s\n", "s", "offered", "goodput",
-		"p50", "p99", "stalled", "failed", "leader", "cores", "thousand calls", "MB sent", "drops")
+		"p50", "p99", "stalled", "failed", "leader", "cores", "thousand calls", "MB sent", "drops, detours")
 	for i, s := range r.Seconds {
 		from := time.Duration(i) * time.Second
 		to := from + time.Second
@@ -159,10 +165,10 @@ func (r *Result) Timeline() string {
 		for m := range replicas {
 			calls[m], megabytes[m] = s.Copies[m]/1000, int(s.SentBytes[m]/1e6)
 		}
-		fmt.Fprintf(&out, "%3d %7.0f %7.0f %8s %8s %7d %6d %5s%d %.2f %3d %3d %d\n",
+		fmt.Fprintf(&out, "%3d %7.0f %7.0f %8s %8s %7d %6d %5s%d %.2f %3d %3d %d, %d\n",
 			i, r.Load.RateAt((from+to)/2), r.Goodput(from, to), text(r.Sheet.Quantile(0.5, from, to)),
 			text(r.Sheet.P99(from, to)), r.Sheet.Stalled(from, to).Milliseconds(), r.Sheet.Failures(from, to)*r.Scale,
-			"r", s.Leader+1, s.Cores, calls, megabytes, s.Dropped)
+			"r", s.Leader+1, s.Cores, calls, megabytes, s.Dropped, s.Detours)
 		for j, f := range r.Faults {
 			if f.At >= from && f.At < to {
 				fmt.Fprintf(&out, "      %.3f: r%d, %v, for %v\n", f.At.Seconds(), r.Victims[j]+1, f, f.For)

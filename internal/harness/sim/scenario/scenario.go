@@ -77,6 +77,7 @@ type run struct {
 	// faultyUntil says when each machine's last injected fault ends.
 	faultyUntil []time.Duration
 	leader      *sim.Machine
+	firstSeat   *sim.Machine // who led when a seat was first named
 	term        uint64
 	handedOver  bool // an operator has asked for the next change
 }
@@ -175,6 +176,11 @@ func (r *run) playSecond(clients *load.Load) {
 	copy(second.Copies[:], clients.TakeCopies())
 	for _, m := range r.cluster.Machines {
 		second.Pending += m.Pending() * r.Scale
+		for _, peer := range m.Status().Members {
+			if peer.Via != 0 {
+				second.Detours++
+			}
+		}
 	}
 	second.Leader = r.index(r.leader)
 	r.Seconds = append(r.Seconds, second)

@@ -1,0 +1,78 @@
+package replacement
+
+import (
+	"slices"
+	"time"
+)
+
+// A leader whose links to a minority are slow draws no verdict. Detours carry its messages, but if it has no quorum
+// without them then every commit takes one. And if the fault is at its own end they do not help. It then hands over.
+
+const (
+	// So many leaders in a row may each have slow links. If the next has too, it is leading that makes them so.
+	mostHemmedIn = 2
+	// The row ends once no leader has been hemmed in for hemmedInMemory.
+	hemmedInMemory = 2 * time.Minute
+)
+
+// A hemmedInRow counts the leaders that have lately been hemmed in.
+type hemmedInRow struct {
+	leaders int
+	term    uint64
+	seenAt  time.Duration
+}
+
+// betterLinkedPeer follows the row. If this replica leads and should hand over, it returns to whom.
+func (r *Replacer) betterLinkedPeer() uint64 {
+	v, row := &r.view, &r.row
+	if v.Leader == 0 || !r.hemmedIn(v.Leader) {
+		return 0
+	}
+	if v.Now-row.seenAt >= hemmedInMemory {
+		*row = hemmedInRow{}
+	}
+	if row.term != v.Term {
+		row.leaders++
+	}
+	row.term, row.seenAt = v.Term, v.Now
+	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn {
+		return 0
+	}
+	return r.transferee(func(id uint64) bool { return !r.hemmedIn(id) })
+}
+
+// hemmedIn reports whether id needs a slow link for a quorum, or a voter has found every way to it slow.
+func (r *Replacer) hemmedIn(id uint64) bool {
+	narrow := slices.Contains(r.view.NarrowPeers, id) || slices.ContainsFunc(r.voters, func(p Voter) bool {
+		return slices.Contains(p.Report.NarrowPeers, id)
+	})
+	return narrow || len(r.slowLinks(id)) > 0 && !r.hasSoundQuorum(id)
+}
+
+// hasSoundQuorum reports whether id makes a quorum with voters that have no verdict, over links that are not slow.
+func (r *Replacer) hasSoundQuorum(id uint64) bool {
+	sound := 1
+	count := func(other uint64) {
+		slowLink := slices.Contains(r.slowLinks(id), other) || slices.Contains(r.slowLinks(other), id)
+		if other != id && !slowLink && !r.cfg.Health.Slow(other) {
+			sound++
+		}
+	}
+	count(r.cfg.Self)
+	for _, p := range r.voters {
+		count(p.ID)
+	}
+	return sound >= r.view.Quorum
+}
+
+func (r *Replacer) slowLinks(id uint64) []uint64 {
+	if id == r.cfg.Self {
+		return r.view.SlowLinks
+	}
+	for _, p := range r.voters {
+		if p.ID == id {
+			return p.Report.SlowLinks
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# B1040 and B1041: clients stay with replicas that are late only to them
+
+**Open. Found by** the sweep of faults on links, `scenario.TestAFaultOnSomeLinksIsLeftBehind`. Of its 504 runs, 15 missed the five seconds, all with a fault between replicas and clients. No command failed.
+
+**B1040.** One replica is 5 ms late to its clients, one way. p99 stays at 8.5 ms, against 4.1.
+
+**B1041.** Two replicas are each 100 ms late to their clients and to one peer, or have 2 Mbit/s, one way. After 5 s p99 is still 110 ms, or 55 to 76. Without the fault towards a peer, 24 seeds of the delay all recovered.
+
+**Cause.** No majority of peers sees anything, so there is no verdict, and each client has only its own hedges to go by. Why those do not move it in time was not traced.
+
+**Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`. The sweep's runs of these two kinds must still fail no command.

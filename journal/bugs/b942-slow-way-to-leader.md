@@ -1,0 +1,13 @@
+# B942: one slow way to the leader held up a fifth of all calls
+
+**Found by** an independent test of slow faults.
+
+**How it showed.** Only the way from one follower to the leader was harmed. With 200 ms of delay, the p99 of etcd's clients stayed at 230 ms. At 1 Mbit/s a sixth of their calls failed, and some runs lost leases.
+
+**Cause.** Only the leader saw the delay, so there was no verdict, and detours acted on silence alone.
+
+**Fix.** [Slow links](../slow-links.md) are bypassed. On real replicas p99 was then 15 and 10 ms, against 8 and 11 before the fault, and no call failed.
+
+**Cost.** A third replica carries that follower's messages.
+
+**Test.** `scenario.TestANarrowLinkIsUsedAgainOnlyOnceItIsMended` and `TestAFaultOnSomeLinksIsLeftBehind` fail without the fix. `TestDetoursThatAreJustAsNarrowDoNoHarm` stages what its first version broke.
