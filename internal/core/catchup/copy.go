@@ -277,6 +277,9 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 	chunk := store.Chunk{Data: job.Data, Next: job.Next, Current: job.Final, Final: job.Final}
 	if !job.Final {
 		f.disk.Write(chunk)
+		if job.Crowded {
+			f.askForLists(v)
+		}
 		return
 	}
 	c.phase = Sweeping
@@ -284,6 +287,14 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 	c.course.receivedAt = v.Now
 	f.closeStream(v.Now)
 	f.tiedPatience = 0
+}
+
+// askForLists goes on with a stream that says which of the store's old values may go.
+func (f *Fetcher) askForLists(v *View) {
+	if cursor, changed := store.WithLists(f.copy.cursor); changed {
+		f.copy.cursor = cursor
+		f.closeStream(v.Now)
+	}
 }
 
 func (f *Fetcher) takeSweep(v *View, job *state.Sweep) {

@@ -56,11 +56,14 @@ type Import struct {
 	Next  store.Cursor
 	Final bool
 	Err   error
+	// Crowded says that the store now holds more than its share of the memory.
+	Crowded bool
 }
 
 func (i *Import) run(l *Loop) {
 	l.assertImporting()
 	i.Next, i.Final, i.Err = l.store.Importer().Receive(i.Data)
+	i.Crowded = l.store.Importer().Crowded()
 }
 
 // A Sweep does a slice of the work that follows the final chunk.

@@ -89,7 +89,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	case at.Horizon == overtaken:
 		// The lists go round several times as fast as records are sent, by count and by size, so that
 		// the dead keys that the importer holds stay a fraction of its state.
-		list, listed := x.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*w.count+len(b)/256)
+		list, listed := x.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*w.count+len(b)/64)
 		b = codec.AppendBlob(codec.AppendNumbers(b, int64(listed)), list)
 		c = sealChunk(b, h, cursorDetail{listed: listed})
 	default:

@@ -149,6 +149,12 @@ func (m *Importer) Index() uint64 {
 	return m.into.index
 }
 
+// Crowded reports whether the store holds more than its share of the memory. See WithLists.
+func (m *Importer) Crowded() bool {
+	limit := m.into.limits.ArenaBytes
+	return limit > 0 && int64(m.into.arena.Used()) > limit
+}
+
 // Swept counts the keys that imports have removed without a marker, since the last Reset.
 func (m *Importer) Swept() int64 { return m.swept }
 

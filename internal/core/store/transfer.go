@@ -32,6 +32,18 @@ func Tied(c Cursor) bool {
 	return detail.small.Bytes > 0
 }
 
+// WithLists returns a cursor for the same place, from which an export lists the records that are still needed: see sweep.go.
+// Without that, an importer keeps an old value until its key's newest arrives, though a version between them freed it long before.
+// It reports whether that is another cursor. Within the small state it is too late.
+func WithLists(c Cursor) (_ Cursor, changed bool) {
+	at, _, ok := decodeCursor(c)
+	if !ok || at.Horizon == overtaken || Tied(c) {
+		return c, false
+	}
+	at.Horizon = overtaken
+	return at.encode(cursorDetail{}), true
+}
+
 // A Chunk is one piece of an export.
 type Chunk struct {
 	Data []byte
