@@ -30,7 +30,7 @@ type folder struct {
 	owner      datadir.Identity
 	checkpoint uint64
 	last       wal.Position
-	lineage    lineage.Lineage  // of the committed entries
+	lineage    lineage.Lineage  // up to its last command
 	revisions  map[uint64]int64 // after some entries, as leaders logged them
 	flaw       string           // why it may lack entries that it acknowledged
 }
@@ -77,8 +77,13 @@ func (f *folder) survey(ctx context.Context, without []store.Omission) (err erro
 	if n := len(found.Entries); n > 0 {
 		f.last = wal.PositionOf(found.Entries[n-1])
 	}
+	logged := f.lineage
 	for _, raw := range found.Unapplied() {
-		f.noteRevision(raw)
+		// The commit index reaches the disk late, so a command here may have been acknowledged.
+		e := f.noteRevision(raw)
+		if logged = logged.Extend(raw.GetIndex(), raw.GetTerm()); len(e.GetBatches()) > 0 || e.GetChange() != nil || !lineage.SameEra(logged, f.lineage) {
+			f.lineage = logged
+		}
 	}
 	if !found.State.Whole || found.State.Provisional {
 		f.flaw = cmp.Or(strings.Join(found.Damage, " "), "It had not caught up since it was new or damaged.")
@@ -105,7 +110,7 @@ func (all *folders) add(ctx context.Context, path string, without []store.Omissi
 	if slices.ContainsFunc(*all, func(f *folder) bool { return os.SameFile(f.info, info) }) {
 		return errors.New("this folder is given twice")
 	}
-	files, err := vfs.OS(path)
+	files, err := vfs.ReadOnlyOS(path)
 	if err != nil {
 		return err
 	}

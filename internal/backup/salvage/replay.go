@@ -63,6 +63,7 @@ func (r *replay) reset() {
 	r.store.Reset()
 	r.store.Omit(r.omissions)
 	*r = replay{from: r.from, store: r.store, omissions: r.omissions, guesses: r.guesses}
+	r.tracer.doubted = map[identity]bool{}
 }
 
 func (r *replay) run(ctx context.Context) error {
@@ -103,6 +104,8 @@ func (r *replay) apply(raw *raftpb.Entry) {
 		leases = r.store.Leases()
 		c := b.Commands[i]
 		s := step{place: here, op: c.GetOp(), footprint: footprintOf(c), omitted: r.noteOmission(here), err: result.Err, rules: e.GetRules()}
+		s.identity, s.rationed = identity{c.GetSession(), c.GetSequence()}, result.Excess > 0
+		r.noteEnded(&s, before)
 		s.refusable = s.refusable || r.store.Quota()-r.store.Bytes() < r.missingBytes
 		if s.omitted || r.tracer.mayBeUndone(s) {
 			r.missingBytes += int64(len(c.GetBody()))
@@ -117,11 +120,24 @@ func (r *replay) apply(raw *raftpb.Entry) {
 		r.tracer.add(s)
 	})
 	if r.store.Leases() < leases {
-		r.tracer.add(step{expiry: true})
+		s := step{place: here, expiry: true, revision: r.store.Revision()}
+		r.noteEnded(&s, before)
+		r.tracer.add(s)
 	}
 	for r.store.Tidy(tidyBudget) {
 	}
 	r.compareRevision(here.Index)
+}
+
+// noteEnded gives a step that ends leases the keys that have gone since a revision.
+func (r *replay) noteEnded(s *step, before int64) {
+	if !s.endsLeases() {
+		return
+	}
+	s.usersOn = r.store.Auth().Enabled()
+	for change := range r.store.Changes(r.store.PositionOf(max(before+1, r.store.Compacted()))) {
+		s.ended = append(s.ended, keyRange{key: string(change.Key())})
+	}
 }
 
 func (r *replay) noteOmission(p store.Place) (omitted bool) {

@@ -36,6 +36,7 @@ type firstRun struct {
 	places    []store.Place
 
 	quotaBytes, historyBytes int64 // that its ticks set, unless zero
+	maxCost                  int64
 }
 
 func newFirstRun() *firstRun { return &firstRun{Store: store.New(), revisions: []int64{1}} }
@@ -44,9 +45,12 @@ func newFirstRun() *firstRun { return &firstRun{Store: store.New(), revisions: [
 func (r *firstRun) log(inFlight int, commands ...*api.Command) {
 	index, applied := uint64(len(r.entries)+1), max(len(r.entries)-inFlight, 0)
 	e := &wire.Entry{
-		Rules: version.Rules, LeaderApplied: uint64(applied), LeaderRevision: r.revisions[applied],
-		Batches: []*wire.Batch{{Boot: 1, Commands: commands}},
+		Rules: version.Rules, LeaderApplied: uint64(applied), LeaderRevision: r.revisions[applied], MaxCost: r.maxCost,
+		Batches: []*wire.Batch{{Boot: 1, Commands: commands, CostAllowance: store.OrdinaryAllowance}},
 		Tick:    &wire.Tick{FromMs: r.Clock(), ElapsedMs: 400, QuotaBytes: r.quotaBytes, HistoryBytes: r.historyBytes},
+	}
+	if len(commands) == 0 {
+		e.Batches = nil
 	}
 	data, _ := e.MarshalVT()
 	r.entries = append(r.entries, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data})
@@ -56,14 +60,18 @@ func (r *firstRun) log(inFlight int, commands ...*api.Command) {
 	r.revisions = append(r.revisions, r.Revision())
 }
 
-// salvage replays a folder that knows only its first entry to be committed.
-func (r *firstRun) salvage(t *testing.T, st *store.Store, without ...store.Place) *tracer {
-	f := &folder{files: vfs.NewMem(), revisions: map[uint64]int64{}}
-	files, _, err := datadir.Open(f.files, datadir.Identity{ClusterID: 1, MemberID: 1}, datadir.Options{SegmentBytes: 1 << 16}, machine{})
+// save makes a folder that knows only its first entry to be committed.
+func (r *firstRun) save(t *testing.T, to vfs.FS) {
+	files, _, err := datadir.Open(to, datadir.Identity{ClusterID: 1, MemberID: 1}, datadir.Options{SegmentBytes: 1 << 16}, machine{})
 	must(t, err)
 	must(t, files.Log.Write([]wal.Record{{Entries: r.entries, State: &wal.State{Term: 1, Commit: 1, Whole: true}}}))
 	must(t, files.Log.Sync())
 	must(t, files.Close())
+}
+
+func (r *firstRun) salvage(t *testing.T, st *store.Store, without ...store.Place) *tracer {
+	f := &folder{files: vfs.NewMem(), revisions: map[uint64]int64{}}
+	r.save(t, f.files)
 	must(t, f.survey(t.Context(), nil))
 	done, err := replayWithout(t.Context(), f, omissionsAt(without), st)
 	must(t, err)
@@ -92,7 +100,7 @@ func either(compared string, revision int64, then, otherwise string) *api.Comman
 }
 
 func get(t *testing.T, st *store.Store, key string) *mvccpb.KeyValue {
-	result, _ := st.Read(api.Op_OP_RANGE, command(api.Op_OP_RANGE, &pb.RangeRequest{Key: []byte(key)}).Body).Step(1 << 20)
+	result, _ := st.Read(api.Op_OP_RANGE, command(api.Op_OP_RANGE, &pb.RangeRequest{Key: []byte(key)}).Body).As(api.Vouch("root")).Step(1 << 20)
 	resp := new(pb.RangeResponse)
 	must(t, result.Err)
 	must(t, proto.Unmarshal(result.Body, resp))

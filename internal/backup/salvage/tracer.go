@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -19,13 +20,26 @@ type step struct {
 	omitted, expiry bool
 	err             error
 	revision        int64
+	identity        identity
+	// rationed says that it needed some of what its entry's earlier commands had left.
+	rationed bool
+	// If it ends leases, ended is the keys that it deleted. With users on, a lease's keys say who may renew or revoke it.
+	ended   []keyRange
+	usersOn bool
 }
+
+type identity struct{ session, sequence uint64 }
+
+func (s step) endsLeases() bool { return s.expiry || s.op == api.Op_OP_LEASE_REVOKE }
 
 func (s step) mayHaveBeenRefused() bool { return s.refusable && len(s.writes) > 0 }
 
 func (s step) write(note string) Write {
 	w := Write{Place: s.place.String(), Op: s.op.String(), Revision: s.revision, Note: note}
-	for _, keys := range s.writes {
+	if s.expiry {
+		w.Op = "EXPIRY"
+	}
+	for _, keys := range slices.Concat(s.writes, s.ended) {
 		w.Keys = append(w.Keys, keys.String())
 	}
 	slices.Sort(w.Keys)
@@ -48,7 +62,7 @@ const (
 // A key is tainted once its value, lease, version or revisions may differ from the first run's, and stays so.
 // A command that depends on no tainted key does what it first did. Its revision is the same too if the stretch
 // between two comparisons begins and ends level, and has at most one step that may differ: two could cancel out.
-// A write that was first refused for a limit, and now runs, shows as one revision too many, unless it follows such a step.
+// A write that was first refused for a limit, and now runs, shows as one revision too many, unless its stretch has such a step.
 type tracer struct {
 	stretch []step // since the last comparison
 	ahead   bool   // at that comparison
@@ -57,6 +71,10 @@ type tracer struct {
 	touched keySet
 	// beyondKeys says that a lease, a user or the like may differ, on which any command may depend.
 	beyondKeys bool
+	// rationOf is the latest entry in which a command may have cost more or less than it first did.
+	rationOf uint64
+	// doubted has the commands that may not first have run where they now do, so that another copy may have.
+	doubted map[identity]bool
 
 	leftOut, mayDiffer []Write
 }
@@ -77,7 +95,11 @@ func (t *tracer) mayBeUndone(s step) bool {
 func (t *tracer) settle(end comparison) {
 	steps := t.stretch
 	renumbered := t.ahead || end == behind || end == ahead
-	if first := slices.IndexFunc(steps, t.mayRenumber); first >= 0 && !renumbered {
+	first := slices.IndexFunc(steps, t.mayRenumber)
+	if refused := slices.IndexFunc(steps, step.mayHaveBeenRefused); t.differs() && refused >= 0 {
+		renumbered = renumbered || refused < first || first < 0 && end == unknown
+	}
+	if first >= 0 && !renumbered {
 		t.judge(steps[first], false)
 		steps = steps[first+1:]
 		renumbered = end == unknown || slices.ContainsFunc(steps, t.mayRenumber) || slices.ContainsFunc(steps, step.mayHaveBeenRefused)
@@ -90,14 +112,16 @@ func (t *tracer) settle(end comparison) {
 
 // mayRenumber reports whether a step may take more or fewer revisions than it first did.
 func (t *tracer) mayRenumber(s step) bool {
-	endsLeases := s.expiry || s.op == api.Op_OP_LEASE_REVOKE
-	return s.omitted || t.doubt(s) != "" || endsLeases && t.tainted.overlaps(allKeys)
+	return s.omitted || t.doubt(s) != "" || s.endsLeases() && t.tainted.overlaps(allKeys)
 }
+
+// differs reports whether the replay has parted from the first run.
+func (t *tracer) differs() bool { return len(t.leftOut)+len(t.mayDiffer) > 0 }
 
 // doubt says why a command may do or answer something else than it first did, if it may.
 func (t *tracer) doubt(s step) string {
 	switch {
-	case s.expiry || len(t.leftOut)+len(t.mayDiffer) == 0:
+	case !t.differs():
 		return ""
 	case errors.Is(s.err, api.ErrSkipped):
 		return "is a retry of a command that was left out"
@@ -107,6 +131,12 @@ func (t *tracer) doubt(s step) string {
 		return "may depend on a lease, a user or the like that differs"
 	case slices.ContainsFunc(s.reads, t.tainted.overlaps):
 		return "depends on a key that may differ"
+	case s.endsLeases() && s.usersOn:
+		return "ends a lease that its user may first have been able to renew, or unable to revoke"
+	case s.rationed && s.place.Index == t.rationOf:
+		return "is costly, and may first have had to wait for its turn"
+	case t.doubted[s.identity]:
+		return "is a retry of a command that is listed"
 	case s.op == api.Op_OP_LEASE_GRANT && s.rules == 0:
 		return "may give its lease another ID"
 	}
@@ -118,14 +148,26 @@ func (t *tracer) judge(s step, renumbered bool) {
 	case s.omitted:
 		t.leftOut = append(t.leftOut, s.write("is undone, if it ever ran"))
 		t.beyondKeys = t.beyondKeys || s.beyondKeys
+		t.rationOf = s.place.Index
 	case doubt != "":
 		t.mayDiffer = append(t.mayDiffer, s.write(doubt))
+		t.noteDoubt(s)
 	case renumbered && s.mayHaveBeenRefused():
+		t.noteDoubt(s)
 		t.mayDiffer = append(t.mayDiffer, s.write("may have another revision, or have been refused before"))
 	case renumbered && len(s.writes) > 0:
 		t.mayDiffer = append(t.mayDiffer, s.write("may have another revision"))
 	default:
 		return
 	}
-	t.tainted.add(s.writes)
+	t.tainted.add(slices.Concat(s.writes, s.ended))
+}
+
+// noteDoubt follows what else depends on whether a step first ran, besides its keys.
+func (t *tracer) noteDoubt(s step) {
+	t.rationOf = s.place.Index
+	if s.identity.session != 0 {
+		t.doubted[s.identity] = true
+	}
+	t.beyondKeys = t.beyondKeys || s.endsLeases() && errors.Is(s.err, rpctypes.ErrGRPCPermissionDenied)
 }

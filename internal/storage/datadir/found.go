@@ -13,6 +13,8 @@ import (
 // was cut short would pass for a new one, and might help to found an empty cluster.
 const foundingName = "restore-unfinished"
 
+var errHalfRestored = errors.New("a restore into the data folder did not finish: empty it, and restore again")
+
 // Reserve marks an empty folder, so that no replica takes it until Found has ended.
 func Reserve(fs vfs.FS) error {
 	if err := checkUnused(fs); err != nil {

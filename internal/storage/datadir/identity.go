@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -81,6 +82,9 @@ func Owner(folder vfs.FS) (Identity, error) {
 	}
 	if copies > 0 {
 		return l.Identity, nil
+	}
+	if names, _ := folder.List(); slices.Contains(names, foundingName) { // Inspect reports any error.
+		return Identity{}, errHalfRestored
 	}
 	_, err = wal.Inspect(forgive(folder), wal.Owner{}, 0)
 	if owned := new(wal.OwnerError); errors.As(err, &owned) {

@@ -216,7 +216,7 @@ func inspect(fs vfs.FS, id Identity, opt Options) (labelState, *wal.Recovery, er
 		return 0, nil, errors.New(`the data folder is etcd's (it contains "member"), and Steadyhand cannot read it: use an empty folder`)
 	}
 	if slices.Contains(names, foundingName) {
-		return 0, nil, errors.New("a restore into the data folder did not finish: empty it, and restore again")
+		return 0, nil, errHalfRestored
 	}
 	label, err := checkIdentity(fs, id)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -41,7 +42,11 @@ func lockFile(path string) (fileLock, error) {
 		file.Close()
 		return fileLock{}, err
 	}
-	return fileLock{file: file, created: errors.Is(absent, fs.ErrNotExist)}, nil
+	created := errors.Is(absent, fs.ErrNotExist)
+	if folder := new(syscall.Stat_t); created && syscall.Stat(filepath.Dir(path), folder) == nil {
+		_ = file.Chown(int(folder.Uid), int(folder.Gid)) // Only root can, whose file would otherwise keep the owner out after a kill.
+	}
+	return fileLock{file: file, created: created}, nil
 }
 
 func isAt(file *os.File, path string) bool {

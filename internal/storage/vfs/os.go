@@ -19,7 +19,12 @@ var ErrLocked = errors.New("locked by another process")
 
 // OS opens the folder dir, creating it durably if need be, and locks it against
 // other processes until Close.
-func OS(dir string) (FS, error) {
+func OS(dir string) (FS, error) { return openOS(dir, os.O_RDWR) }
+
+// ReadOnlyOS is OS for a folder whose files will only be read, and which may be on a read-only mount.
+func ReadOnlyOS(dir string) (FS, error) { return openOS(dir, os.O_RDONLY) }
+
+func openOS(dir string, access int) (FS, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -32,7 +37,7 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	folder := &osFS{dir: dir, handle: handle, root: isRoot()}
+	folder := &osFS{dir: dir, access: access, handle: handle, root: isRoot()}
 	if err = flock(handle); err == nil {
 		folder.lock, err = lockFile(folder.path(lockName))
 	}
@@ -75,6 +80,7 @@ func classify(err error) error {
 
 type osFS struct {
 	dir    string
+	access int      // with which files are opened
 	root   bool     // it may use the blocks that are reserved for root
 	handle *os.File // holds the folder's own lock
 	lock   fileLock
@@ -83,7 +89,7 @@ type osFS struct {
 func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
 
 func (o *osFS) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(o.path(name), os.O_RDWR|flags, 0o600)
+	f, err := os.OpenFile(o.path(name), o.access|flags, 0o600)
 	if err != nil {
 		return nil, classify(err)
 	}
