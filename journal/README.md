@@ -587,3 +587,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B943](bugs/b943-copies-fill-narrow-link.md): a follower filled its own narrow link with copies.
 - [B1040 and B1041](bugs/b1040-late-to-clients.md), open: clients stay with replicas that are late only to them.
 - [B1042](bugs/b1042-narrow-way-in.md): a leader with a narrow way in was kept.
+- [B1001](bugs/b1001-salvage-leaves-changes-unlisted.md): a salvage lost acknowledged writes, and did not list them.
+- [B1002](bugs/b1002-salvage-takes-two-histories.md): a salvage took the folders of two histories.
+- [B1003 to B1005](bugs/b1003-folders-left-by-tools.md): three faults in how the tools treat a folder.
