@@ -16,6 +16,8 @@ const (
 	starvedWindow = 2 * time.Second
 	// A starved process reads its peers' reports only now and then.
 	convictionLasts = 10 * time.Second
+	// A loop that has stood still for hungAfter, in a process that has run all that time, is stuck.
+	hungAfter = time.Second
 )
 
 // starvation notices that this process gets next to no CPU and that its peers have convicted
@@ -24,12 +26,13 @@ const (
 type starvation struct {
 	self uint64
 
-	mu      sync.Mutex
-	quorum  int
-	reports map[uint64]verdictOnSelf
-	starved bool
-	inARow  int
-	pauses  []time.Time // the latest
+	mu        sync.Mutex
+	quorum    int
+	reports   map[uint64]verdictOnSelf
+	starved   bool
+	inARow    int
+	pauses    []time.Time // the latest
+	excusedAt time.Time   // when it was last paused, or not convicted
 }
 
 type verdictOnSelf struct {
@@ -60,10 +63,11 @@ const (
 	fed     hunger = iota // or not convicted
 	paused                // a moment ago
 	starved               // and it stays so until its peers release it
+	hung                  // the process runs, but not its loop
 )
 
-// woke records how late a timer was.
-func (s *starvation) woke(late time.Duration, now time.Time) hunger {
+// woke records how late a timer was. It is told for how long the loop has shown no sign of life.
+func (s *starvation) woke(late, loopSilent time.Duration, now time.Time) hunger {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.inARow++; late < longPause {
@@ -78,11 +82,16 @@ func (s *starvation) woke(late time.Duration, now time.Time) hunger {
 		}
 	}
 	s.starved = convictions >= s.quorum && (s.starved || s.inARow >= 2 || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
+	if convictions < s.quorum || s.inARow > 0 {
+		s.excusedAt = now
+	}
 	switch {
 	case s.starved:
 		return starved
 	case convictions >= s.quorum && s.inARow > 0:
 		return paused
+	case convictions > 0 && min(now.Sub(s.excusedAt), loopSilent) >= hungAfter:
+		return hung
 	}
 	return fed
 }

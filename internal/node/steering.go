@@ -42,7 +42,8 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		if led || status.Leader != 0 {
 			ledAt = now
 		}
-		next := stanceFor(status, n.starvation.woke(late, now), now.Sub(ledAt) < electionTime)
+		loopSilent, _ := n.figuresAge()
+		next := stanceFor(status, n.starvation.woke(late, loopSilent, now), now.Sub(ledAt) < electionTime)
 		if side.isFar(status, now) && next <= etcdapi.Deflecting && !status.Swamped {
 			next = etcdapi.Distant
 		}
@@ -120,6 +121,8 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	switch {
 	case latelyLed && !s.Serving && !s.Forwarding:
 		return etcdapi.Shedding
+	case hunger == hung && s.Serving: // The rest of the status is old.
+		return etcdapi.CutOff
 	case s.Swamped && !s.CutOff: // The others are no better off, and clients that move only add to the load.
 		return etcdapi.Welcoming
 	case hunger == starved:

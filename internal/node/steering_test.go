@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
@@ -35,6 +36,31 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		status := &service.Status{Serving: !c.catchingUp, CutOff: c.cutOff, Members: []service.Member{c.self, {ID: 1, Slow: "cpu", Lasting: true}}}
 		status.Swamped = c.swamped
 		if got := stanceFor(status, c.hunger, !c.unled); got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAReplicaWhoseLoopHangsPassesItsClientsOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		convicts   []uint64
+		loopSilent time.Duration
+		want       etcdapi.Stance
+	}{
+		"it hangs":      {[]uint64{1}, time.Minute, etcdapi.CutOff},
+		"it is idle":    {nil, time.Minute, etcdapi.Welcoming},
+		"its loop runs": {[]uint64{1}, figuresEvery, etcdapi.Welcoming},
+	} {
+		s := starvation{self: 1, quorum: 1, reports: map[uint64]verdictOnSelf{}}
+		look := func(late time.Duration, now time.Time) etcdapi.Stance {
+			return stanceFor(&service.Status{Serving: true}, s.woke(late, c.loopSilent, now), true)
+		}
+		s.heard(2, &wire.Message{Report: &wire.Report{SentAt: 1, Convicts: c.convicts}})
+		now := time.Now()
+		if look(time.Minute, now); look(0, now.Add(steerEvery)) != etcdapi.Welcoming {
+			t.Errorf("%s: a pause of the whole process was taken for a hang", name)
+		}
+		if got := look(0, now.Add(hungAfter)); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
 	}
