@@ -59,16 +59,32 @@ func (g *glimpses) believes(host netip.Addr, sign signs) bool {
 	return c.misleading&sign == 0
 }
 
+// mustRedial returns how many of the oldest guests must dial again now, for all to do so in time at an even pace.
+// A crowd that came together would otherwise take all of a starved server's processor for seconds.
+func (l *lobby) mustRedial(now time.Time) (count int) {
+	elapsed := min(now.Sub(l.pacedAt), time.Second)
+	l.pacedAt = now
+	var ahead time.Duration
+	for _, g := range l.waiting {
+		if !g.since.IsZero() {
+			ahead++
+			count = max(count, int(ahead*elapsed/max(lobbyPatience-now.Sub(g.since), elapsed, 1)))
+		}
+	}
+	return count
+}
+
 // takeDue removes the guests that must dial again now, and up to so many whose turn it is for a glimpse. It keeps their places.
 // A host's next turn waits until its last guests are back or given up, unless a guest is doubted.
 func (l *lobby) takeDue(most int) (overdue, due []h2.Socket) {
 	now := time.Now()
+	redials := l.mustRedial(now)
 	l.waiting = slices.DeleteFunc(l.waiting, func(g guest) bool {
 		waited, doubted := now.Sub(g.since), g.since.IsZero()
 		switch {
 		case len(due) < most && (doubted || waited >= glimpseShare*glimpseLasts && l.places[g.host] == nil):
 			due = append(due, g.Socket)
-		case waited >= lobbyPatience && !doubted:
+		case len(overdue)+len(due) < redials && !doubted:
 			overdue = append(overdue, g.Socket)
 		default:
 			return false

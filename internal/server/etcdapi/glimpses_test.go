@@ -6,11 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 // sendAwayOne returns a client of two servers, once it is in the lobby of the second.
@@ -41,6 +43,26 @@ func TestAClientThatWasSentAwayStaysAwayWhileTheReplicaIsSlow(t *testing.T) {
 	if away < samples/2 {
 		t.Errorf("it was in the lobby in %d samples of %d", away, samples)
 	}
+}
+
+func TestACrowdThatCameTogetherDialsAgainInTimeAndAtAnEvenPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const guests, looks = 3000, 150
+		var l lobby
+		for range guests {
+			l.expect(hostOf(connFrom{}.RemoteAddr()))
+			l.enter(h2.Socket{Conn: connFrom{}})
+		}
+		for range looks {
+			time.Sleep(lobbyPatience / looks)
+			if overdue, _ := l.takeDue(0); len(overdue) > guests/10 {
+				t.Fatalf("%d at once", len(overdue))
+			}
+		}
+		if len(l.waiting) > 0 {
+			t.Errorf("%d are left for gRPC to give up", len(l.waiting))
+		}
+	})
 }
 
 // putsGoThrough makes more puts than glimpses alone would serve in its time.

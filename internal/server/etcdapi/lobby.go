@@ -30,6 +30,7 @@ type lobby struct {
 	places     map[netip.Addr]*vacancies
 	waiting    []guest // in the order of since
 	admittedAt time.Time
+	pacedAt    time.Time // see mustRedial
 	openAt     time.Time // when all were last due to be admitted
 	queuedAt   time.Time // when expected clients may last have been waiting to be accepted
 }
