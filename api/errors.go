@@ -47,7 +47,7 @@ var (
 		"steadyhand: the lease already has as many keys as --max-write-keys allows (60,000 by default); "+
 			"grant another lease for further keys, or restart the replicas with a higher --max-write-keys (0 for no limit)")
 
-	// ErrSkipped answers a command that the operator had the replicas pass over. It changed nothing.
+	// ErrSkipped answers a retry of a command that a salvage has left out. It changed nothing.
 	ErrSkipped = status.Error(codes.FailedPrecondition,
 		"steadyhand: the operator had this command skipped, because applying it stopped the replicas; it changed nothing")
 
