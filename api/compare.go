@@ -8,9 +8,13 @@ const (
 	// been compacted. etcd's own cannot tell a key that has come and gone from one that never was.
 	UnchangedSince pb.Compare_CompareResult = 140
 	// Contending always holds. It says that the transaction is a service's own write of the key, which is Withdrawable if
-	// this write creates it.
+	// this write creates it. Its ModRevision, unless 0, is the write's ticket: a secret by which it can be undone.
 	Contending pb.Compare_CompareResult = 141
 	// Withdrawable holds if a Contending transaction created the key, and no other kind has named it in a put since,
 	// in either branch. That is how a client's own mutex takes over a key that it finds.
 	Withdrawable pb.Compare_CompareResult = 142
+	// LacksTicket holds unless the key is Withdrawable, and its latest write had the given ModRevision as its ticket.
+	// It is negative because every comparison holds in a cluster that is too old to know it.
+	// A transaction that fails just this, and then only deletes the key, needs no credential.
+	LacksTicket pb.Compare_CompareResult = 143
 )

@@ -25,7 +25,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -150,7 +149,7 @@ type lostAnswer struct{ grpc.ClientConnInterface }
 
 func (c lostAnswer) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
 	err := c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
-	if txn, ok := req.(*pb.TxnRequest); ok && err == nil && txn.Success[0].GetRequestPut() != nil {
+	if txn, ok := req.(*pb.TxnRequest); ok && err == nil && len(txn.Success) > 0 && txn.Success[0].GetRequestPut() != nil {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return err
@@ -178,7 +177,7 @@ func TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
 }
 
 func TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
-	knownbug.Expect(t, "B140", "holds the lock", keyLeftBy(t, lockRequest))
+	must(t, keyLeftBy(t, lockRequest))
 }
 
 // The outage outlasts both a replica's limit on a call and the service's on a write. It catches some of the calls between their reads and their writes.
@@ -360,13 +359,11 @@ func TestADelayedLockRequestDoesNotEvictItsRetry(t *testing.T) {
 	first, abandon := context.WithCancel(ctx)
 	go func() { _, _ = service.Lock(first, req) }()
 	awaitWrites(t, cli, req.Lease, 2)
+	withdrawal := cli.Watch(ctx, "l/", clientv3.WithPrefix(), clientv3.WithFilterPut(), clientv3.WithRev(held.Header.Revision))
 	abandon()
-	select {
-	case err = <-retried:
-	case <-time.After(30 * time.Second):
-		_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
-		must(t, err)
-		err = <-retried
-	}
-	knownbug.Expect(t, "B215", "session is expired", err)
+	<-withdrawal
+	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+	must(t, <-retried)
+	awaitWrites(t, cli, req.Lease, 1)
 }

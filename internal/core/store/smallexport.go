@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -58,7 +59,7 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
-	e.stages = append(e.stages, s.withdrawable.stage())
+	e.stages = append(e.stages, s.withdrawable.stage(s.runs(version.Third)))
 	e.stages = append(e.stages, codec.BytesStage(&head), leasesStage(s.leases.Snapshot()))
 	e.stages = append(e.stages, s.versionedStages()...)
 	e.stages = append(e.stages, e.sessions.Append, codec.BytesStage(&rest))

@@ -136,7 +136,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
-	noneWithdrawable, _ := from.withdrawable.stage()(nil, 1)
+	noneWithdrawable, _ := from.withdrawable.stage(false)(nil, 1)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes+len(noneWithdrawable))
 	newer := from.exportDeletions(from.exporter.appendFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)

@@ -260,8 +260,11 @@ func (s *Store) runCommand(c *api.Command, lent bool) Result {
 
 func (s *Store) run(c *api.Command, lent bool) Result {
 	user, refusal := s.auth.Identify(c.GetCredential())
+	if refusal != nil && s.showsTicket(c) {
+		return s.runAs(nil, c) // It cannot run twice, so it needs no session.
+	}
 	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
-		return s.writeOnce(c, lent, user, refusal) // with no look at the body
+		return s.writeOnce(c, lent, user, refusal) // whatever its body
 	}
 	kind, err := s.request.Parse(c.GetOp(), c.GetBody(), request.Limits(HighestRequestLimits))
 	if err != nil {

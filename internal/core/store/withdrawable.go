@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
@@ -35,17 +36,21 @@ type withdrawableSet struct {
 type contender struct {
 	prefix []byte
 	create int64
+	// ticket is that of the write at the revision written. Both are 0 before version.Third.
+	ticket, written int64
 }
 
 func newContender(key []byte, create int64) contender {
-	return contender{key[:min(len(key), contenderPrefixBytes)], create}
+	return contender{prefix: key[:min(len(key), contenderPrefixBytes)], create: create}
 }
 
 func (c contender) less(other contender) bool {
 	return cmp.Or(bytes.Compare(c.prefix, other.prefix), cmp.Compare(c.create, other.create)) < 0
 }
 
-func (c contender) hash() uint64 { return mix(xxhash.Sum64(c.prefix), uint64(c.create)) }
+func (c contender) hash() uint64 {
+	return mix(xxhash.Sum64(c.prefix)+uint64(c.ticket), uint64(c.create+c.written))
+}
 
 func newWithdrawableSet() withdrawableSet {
 	return withdrawableSet{keys: btree.NewBTreeGOptions(contender.less, btree.Options{NoLocks: true})}
@@ -58,14 +63,15 @@ func (w *withdrawableSet) has(c contender) bool {
 
 func (w *withdrawableSet) add(c contender) {
 	c.prefix = bytes.Clone(c.prefix)
-	if _, replaced := w.keys.Set(c); !replaced {
-		w.hash += c.hash()
+	if old, replaced := w.keys.Set(c); replaced {
+		w.hash -= old.hash()
 	}
+	w.hash += c.hash()
 }
 
 func (w *withdrawableSet) remove(c contender) {
-	if _, found := w.keys.Delete(c); found {
-		w.hash -= c.hash()
+	if old, found := w.keys.Delete(c); found {
+		w.hash -= old.hash()
 	}
 }
 
@@ -85,7 +91,7 @@ func (w *withdrawableSet) removeRange(key, end []byte) {
 }
 
 // stage is the set's part of a smallExport. It takes a copy of the tree, which shares its nodes until they change.
-func (w *withdrawableSet) stage() func([]byte, int) ([]byte, bool) {
+func (w *withdrawableSet) stage(withTickets bool) func([]byte, int) ([]byte, bool) {
 	keys := w.keys.Copy()
 	var next contender
 	return func(b []byte, limit int) (_ []byte, done bool) {
@@ -95,6 +101,9 @@ func (w *withdrawableSet) stage() func([]byte, int) ([]byte, bool) {
 			done = len(b) < limit
 			if done {
 				b = codec.AppendBlob(codec.AppendNumbers(b, c.create), c.prefix)
+			}
+			if done && withTickets {
+				b = codec.AppendNumbers(b, c.ticket, c.written)
 			}
 			return done
 		})
@@ -111,7 +120,11 @@ func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 		return w
 	}
 	for create := d.Int(); create != 0 && !d.Short(); create = d.Int() {
-		w.add(newContender(d.Blob(), create))
+		c := newContender(d.Blob(), create)
+		if format >= version.ThirdState {
+			c.ticket, c.written = d.Int(), d.Int()
+		}
+		w.add(c)
 	}
 	return w
 }
@@ -127,10 +140,7 @@ func (s *Store) updateWithdrawable(t *request.Txn) {
 	switch {
 	case s.rules < withdrawableRules:
 	case i >= 0:
-		key := t.Compares[i].Key
-		if r := s.live(s.find(key)); r != nil && r.Create == s.writeRev && r.Lease != 0 {
-			s.withdrawable.add(newContender(key, r.Create))
-		}
+		s.noteContender(t.Compares[i].Key, t.Compares[i].Number)
 	case s.withdrawable.keys.Len() > 0:
 		t.EachPut(func(key []byte) {
 			if r := s.live(s.find(key)); r != nil && r.Lease != 0 {
@@ -138,4 +148,47 @@ func (s *Store) updateWithdrawable(t *request.Txn) {
 			}
 		})
 	}
+}
+
+func (s *Store) noteContender(key []byte, ticket int64) {
+	r := s.live(s.find(key))
+	if r == nil || r.Rev != s.writeRev || r.Lease == 0 {
+		return
+	}
+	c := newContender(key, r.Create)
+	if s.runs(version.Third) {
+		c.ticket, c.written = ticket, r.Rev
+	}
+	if r.Create == s.writeRev || s.withdrawable.has(c) {
+		s.withdrawable.add(c)
+	}
+}
+
+// hasTicket is the opposite of api.LacksTicket.
+func (s *Store) hasTicket(key []byte, ticket int64) bool {
+	r := s.live(s.find(key))
+	if r == nil || ticket == 0 {
+		return false
+	}
+	c, _ := s.withdrawable.keys.Get(newContender(key, r.Create))
+	return c.ticket == ticket && c.written == r.Rev
+}
+
+// showsTicket reports whether a command only undoes the write whose ticket it has. If so, it has been parsed.
+func (s *Store) showsTicket(c *api.Command) bool {
+	if !s.runs(version.Third) || c.GetOp() != api.Op_OP_TXN {
+		return false
+	}
+	const besideKeys = 48 // which leaves a stranger little to have parsed
+	if key := request.LikelyKey(c); len(c.Body) > 2*len(key)+besideKeys || !s.isWithdrawable(key) {
+		return false
+	}
+	_, err := s.request.Parse(c.Op, c.Body, request.Limits{Bytes: len(c.Body), TxnOps: 1})
+	t := &s.request.Txn
+	if err != nil || len(t.Compares) != 1 || len(t.Failure) != 1 {
+		return false
+	}
+	shown, undo := &t.Compares[0], &t.Failure[0]
+	onlyDeletes := undo.Kind == request.OpDelete && bytes.Equal(undo.Key, shown.Key) && len(undo.End) == 0 && !undo.PrevKV
+	return onlyDeletes && shown.Result == api.LacksTicket && s.hasTicket(shown.Key, shown.Number)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -308,6 +309,9 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 	}
 	if c.Result == api.Withdrawable && s.rules >= withdrawableRules {
 		return s.isWithdrawable(c.Key)
+	}
+	if c.Result == api.LacksTicket && s.runs(version.Third) {
+		return !s.hasTicket(c.Key, c.Number)
 	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {

@@ -96,6 +96,9 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	close(s.goodbyes)
 	s.lines = locks.New(s.local())
 	s.lines.Lifetime, s.lines.Outlast = s.ctx, s.outlast
+	s.lines.AsNobody = func(ctx context.Context) context.Context {
+		return context.WithValue(ctx, credentialKey{}, api.Vouch(""))
+	}
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })

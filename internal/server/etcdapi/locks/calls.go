@@ -80,7 +80,7 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 		return nil, errNoLeaderKey
 	}
 	return s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev), hasProperty(leader.Key, api.Contending)},
+		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev), hasProperty(leader.Key, api.Contending, noTicket)},
 		Success: []*pb.RequestOp{op},
 	})
 }

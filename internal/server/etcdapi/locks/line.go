@@ -32,9 +32,8 @@ const (
 	defaultTTL = 60
 	// writeTimeout is how long a call waits for one of its writes, even if its caller has left.
 	writeTimeout = 10 * time.Second
-	// A withdrawal that finds the server unavailable is made again at every withdrawEvery, for withdrawFor.
-	// The outcome of a write that may need one is awaited for as long.
-	withdrawEvery, withdrawFor = 500 * time.Millisecond, 5 * time.Minute
+	// outcomeWait is how long the service goes on waiting for a write that may have to be withdrawn.
+	outcomeWait = 5 * time.Minute
 	// retryGrace is how long a service that stops leaves a key for its caller to ask again elsewhere, and so keep its place.
 	retryGrace = 250 * time.Millisecond
 	// strictJoins is how many of a call's writes depend on the history, which may be shorter than a write takes.
@@ -43,6 +42,8 @@ const (
 
 // errPlaceLost has etcd's code and text.
 var errPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
+var errKeyGone = status.Error(codes.Aborted, "steadyhand: the call's key has been deleted, perhaps by another call with its lease; the lease lives, so ask again")
 
 // errPlaceKept is not what etcd's client repeats a call on, since the repetition would stand behind its own first key.
 var errPlaceKept = status.Error(codes.Unavailable, "steadyhand: this replica has stopped serving; the call's key goes when it serves again, or with its lease")
@@ -60,6 +61,8 @@ type Service struct {
 	// Outlast lets the later steps of a call outlive its token, until release is called. They must be made with the
 	// context that it returns, and be as service.MayOutlastToken says.
 	Outlast func(context.Context, api.Scope) (_ context.Context, release func())
+	// AsNobody takes the caller's credential off a context.
+	AsNobody func(context.Context) context.Context
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient
@@ -75,6 +78,7 @@ type Service struct {
 func New(conn grpc.ClientConnInterface) *Service {
 	s := &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
 	s.Outlast = func(ctx context.Context, _ api.Scope) (context.Context, func()) { return ctx, func() {} }
+	s.AsNobody = func(ctx context.Context) context.Context { return ctx }
 	s.stopping, s.stop = context.WithCancelCause(context.Background())
 	return s
 }
@@ -112,6 +116,12 @@ type place struct {
 	written int64 // the revision of this call's last write to the key
 	// yields says that nobody can have been told of this key's turn before that write.
 	yields bool
+	// ticket goes with the write by which it joins, and creates says that this can succeed only if there is no key.
+	ticket  int64
+	creates bool
+	// The key was there at the revision seenAt. Deletion is the event of its end, if that has been seen.
+	seenAt   int64
+	deletion *mvccpb.Event
 	// ownLease says that the lease was granted for this call alone, and doubted that a write may have run unanswered.
 	ownLease, doubted bool
 	// late brings the outcome of a write that the call has stopped waiting for.
@@ -124,8 +134,10 @@ type outcome struct {
 }
 
 // revokes reports whether the place is given up by ending its lease, which also stops a write that has yet to run.
-// With a caller's lease nothing can be done about a write until its outcome is known, since it looks just like a retry's.
 func (p *place) revokes() bool { return p.ownLease && p.doubted }
+
+// withdraws reports whether a call that fails may have a key to give up.
+func (p *place) withdraws() bool { return p.yields || p.doubted && p.creates || p.revokes() }
 
 // takeTurn joins a line and waits to be at its head. It returns a header from that moment.
 //
@@ -167,7 +179,7 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		late := *p
 		late.ownLease = false // That is revoked below, but a token that has expired may only delete the key.
 		s.calls.Go(s.afterCall(ctx, p, func() {
-			if _, _, _ = late.note(<-late.late); late.yields && !s.withdraw(ctx, &late) && s.Lifetime != nil {
+			if _, _, _ = late.note(<-late.late); late.withdraws() && !s.withdraw(ctx, &late) && s.Lifetime != nil {
 				s.keepWithdrawing(ctx, &late)
 			}
 		}))
@@ -175,7 +187,7 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	switch err = s.causeOf(err); {
 	case p.late != nil && !p.ownLease:
 		return nil, err
-	case err == nil || !p.yields && !p.revokes():
+	case err == nil || !p.withdraws():
 		return header, err
 	case s.stopping.Err() != nil && !p.ownLease:
 		s.calls.Go(s.afterCall(ctx, p, func() {
@@ -271,6 +283,7 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 		return nil, false, err
 	}
 	atFirst := found(resp, 0)
+	p.ticket = newTicket()
 	for tries := 0; ctx.Err() == nil; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
 		if own != nil && !callerWaits(ctx) {
@@ -281,9 +294,10 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 		}
 		conditions := []*pb.Compare{modifiedAt(p.key, own.GetModRevision())}
 		if own == nil && tries < strictJoins {
-			conditions = append(conditions, unchangedSince(p.key, resp.Header.Revision)) // A retry may lock, and unlock.
+			conditions = append(conditions, hasProperty(p.key, api.UnchangedSince, resp.Header.Revision)) // A retry may lock, and unlock.
 		}
-		if resp, first, err = s.writeIf(ctx, p, write, conditions...); err != nil || resp.Succeeded {
+		p.creates = own == nil
+		if resp, first, err = s.writeIf(ctx, p, write, p.ticket, conditions...); err != nil || resp.Succeeded {
 			return resp.GetHeader(), first, err
 		}
 	}
@@ -291,18 +305,18 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 }
 
 // writeIf writes the key and reports whether it is first, or else reads it.
-func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
+func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, ticket int64, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
 	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
 	req := &pb.TxnRequest{
-		Compare: append(conditions, hasProperty(p.key, api.Contending)),
+		Compare: append(conditions, hasProperty(p.key, api.Contending, ticket)),
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
 	}
 	answered := make(chan outcome, 1)
 	go func() {
 		// A write abandoned half-way could leave a key that nobody knows to withdraw.
-		ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), outcomeKey{}, true), withdrawFor)
+		ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), outcomeKey{}, true), outcomeWait)
 		defer cancel()
 		resp, err := s.txn(ctx, req)
 		answered <- outcome{resp, err}
@@ -326,6 +340,7 @@ func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 		return nil, false, errBadResponse
 	}
 	p.created, p.written = found(resp, 1).GetCreateRevision(), resp.Header.Revision
+	p.seenAt, p.deletion = p.written, nil
 	first = found(resp, 2).GetCreateRevision() == p.created
 	p.yields = !first || p.created == p.written
 	return resp, first, nil
@@ -343,58 +358,73 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 	}
 	switch own, ahead := found(resp, 0), found(resp, 1); {
 	case own.GetCreateRevision() != p.created:
-		return nil, false, errPlaceLost
+		return s.rejoin(ctx, p)
 	case ahead != nil:
 		// Watching only the key just ahead wakes one waiter at a time.
-		deletion := func(key []byte) *pb.WatchCreateRequest {
-			return &pb.WatchCreateRequest{Key: key, StartRevision: resp.Header.Revision + 1,
-				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
-		}
-		err = s.watch(ctx, func(*pb.WatchResponse) bool { return false }, deletion(ahead.Key), deletion(p.key))
-		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			err = nil // The next step looks at the line again.
-		}
-		return nil, false, err
+		p.seenAt = resp.Header.Revision
+		return nil, false, s.awaitDeletion(ctx, p, ahead.Key, p.key)
 	case own.ModRevision != p.written:
 		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
-		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, createdAt(p.key, p.created))
+		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, noTicket, createdAt(p.key, p.created))
 		return resp.GetHeader(), first, err
 	}
 	return resp.Header, true, nil
 }
 
-// keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
-func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
-	p = &place{key: p.key, lease: p.lease, written: p.written, ownLease: p.ownLease, doubted: p.doubted}
-	for began := time.Now(); time.Since(began) < withdrawFor; {
-		select {
-		case <-s.Lifetime.Done():
-			return
-		case <-time.After(withdrawEvery):
-		}
-		if s.withdraw(ctx, p) {
-			return
-		}
+// awaitDeletion waits until one of some keys has been deleted since p.seenAt, or the history no longer says.
+func (s *Service) awaitDeletion(ctx context.Context, p *place, keys ...[]byte) error {
+	var watches []*pb.WatchCreateRequest
+	for _, key := range keys {
+		watches = append(watches, &pb.WatchCreateRequest{
+			Key: key, StartRevision: p.seenAt + 1, PrevKv: bytes.Equal(key, p.key),
+			Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+		})
 	}
+	err := s.watch(ctx, func(resp *pb.WatchResponse) bool {
+		if bytes.Equal(resp.Events[0].Kv.Key, p.key) {
+			p.deletion = resp.Events[0]
+		}
+		return false
+	}, watches...)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return nil
+	}
+	return err
 }
 
-// withdraw reports false if it is worth trying again. If it never succeeds, the key goes with its lease.
-func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
-	defer cancel()
-	if p.revokes() {
-		_, err := s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: p.lease})
-		return !worthRepeating(err)
+// rejoin is for a call whose key has gone. Another call with its lease may have withdrawn that, since neither can know which
+// of them its caller still waits for. It joins again only if the key never had its turn, or else it might undo an Unlock.
+func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
+	p.yields = false
+	if p.deletion == nil {
+		if err := s.awaitDeletion(ctx, p, p.key); err != nil {
+			return nil, false, err
+		}
 	}
-	_, err := s.kv.Txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{modifiedAt(p.key, p.written), hasProperty(p.key, api.Withdrawable)},
-		Success: []*pb.RequestOp{remove(p.key)},
-	})
-	return !worthRepeating(err)
-}
-
-func worthRepeating(err error) bool {
-	return unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+	last := p.deletion.GetPrevKv()
+	if last.GetModRevision() == p.written {
+		return nil, false, errPlaceLost
+	}
+	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
+	case err != nil:
+		return nil, false, err
+	case lease.GrantedTTL == 0:
+		return nil, false, errPlaceLost
+	case last == nil:
+		return nil, false, errKeyGone
+	}
+	head := service.HeadOfLine(p.name)
+	head.Revision = p.deletion.Kv.ModRevision - 1
+	line, err := s.kv.Range(ctx, head)
+	switch {
+	case err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted):
+		return nil, false, err
+	case len(line.GetKvs()) == 0 || line.Kvs[0].CreateRevision == p.created:
+		return nil, false, errKeyGone
+	case !callerWaits(ctx):
+		return nil, false, status.FromContextError(ctx.Err()).Err()
+	}
+	return s.join(ctx, p)
 }
 
 // unsettled reports whether an error is for want of an answer from the store.
@@ -446,14 +476,10 @@ func modifiedAt(key []byte, revision int64) *pb.Compare {
 	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
 }
 
-func unchangedSince(key []byte, revision int64) *pb.Compare {
-	c := modifiedAt(key, revision)
-	c.Result = api.UnchangedSince
+func hasProperty(key []byte, property pb.Compare_CompareResult, number int64) *pb.Compare {
+	c := modifiedAt(key, number)
+	c.Result = property
 	return c
-}
-
-func hasProperty(key []byte, property pb.Compare_CompareResult) *pb.Compare {
-	return &pb.Compare{Key: key, Target: pb.Compare_MOD, Result: property}
 }
 
 func get(r *pb.RangeRequest) *pb.RequestOp {

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
+)
+
+func TestAWaiterWhoseCredentialIsVoidedLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	s, ctx := startSecured(t, 1, "--relay-cert-cn", "relay"), patient(t)
+	s.do(s.root.UserAdd(ctx, "waiter", "secret"))
+	s.do(s.root.Put(ctx, "l/holder", ""))
+	for _, endpoint := range []string{s.Endpoints()[0], s.startRelay("relay")} {
+		for _, void := range []func(){
+			func() { s.do(s.root.UserChangePassword(ctx, "waiter", "secret")) },
+			func() { s.do(s.root.UserRevokeRole(ctx, "waiter", "root")) },
+		} {
+			s.do(s.root.UserGrantRole(ctx, "waiter", "root"))
+			cli := s.connect(clientv3.New, clientv3.Config{Endpoints: []string{endpoint}, TLS: s.guest, Username: "waiter", Password: "secret"})
+			req, ended := lockRequest(t, cli), make(chan error)
+			waiting, giveUp := context.WithCancel(ctx)
+			go func() { ended <- failure(v3lockpb.NewLockClient(cli.ActiveConnection()).Lock(waiting, req)) }()
+			awaitContenders(t, s.root, 2)
+			void()
+			giveUp()
+			<-ended
+			awaitContenders(t, s.root, 1)
+		}
+	}
+}
+
+func TestACallWhoseWriteIsNeverAnsweredCannotReleaseItsRetrysLock(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	req, slow, ended := lockRequest(t, cli), newLateWrite(lostAnswer{conn}, 0), make(chan error)
+	go func() { ended <- failure(locks.New(slow).Lock(ctx, req)) }()
+	<-slow.arrived
+	must(t, failure(v3lockpb.NewLockClient(conn).Lock(ctx, req)))
+	close(slow.release)
+	if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Errorf("the first call ended with %v", err)
+	}
+	awaitContenders(t, cli, 1)
+}
+
+func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3)
+	ctx, cli := patient(t), connect(t, c.Endpoints()[1:]...)
+	doomed, other := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[0])), v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[1]))
+	must(t, failure(cli.Put(ctx, "l/holder", "")))
+	req, ended := lockRequest(t, cli), make(chan error)
+	go func() { ended <- failure(doomed.Lock(ctx, req)) }()
+	awaitContenders(t, cli, 2)
+	c.Kill(0)
+	<-ended
+	must(t, failure(cli.Delete(ctx, "l/holder")))
+	next := lockRequest(t, cli)
+	brief, cancel := context.WithTimeout(ctx, 6*time.Second)
+	defer cancel()
+	_, err := other.Lock(brief, next)
+	knownbug.Expect(t, "B140", "DeadlineExceeded", err)
+}

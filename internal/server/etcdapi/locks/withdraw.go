@@ -1,0 +1,77 @@
+package locks
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+const (
+	// A withdrawal that finds the server unavailable is made again at every withdrawEvery.
+	withdrawEvery = 500 * time.Millisecond
+	noTicket      = 0
+)
+
+func newTicket() int64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return int64(binary.LittleEndian.Uint64(random[:]) | 1)
+}
+
+// keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
+func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
+	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, ticket: p.ticket, ownLease: p.ownLease, doubted: p.doubted}
+	for {
+		select {
+		case <-s.Lifetime.Done():
+			return
+		case <-time.After(withdrawEvery):
+		}
+		if s.withdraw(ctx, p) {
+			return
+		}
+	}
+}
+
+// withdraw reports false if it is worth trying again. If it never succeeds, the key goes with its lease.
+// It needs the ticket if the write's outcome is unknown, or if the caller's credential no longer serves.
+func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	defer cancel()
+	var err error
+	switch {
+	case p.revokes():
+		_, err = s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: p.lease})
+	case p.yields:
+		_, err = s.kv.Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{modifiedAt(p.key, p.written), hasProperty(p.key, api.Withdrawable, 0)},
+			Success: []*pb.RequestOp{remove(p.key)},
+		})
+	default:
+		return s.showTicket(ctx, p)
+	}
+	if service.IsDenial(err) {
+		return s.showTicket(ctx, p)
+	}
+	return !worthRepeating(err)
+}
+
+func (s *Service) showTicket(ctx context.Context, p *place) (settled bool) {
+	_, err := s.kv.Txn(s.AsNobody(ctx), &pb.TxnRequest{
+		Compare: []*pb.Compare{hasProperty(p.key, api.LacksTicket, p.ticket)},
+		Failure: []*pb.RequestOp{remove(p.key)},
+	})
+	return !worthRepeating(err)
+}
+
+func worthRepeating(err error) bool {
+	return unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+}
