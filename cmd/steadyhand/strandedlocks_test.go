@@ -8,7 +8,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -71,4 +73,66 @@ func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
 	defer cancel()
 	_, err := other.Lock(brief, next)
 	knownbug.Expect(t, "B140", "DeadlineExceeded", err)
+}
+
+// A heldUpCall runs a function before one of a call's steps, and then takes as long as a fault of the network would.
+type heldUpCall struct {
+	grpc.ClientConnInterface
+	before    int
+	meanwhile func()
+}
+
+func (c *heldUpCall) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
+	if c.before--; c.before == -1 {
+		c.meanwhile()
+		time.Sleep(300 * time.Millisecond)
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
+}
+
+func TestACampaignThatWasHeldUpLeavesWhatItsCallerHasDoneSince(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	service := v3electionpb.NewElectionClient(conn)
+	for name, late := range map[string]struct {
+		before                 int
+		echo, retries, resigns bool
+		want                   string
+	}{
+		"its read, until a Proclaim":             {retries: true, want: "new"},
+		"its read, until a Resign":               {retries: true, resigns: true},
+		"its write, until a Resign":              {before: 1, retries: true, resigns: true},
+		"with an echo, its read":                 {echo: true, retries: true, resigns: true},
+		"with an echo, its write":                {before: 1, echo: true, retries: true, resigns: true},
+		"with an echo, and no retry":             {before: 1, echo: true},
+		"its read, for a caller who still waits": {want: "old"},
+	} {
+		req := &v3electionpb.CampaignRequest{Name: []byte("l"), Lease: lockRequest(t, cli).Lease, Value: []byte("old")}
+		call, hearOfDeparture := context.WithCancel(ctx)
+		if late.echo {
+			call = locks.WithEcho(call, func() <-chan struct{} { hearOfDeparture(); return nil })
+		}
+		_, _ = locks.New(&heldUpCall{conn, late.before, func() {
+			if !late.retries {
+				return
+			}
+			won, err := service.Campaign(ctx, req)
+			must(t, err)
+			must(t, failure(service.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader, Value: []byte("new")})))
+			if late.resigns {
+				must(t, failure(service.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})))
+			}
+		}}).Campaign(call, req)
+		hearOfDeparture()
+		left, err := cli.Delete(ctx, "l/", clientv3.WithPrefix(), clientv3.WithPrevKV())
+		must(t, err)
+		var value string
+		for _, kv := range left.PrevKvs {
+			value = string(kv.Value)
+		}
+		if value != late.want {
+			t.Errorf("%s: it left %q, want %q", name, value, late.want)
+		}
+	}
 }

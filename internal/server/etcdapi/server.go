@@ -99,6 +99,10 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.lines.AsNobody = func(ctx context.Context) context.Context {
 		return context.WithValue(ctx, credentialKey{}, api.Vouch(""))
 	}
+	s.lines.Revision = func() int64 {
+		st, _ := b.Status()
+		return st.Revision
+	}
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })

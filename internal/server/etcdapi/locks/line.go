@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -63,6 +64,10 @@ type Service struct {
 	Outlast func(context.Context, api.Scope) (_ context.Context, release func())
 	// AsNobody takes the caller's credential off a context.
 	AsNobody func(context.Context) context.Context
+	// Revision returns one that the cluster has reached, or 0. It must not block.
+	Revision func() int64
+
+	revisionSeen atomic.Int64 // in a recent response
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient
@@ -79,6 +84,7 @@ func New(conn grpc.ClientConnInterface) *Service {
 	s := &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
 	s.Outlast = func(ctx context.Context, _ api.Scope) (context.Context, func()) { return ctx, func() {} }
 	s.AsNobody = func(ctx context.Context) context.Context { return ctx }
+	s.Revision = func() int64 { return 0 }
 	s.stopping, s.stop = context.WithCancelCause(context.Background())
 	return s
 }
@@ -111,6 +117,7 @@ func (s *Service) begin() error {
 type place struct {
 	name, key, value []byte
 	lease            int64
+	cameAt           time.Time
 
 	created int64 // the key's create revision
 	written int64 // the revision of this call's last write to the key
@@ -168,12 +175,13 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	ctx, release := s.Outlast(ctx, api.ScopeOf(p.key))
 	defer release()
 
-	header, first, err := s.join(ctx, p)
+	p.cameAt = time.Now()
+	header, first, err := s.join(ctx, p, max(s.Revision(), s.revisionSeen.Load()))
 	for err == nil && !first {
 		header, first, err = s.advance(ctx, p)
 	}
-	if err == nil && ctx.Err() != nil {
-		err = status.FromContextError(ctx.Err()).Err()
+	if err == nil && (ctx.Err() != nil || p.heldUp()) {
+		err = callerLeft(ctx)
 	}
 	if p.late != nil {
 		late := *p
@@ -236,25 +244,6 @@ type outcomeKey struct{}
 // NeedsOutcome reports whether a call is a write that may put a key in a line, which must be withdrawn if it does.
 func NeedsOutcome(ctx context.Context) bool { return ctx.Value(outcomeKey{}) != nil }
 
-type echoKey struct{}
-
-// WithEcho gives a call a way to hear from its caller. The channel must be closed only once all that the caller had
-// sent when echo was called has arrived, and so after the end of ctx, if the caller had left by then.
-func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context {
-	return context.WithValue(ctx, echoKey{}, echo)
-}
-
-// callerWaits reports whether the caller has yet to give the call up. Without an echo, the news may be on its way.
-func callerWaits(ctx context.Context) bool {
-	if echo, ok := ctx.Value(echoKey{}).(func() <-chan struct{}); ok {
-		select {
-		case <-echo():
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // txn runs a transaction, and checks that the response answers it. That is not a given: under a request
 // identity the store returns a kept result, and the caller chooses the identity.
 func (s *Service) txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -273,21 +262,23 @@ func (s *Service) txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse,
 	if resp.Header == nil || !slices.EqualFunc(ran, resp.Responses, answers) {
 		return nil, errBadResponse
 	}
+	s.revisionSeen.Store(resp.Header.Revision)
 	return resp, nil
 }
 
-// join writes the key, which keeps its place if it has one, and reports whether it is first.
-func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
-	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})}})
+// join writes the key, which keeps its place if it has one, and reports whether it is first. A change after since may be a retry's.
+func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.ResponseHeader, first bool, _ error) {
+	read := []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})}
+	resp, err := s.txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{hasProperty(p.key, api.UnchangedSince, since)}, Success: read, Failure: read})
 	if err != nil {
 		return nil, false, err
 	}
 	atFirst := found(resp, 0)
 	p.ticket = newTicket()
-	for tries := 0; ctx.Err() == nil; tries++ {
+	for tries := 0; ; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
-		if own != nil && !callerWaits(ctx) {
-			break // The key may be its retry's, which a write would entitle it to withdraw.
+		if err := p.checkCaller(ctx, own != nil || tries > 0, !resp.Succeeded); err != nil {
+			return nil, false, err
 		}
 		if own.GetVersion() > 1 && (atFirst == nil || !bytes.Equal(own.Value, atFirst.Value)) {
 			write.Value, write.IgnoreValue = nil, true // It has been given a newer value than this call's.
@@ -301,7 +292,6 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 			return resp.GetHeader(), first, err
 		}
 	}
-	return nil, false, status.FromContextError(ctx.Err()).Err()
 }
 
 // writeIf writes the key and reports whether it is first, or else reads it.
@@ -421,10 +411,11 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, err
 	case len(line.GetKvs()) == 0 || line.Kvs[0].CreateRevision == p.created:
 		return nil, false, errKeyGone
-	case !callerWaits(ctx):
-		return nil, false, status.FromContextError(ctx.Err()).Err()
 	}
-	return s.join(ctx, p)
+	if err := callerLeft(ctx); err != nil {
+		return nil, false, err
+	}
+	return s.join(ctx, p, p.deletion.Kv.ModRevision)
 }
 
 // unsettled reports whether an error is for want of an answer from the store.

@@ -1,0 +1,49 @@
+package locks
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// A fault that holds a call up also holds up the news that its caller has left, and TCP may resend that long after the fault.
+
+// heldUpAfter is the least time after which TCP resends.
+const heldUpAfter = 200 * time.Millisecond
+
+var errOvertaken = status.Error(codes.Unavailable, "steadyhand: the call was held up, and its key may have been used meanwhile; ask again")
+
+type echoKey struct{}
+
+// WithEcho gives a call a way to hear from its caller. The channel must be closed only once all that the caller had
+// sent when echo was called has arrived, and so after the end of ctx, if the caller had left by then.
+func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context {
+	return context.WithValue(ctx, echoKey{}, echo)
+}
+
+// callerLeft returns an error if the caller has given the call up. Without an echo, the news may be on its way.
+func callerLeft(ctx context.Context) error {
+	if echo, ok := ctx.Value(echoKey{}).(func() <-chan struct{}); ok {
+		select {
+		case <-echo():
+		case <-ctx.Done():
+		}
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+func (p *place) heldUp() bool { return time.Since(p.cameAt) >= heldUpAfter }
+
+// checkCaller returns an error unless a call may write its key. One that is in use, or has changed since a revision from
+// before the call, may be its retry's: a write could undo what that did, and would entitle this call to withdraw it.
+func (p *place) checkCaller(ctx context.Context, inUse, changed bool) error {
+	switch {
+	case changed && p.heldUp() && ctx.Value(echoKey{}) == nil:
+		return errOvertaken
+	case inUse || changed && p.heldUp():
+		return callerLeft(ctx)
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
