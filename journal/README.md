@@ -590,3 +590,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1001](bugs/b1001-salvage-leaves-changes-unlisted.md): a salvage lost acknowledged writes, and did not list them.
 - [B1002](bugs/b1002-salvage-takes-two-histories.md): a salvage took the folders of two histories.
 - [B1003 to B1005](bugs/b1003-folders-left-by-tools.md): three faults in how the tools treat a folder.
+- [B1061](bugs/b1061-voided-waiter-keeps-lock.md): a Lock whose credential ended while it waited left its key.

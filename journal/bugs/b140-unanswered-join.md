@@ -13,7 +13,7 @@ In the same outage no key is left now. A call that brought no lease revokes the 
 A relay that had lost every replica still gave such a write up at once. It now keeps it for the same five minutes, and asks again when a replica is back, unless that has another history.
 With its links cut for 15 s, 23 of 64 calls that failed had left their keys, and with every replica killed and restarted 36 of 63. Now none does, with users or without.
 
-**Still open.** With the caller's own lease the key stays if the outcome never comes. It goes when the caller asks again, or its lease ends.
+**Left by that fix.** With the caller's own lease the key stays if the outcome never comes. It goes when the caller asks again, or its lease ends.
 
 - *The replica or relay stops first.* No fix is possible within etcd's API. Let it be killed just before it sends the answer, or just after. The others have the same log either way, and the client sends them nothing
   but renewals. In the second case it holds the lock, so they must keep the key in both. Having the answer logged only moves the moment. With one replica of three killed under 64 callers, 23 keys stayed. On etcd 3.7.4, 14 did.
@@ -29,4 +29,20 @@ Neither would help a caller that does not ask again, and neither was built.
 
 **Test.** `steadyhand.TestLockCallsThatFailInAnOutageLeaveNoKeys` and `TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey`, which fail without the fix. The first was also run through a relay, by hand.
 `relay.TestTheOutcomeOfAJoinIsLearnedAfterEveryVoterWasLost` and the two after it fail without the relay's part.
-`TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey` withholds the outcome for good, and is expected to fail.
+`TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey` withholds the outcome for good.
+
+## Tickets
+
+"An unanswered write looks just like that of a retry" was a choice. From cluster version 3, the write by which a call joins carries a random *ticket*, which the store keeps beside the key's mark of [B250](b250-mutex-adopts-key.md).
+A call that never learns the outcome of creating its key deletes it if the latest write has its ticket. A retry always writes before it is given the turn, so it cannot lose its lock.
+That needs no session, and covers the five minutes, a lapsed receipt and [B208](b208-relay-token-leaves-key.md)'s clocks. A withdrawal is also tried for as long as the server runs, since that mark has made a late one safe.
+
+The comparison is negative, `api.LacksTicket`, because an older cluster lets every unknown comparison hold. The obvious form would there have deleted a holder's key.
+
+**Cost.** 16 bytes of state for each key of the services.
+
+**Test.** `TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey` now passes, and fails without the fix. `TestACallWhoseWriteIsNeverAnsweredCannotReleaseItsRetrysLock` and `store.TestATicketUndoesItsOwnWriteAndNothingElse` check its safety.
+
+**Still open.** The key stays if its server is killed or stops without a quorum, or if the answer is lost. For a key that has its turn, the argument above shows that nothing can be done.
+One that was still waiting could be evicted by the next in line, if every turn were claimed by a further write within some time. That costs a commit at each hand-over, evicts waiters whose replica is merely slow, and does nothing when the next is a `concurrency.Mutex`. It was not built.
+`TestAWaiterWhoseReplicaIsKilledLeavesNoKey` is expected to fail.

@@ -13,7 +13,7 @@ Of the same kind: a call that brought no lease could not revoke the one that it 
 
 No key was left with the two paused for 12 s or 35 s, with them killed, or with all three paused.
 
-**Limits.** If a replica's clock is over a second ahead of the relay's, a copy can still be refused. The key may then stay.
+**Limits.** If a replica's clock is over a second ahead of the relay's, a copy can still be refused. The key is then withdrawn by its [ticket](b140-unanswered-join.md#tickets).
 
 **Cost.** A join that has to be repeated in its token's last second may fail with "invalid auth token", unapplied. No change of protocol.
 

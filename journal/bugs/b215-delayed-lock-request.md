@@ -1,4 +1,4 @@
-# B215: a delayed Lock request could evict its own retry from the line (partly open)
+# B215: a delayed Lock request could evict its own retry from the line
 
 **Found by** an independent test of the fix for [B11](b11-late-join.md).
 
@@ -11,7 +11,7 @@ and withdraws it when that news comes. The retry finds its key gone. Only a key 
 **Fix.** A call that finds its key there already sends its client an HTTP/2 PING, and writes only after the answer (`transport.Stream.Echo`). The client cancelled the call before it sent the retry,
 so the cancellation comes ahead of that answer, and the call ends without a write. None of the 30 fails now, at a replica or through a relay. The fix only holds a write back: when a turn is given, or a key withdrawn, is as it was.
 
-**Still open.** A proxy answers a PING itself, and HTTP/1.1, which JSON uses, has none. There the news may still come too late. And if a caller really has two calls open for one key, the later takes the key with it when it gives up.
+**Left by that fix.** A proxy answers a PING itself, and HTTP/1.1, which JSON uses, has none. There the news may still come too late. And if a caller really has two calls open for one key, the later takes the key with it when it gives up.
 
 A request has only a name and a lease, so both leave the same history as a retry that gives up while its abandoned call still seems to wait, and there the key must go. These were weighed, and none was built:
 
@@ -24,4 +24,18 @@ One was built: a failed call offered its key to the other waiters for 0.5 s befo
 **Cost.** A Lock or Campaign that is repeated while its key is there takes one more round trip to its client, which also comes out of the 250 ms in which a stopping replica keeps a place. A first call takes none.
 
 **Test.** `steadyhand.TestALockRequestThatWasGivenUpOnItsWayLeavesItsRetryAlone`, which fails without the fix, and `transport.TestAnEchoNeedsAPingThatFollowsIt`.
-`steadyhand.TestADelayedLockRequestDoesNotEvictItsRetry` gives up its second call only after that has written. It shows what is open, and is expected to fail.
+`steadyhand.TestADelayedLockRequestDoesNotEvictItsRetry` gives up its second call only after that has written.
+
+## The waiter joins again after all
+
+"Session is expired" was a wrong answer, so the first option was built, with guards. A waiter whose key has gone looks at the event of that deletion.
+
+| It finds | It does |
+|---|---|
+| The last write was its own, or the lease has ended | Fails with etcd's error, as before |
+| Another call wrote last, and an older key was still ahead at the deletion | Joins again, once it has heard that its caller waits. Nobody had the turn, so it undoes no Unlock. |
+| The key was first, or the history no longer says | Fails with `Aborted`, which says that the lease lives |
+
+**Cost.** It goes to the end of the line. A call whose caller has vanished behind a proxy, with no deadline, is no longer removed by a retry that gives up, but only when the proxy ends it.
+
+**Test.** `TestADelayedLockRequestDoesNotEvictItsRetry` now requires the lock, and fails without the fix.

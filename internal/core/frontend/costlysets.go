@@ -65,8 +65,11 @@ func (f *Frontend) billSet(c *call, set store.Renewed) {
 
 // noteOthersTurn records the cost of another frontend's renewals, if they had a turn.
 func (f *Frontend) noteOthersTurn(b *wire.Batch, sets []store.Renewed) {
-	if b.CostAllowance == turnAllowance {
-		leases := len(sets[0].TTLs)
-		f.costlySets.Spent(pace.Turn{}, max(sets[0].Cost(0, leases)-int64(store.FreeCost(8*leases)), 0), f.view.Now)
+	if b.CostAllowance != turnAllowance {
+		return
+	}
+	for _, set := range sets {
+		leases := len(set.TTLs)
+		f.costlySets.Spent(pace.Turn{}, max(set.Cost(0, leases)-int64(store.FreeCost(8*leases)), 0), f.view.Now)
 	}
 }
