@@ -7,14 +7,21 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 )
 
+// startingCheckTime is the longest that AcceptRisk waits for missing members to answer.
+const startingCheckTime = 2 * time.Second
+
 // AcceptRisk gives the replica at endpoint the operator's word that the members now present may
 // elect a leader, although a missing or emptied one may have held the only copy of a write. It
-// fails unless the cluster is waiting for just that. The caller must be able to write to that replica's
-// data folder, where an empty file proves for the length of the call that it is the operator. tlsConfig may be nil.
+// fails unless the cluster is waiting for just that, or while a missing voter is seen to be starting. The caller must
+// be able to write to that replica's data folder, where an empty file proves for the length of the call
+// that it is the operator. tlsConfig may be nil.
 func AcceptRisk(ctx context.Context, endpoint string, tlsConfig *tls.Config) error {
 	return AcceptRiskAs(ctx, endpoint, tlsConfig, "", "")
 }
@@ -35,6 +42,19 @@ func AcceptRiskIn(ctx context.Context, endpoint, dataDir string, tlsConfig *tls.
 	if err != nil {
 		return err
 	}
+	status, err := InspectAs(ctx, endpoint, tlsConfig, user, password)
+	if err != nil {
+		return err
+	}
+	wait := startingCheckTime
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	checking, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if err := CheckNoVoterIsStarting(checking, nil, tlsConfig, status); err != nil {
+		return err
+	}
 	secret := []byte(rand.Text())
 	if dataDir != "" {
 		proof := filepath.Join(dataDir, api.FolderProofName(secret))
@@ -45,4 +65,36 @@ func AcceptRiskIn(ctx context.Context, endpoint, dataDir string, tlsConfig *tls.
 	}
 	_, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: token, Body: secret})
 	return err
+}
+
+// CheckNoVoterIsStarting returns an error if a voter that the known statuses name is running, but has yet to load its data folder.
+// To its peers it is missing, so it is asked directly, at its client URLs and at any further endpoints. It knows no users
+// yet, and says why it waits to anyone. One that has not answered when ctx ends is missing indeed.
+func CheckNoVoterIsStarting(ctx context.Context, further []string, tlsConfig *tls.Config, known ...*api.Status) error {
+	endpoints, voters := slices.Clone(further), map[uint64]string{}
+	var cluster uint64
+	for _, s := range known {
+		for _, m := range s.GetMembers() {
+			if !m.Learner {
+				cluster, voters[m.Id], endpoints = s.ClusterId, m.Name, append(endpoints, m.ClientUrls...)
+			}
+		}
+	}
+	slices.Sort(endpoints)
+	endpoints = slices.Compact(endpoints)
+	statuses := make(chan *api.Status, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			s, _ := Inspect(ctx, endpoint, tlsConfig)
+			statuses <- s
+		}()
+	}
+	for range endpoints {
+		s := <-statuses
+		if name, votes := voters[s.GetMemberId()]; votes && s.ClusterId == cluster && strings.HasPrefix(s.Waiting, api.Starting) {
+			return fmt.Errorf("%s is running, but has not joined the others yet (%s), and may hold writes that they lack: "+
+				"wait for it, or stop it to go on without it", name, s.Waiting)
+		}
+	}
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
@@ -87,7 +85,13 @@ func askWaiting(ctx context.Context, target clusterFlags) ([]survey.Answer, erro
 	if leader := survey.Summarize(answers).Leader; leader != "" {
 		return nil, fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
 	}
-	return answers, refuseIfStarting(ctx, target, answers)
+	var known []*api.Status
+	for _, a := range answers {
+		known = append(known, a.Status)
+	}
+	ctx, cancel := context.WithTimeout(ctx, target.timeout)
+	defer cancel()
+	return answers, client.CheckNoVoterIsStarting(ctx, target.endpoints, target.tls, known...)
 }
 
 // confirmRisk shows what is at stake, and returns an error unless the operator agrees.
@@ -146,39 +150,6 @@ func acceptRisk(ctx context.Context, out io.Writer, target riskFlags) error {
 		refusals = append(refusals, a.Endpoint+": "+status.Convert(err).Message())
 	}
 	return fmt.Errorf("no replica confirmed that it will go on:\n  %s", strings.Join(refusals, "\n  "))
-}
-
-// refuseIfStarting looks for a voter that is running, but has yet to load its data folder. To its peers it is missing,
-// so it is asked directly, whether or not it is among the endpoints. It knows no users yet, and says why it waits to anyone.
-func refuseIfStarting(ctx context.Context, target clusterFlags, answers []survey.Answer) error {
-	endpoints, voters := slices.Clone(target.endpoints), map[uint64]string{}
-	var cluster uint64
-	for _, a := range answers {
-		for _, m := range a.Status.GetMembers() {
-			if !m.Learner {
-				cluster, voters[m.Id], endpoints = a.Status.ClusterId, m.Name, append(endpoints, m.ClientUrls...)
-			}
-		}
-	}
-	slices.Sort(endpoints)
-	endpoints = slices.Compact(endpoints)
-	ctx, cancel := context.WithTimeout(ctx, target.timeout)
-	defer cancel()
-	statuses := make(chan *api.Status, len(endpoints))
-	for _, endpoint := range endpoints {
-		go func() {
-			s, _ := client.Inspect(ctx, endpoint, target.tls) // One that does not answer is missing indeed.
-			statuses <- s
-		}()
-	}
-	for range endpoints {
-		s := <-statuses
-		if name, votes := voters[s.GetMemberId()]; votes && s.ClusterId == cluster && strings.HasPrefix(s.Waiting, node.Starting) {
-			return fmt.Errorf("%s is running, but has not joined the others yet (%s), and may hold writes that they lack: "+
-				"wait for it, or stop it to go on without it", name, s.Waiting)
-		}
-	}
-	return nil
 }
 
 func awaitLeader(ctx context.Context, out io.Writer, target clusterFlags) error {

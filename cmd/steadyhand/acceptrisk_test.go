@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -32,6 +33,7 @@ func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
 	for _, endpoints := range []string{endpointsFlag(c), others} {
 		mustRefuse(t, "r3 is running, but has not joined the others yet", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpoints)
 	}
+	says(t, "the client", client.AcceptRisk(patient(t), c.Endpoints()[0], nil), "r3 is running, but has not joined the others yet")
 	c.Kill(2)
 	if _, stderr, code := steadyhand(t, "accept-risk", "--yes", "--data-dir", c.DataDir(0), others); code != 0 {
 		t.Errorf("with that member stopped: %s", stderr)

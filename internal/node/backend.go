@@ -52,7 +52,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 }
 
 // Starting begins the reason why a replica waits, until it has loaded its data folder. Its peers cannot hear it till then.
-const Starting = "starting: "
+const Starting = api.Starting
 
 // publishIdle publishes the status of a node whose loop is not running.
 func (n *node) publishIdle(why string) {
