@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 )
@@ -11,35 +13,64 @@ import (
 const noRecord = "--runtime-dir cannot hold this replica's record, so a restart will count as a reboot: " +
 	"it will vote only once a majority without it, or every member, is up"
 
-// A recordKeeper stores the replica's record for as long as it can. Only the loop uses it.
+// reopenEvery is how often a folder that has failed is tried again.
+const reopenEvery = time.Second
+
+// A recordKeeper stores the replica's record whenever it can. Only the loop uses it.
 type recordKeeper struct {
-	log  *slog.Logger
-	file *runrecord.File // nil if none is kept
+	log   *slog.Logger
+	dir   string // empty if no record is wanted
+	owner runrecord.Owner
+
+	file     *runrecord.File // nil while none is kept
+	failedAt time.Time       // zero while one is
 }
 
 // openRecord returns the keeper for this run, and what the last run on this machine left.
-func (n *node) openRecord() (*recordKeeper, []byte) {
-	k := &recordKeeper{log: n.log}
-	if n.cfg.RuntimeDir == "" {
-		return k, nil
-	}
+func (n *node) openRecord() (k *recordKeeper, found []byte) {
 	owner := runrecord.Owner{ClusterID: n.cluster.id, MemberID: n.cluster.self, DataDir: n.cfg.DataDir}
-	file, found, err := runrecord.Open(n.cfg.RuntimeDir, owner)
-	if err != nil {
-		n.log.Warn(noRecord, "error", err)
+	if k = (&recordKeeper{log: n.log, dir: n.cfg.RuntimeDir, owner: owner}); k.dir != "" {
+		found = k.open()
 	}
-	k.file = file
 	return k, found
 }
 
-func (k *recordKeeper) keep(record []byte) {
-	if k.file == nil {
-		return
+func (k *recordKeeper) open() (found []byte) {
+	var err error
+	if k.file, found, err = runrecord.Open(k.dir, k.owner); err != nil {
+		k.fail(err)
+	}
+	return found
+}
+
+func (k *recordKeeper) fail(err error) {
+	if k.failedAt.IsZero() {
+		k.log.Warn(noRecord, "error", err)
+	}
+	k.failedAt = time.Now()
+}
+
+func (k *recordKeeper) keep(record []byte) (failed bool) {
+	if k.dir == "" || k.file != nil && k.file.Keep(record) == nil {
+		return false
+	}
+	if k.file != nil { // systemd-logind removes a user's files and folders from /dev/shm at a logout.
+		k.discard()
+		_ = os.MkdirAll(k.dir, 0o700) // Opening reports any error.
+	}
+	if time.Since(k.failedAt) < reopenEvery {
+		return true
+	}
+	if k.open(); k.file == nil {
+		return true
 	}
 	if err := k.file.Keep(record); err != nil {
-		k.log.Warn(noRecord, "error", err)
+		k.fail(err)
 		k.discard()
+		return true
 	}
+	k.failedAt = time.Time{}
+	return false
 }
 
 // afterLoop passes on why the loop ended. The run after a stranded one is trusted even if it cannot

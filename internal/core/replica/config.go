@@ -46,7 +46,7 @@ type Config struct {
 	Record []byte
 	// KeepRecord, if not nil, puts a record where it outlasts the process, but not the machine's memory. It
 	// must not block. Once it has returned, the earlier one must be gone. Record needs it.
-	KeepRecord func([]byte)
+	KeepRecord func([]byte) (failed bool)
 	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
 	WatchProgressEvery time.Duration
 

@@ -48,20 +48,22 @@ type link struct {
 	heartbeatAt          time.Duration
 }
 
-func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
-	state := r.walQueue.State()
-	r.term, r.commit = state.Term, state.Commit
-	r.memLog = memLog{
-		base:    from.Base,
-		initial: &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
-		voters:  raftpb.EnsureConfState(nil),
-	}
+func (r *Replica) startConsensus(from datadir.Recovered) error {
+	r.memLog = memLog{base: from.Base, voters: raftpb.EnsureConfState(nil)}
 	r.memLog.append(from.Entries)
 	r.dropUntracedEntries()
 	r.memLog.recovered = r.memLog.last().Index
 	if r.summary.HasSkips { // A peer that was sent such a command would run it, so it must copy the state.
 		r.memLog.trim(from.Checkpoint.Index, 0)
 	}
+	return r.startRaft()
+}
+
+// startRaft makes a follower of the log, with the term and vote that were last queued for the disk.
+func (r *Replica) startRaft() (err error) {
+	state := r.walQueue.State()
+	r.term, r.commit = state.Term, state.Commit
+	r.memLog.initial = &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		Storage:                   &r.memLog,
@@ -304,6 +306,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.noteVoteLeaving(m)
 		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.floors.known
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)

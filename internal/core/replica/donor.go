@@ -34,7 +34,7 @@ func (s donorSource) Again()                 { s.r.again() }
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
 
 func (s donorSource) Applied() (index uint64, sound bool) {
-	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged
+	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged && !s.r.awaitsEra()
 }
 
 func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, afterTerm uint64, held bool) {

@@ -166,6 +166,7 @@ func (r *Replica) resetElection() {
 		e.roster = r.roster.Version
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
+		r.raiseFloor(everyone, &wire.Mark{Term: r.term})
 		r.noteElectors(r.term, e.unanimous.electors)
 	}
 	r.postponeCampaign()
@@ -185,10 +186,13 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	}
 	voters = []*peer{}
 	var missing, emptied, existing []string
-	confirmed, founding := 0, r.roster.Version == members.Founders
+	confirmed, vouching, founding := 0, 0, r.roster.Version == members.Founders
 	count := func(name string, report *wire.Report) {
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
+		}
+		if report.Vouches {
+			vouching++
 		}
 		if !report.Whole {
 			emptied = append(emptied, name)
@@ -213,7 +217,7 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		}
 	}
 	switch {
-	case confirmed >= r.quorum:
+	case confirmed >= r.quorum, vouching >= r.quorum && r.quorum > 1: // The latter are about to resume.
 		return nil, ""
 	case founding && len(existing) > 0:
 		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",
@@ -310,6 +314,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	} else if r.lineage().JustRestored() {
 		term = lineage.FoundingTerm(term, r.cfg.Rand)
 	}
+	r.noteTerm(term)
 	r.election.failures++
 	if mine.LastIndex == 0 {
 		r.markWhole(true) // founding: there is nothing to have lost
@@ -320,7 +325,6 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
 	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
-	r.raiseFloor(everyone, &wire.Mark{Term: r.election.unanimous.term})
 	r.campaignNow()
 }
 
@@ -377,6 +381,10 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 		return
 	}
 	r.drainRaft()
+	if !r.mayVoteIn(m.Term) {
+		return
+	}
+	r.noteTerm(m.Term)
 	if unanimous && m.Index == 0 && r.memLog.last() == (wal.Position{}) {
 		r.markWhole(true)
 	}
@@ -384,13 +392,18 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 		r.election.askedUnanimouslyIn = max(r.election.askedUnanimouslyIn, m.Term)
 		r.election.unanimousRequests++
 	}
-	if m.Unanimous {
-		r.raiseFloor(everyone, &wire.Mark{Term: m.Term})
-	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))
 	r.drainRaft()
 	r.election.asker = 0
+}
+
+// noteVoteLeaving sets the floor of a unanimous election. One that this replica refuses, or never answers, lets nobody in.
+func (r *Replica) noteVoteLeaving(m *raftpb.Message) {
+	e := &r.election
+	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && e.unanimousRequests > 0 && m.GetTerm() <= e.askedUnanimouslyIn {
+		r.raiseFloor(everyone, &wire.Mark{Term: m.GetTerm()})
+	}
 }
 
 func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
@@ -398,6 +411,9 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 		return // it was earned by an earlier run's log
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
+	if r.inLaterEra(m.GetTerm()) {
+		return // this replica has abandoned that era
+	}
 	if m.GetType() == raftpb.MsgVoteResp && r.election.roster != r.roster.Version {
 		return // a quorum of the new voters need not meet one that has elected another in this term
 	}

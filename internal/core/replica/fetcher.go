@@ -66,6 +66,10 @@ func (r *Replica) Stranded() (stranded, confirmed bool) {
 }
 
 func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
+	if term := from.history.lineage.Encode().CommittedTerm; r.fetcher.importing() && term > r.record.copiedTerm {
+		r.record.copiedTerm = term
+		r.keepRecord()
+	}
 	r.fetcher.Receive(r.fetcherView(), &from.catchUp, piece)
 }
 

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -45,6 +46,9 @@ func (r *Replica) changeEntry(c *wire.Change) *wire.Entry {
 	index, voters := r.memLog.last().Index+1, members.Voters(c.Roster)
 	if !slices.Equal(voters, r.voters) {
 		e.Mark = r.markAt(index)
+	}
+	if c.Roster.ClusterVersion >= version.Third {
+		c.Roster.Floors = r.record.floors.known
 	}
 	c.Roster.Lineage = r.lineage().Commit(index, r.term, e.Mark).WithVoters(voters).Encode()
 	return e

@@ -139,6 +139,7 @@ func (r *Replica) report() *wire.Report {
 	r.describeLinks(report)
 	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
+	report.Vouches = r.vouches()
 	report.NewestVersion = r.upgrade.newest
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	r.replacement.Describe(report, r.now)
@@ -285,7 +286,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.leave()
 	}
 	r.noteLongMessages(p)
-	if r.role == raft.StateLeader {
+	if r.role == raft.StateLeader && (!r.inLaterEra(report.Term) || r.inLaterEra(electedTerm(m))) {
 		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
 	}
 	r.compareHash(p)

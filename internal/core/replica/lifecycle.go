@@ -41,7 +41,7 @@ func (r *Replica) lifecycle() lifecycle {
 		return lifeCopying
 	case !r.recovery.current() || !r.summary.Lineage.Named() || r.summary.LacksHistory:
 		return lifeUnconfirmed
-	case r.awaitsJump():
+	case r.awaitsJump(), r.leftForLaterEra():
 		return lifeAwaitingJump
 	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
 		return lifeBehindLeader

@@ -88,6 +88,7 @@ func (r *Replica) receiveRoster(next *wire.Roster) {
 		r.adoptTerm(r.term + 1)
 	}
 	if next.Version > r.roster.Version && members.WellFormed(next) {
+		r.noteTerm(next.Lineage.GetCommittedTerm())
 		r.doubtElection(next)
 		r.noteMissedChange()
 	}
@@ -112,6 +113,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	if r.self == nil || introduced(r.self, r.introduction) {
 		r.introduction = nil
 	}
+	r.learnRosterFloors()
 	r.meetPeers()
 	r.cfg.Effects.SetRoster(next)
 	r.health.SetVoters(r.voters, r.now)

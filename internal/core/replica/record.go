@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -23,11 +25,15 @@ type runRecord struct {
 	history  lineage.Lineage
 	hadPeers bool
 
+	keptAt time.Duration
+	failed bool // it could not be stored then
+
 	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
 	reached *wire.Mark
 	floors  floors
 	// The disk is somewhere between these two.
 	synced, queued walqueue.DiskState
+	copiedTerm     uint64 // or else at a copied state of up to this term, whose checkpoint is stored before the log follows
 }
 
 // openRecord compares a disk, which holds some history and version of the roster, with the record that the machine had, if any.
@@ -103,7 +109,7 @@ func (k *runRecord) encode(history lineage.Lineage, roster *wire.Roster) []byte 
 		Lineage: history.Encode(), RosterVersion: roster.Version, HadPeers: len(roster.Members) > 1,
 		Reached: k.reached, Floors: k.floors.known,
 		Term: k.synced.Term, Vote: k.synced.Vote, Last: markOf(k.synced.Last),
-		QueuedTerm: k.queued.Term, QueuedLastTerm: max(k.queued.Last.Term, k.synced.Last.Term),
+		QueuedTerm: max(k.queued.Term, k.copiedTerm), QueuedLastTerm: max(k.queued.Last.Term, k.synced.Last.Term, k.copiedTerm),
 	}).MarshalVT()
 	if err != nil {
 		panic(err)

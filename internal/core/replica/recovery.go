@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -49,29 +48,17 @@ func (r *Replica) startRecovery(from datadir.Recovered) {
 	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.summary.Roster.GetVersion())
 	if r.record.wentBack {
 		r.log.Warn(wentBackReason)
-	} else if r.cfg.TrustDisk && looksWhole(from) && r.strangers() == nil {
+	} else if r.cfg.TrustDisk && looksWhole(from) && r.strangers() == nil && !r.awaitsEra() {
 		if !r.record.kept { // it must testify to no less than its earlier runs knew
-			r.record.floors.raise(everyone, markOf(r.memLog.last()))
-			r.record.floors.raise(everyone, &wire.Mark{Term: r.term})
+			r.assumeFloors()
 		}
 		r.recovery.level = wire.Standing_STANDING_CONFIRMED
 	}
 	r.keepRecord()
+	r.learnRosterFloors()
 }
 
 const wentBackReason = "the data folder is an older copy of the one that this replica last used on this machine"
-
-// noteTerm ends the trust in this run if others have gone on without it, on an operator's
-// word. Until their first entry is logged, their lineage does not show whether its history conflicts.
-func (r *Replica) noteTerm(term uint64) {
-	if r.recovery.admitted() && lineage.Era(term) > lineage.Era(r.term) {
-		r.recovery, r.gossip.urgent = recovery{}, true
-		r.updateServing()
-	}
-	if era := lineage.Era(term); era > r.term {
-		r.raiseFloor(everyone, &wire.Mark{Term: era})
-	}
-}
 
 // noteElectors admits this run if it is among those who elected the leader of term.
 func (r *Replica) noteElectors(term uint64, electors []uint64) {
@@ -95,6 +82,11 @@ func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 }
 
 func (r *Replica) stepResumption() {
+	r.abandonEra()
+	r.passFloors()
+	if r.now-r.record.keptAt >= keepRecordEvery {
+		r.keepRecord()
+	}
 	if !r.recovery.admitted() && r.voteIsNeeded() && r.mayResume() {
 		r.recovery.resumed = true
 		r.confirm()
@@ -114,6 +106,7 @@ func (r *Replica) confirm() {
 	r.recovery.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
 	r.election.heardLeaderAt, r.recovery.confirmedAt = r.now, r.now
 	r.keepRecord()
+	r.learnRosterFloors()
 	r.repeatAck()
 }
 

@@ -182,7 +182,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		return
 	}
 	r.health.Received(from, r.now)
-	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
+	r.noteTerm(electedTerm(m))
 	r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
@@ -190,7 +190,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Report != nil:
 		r.receiveReport(p, m)
 	case m.Forward != nil:
-		if !r.mayHaveHad(p, m) {
+		if !r.mayHaveHad(p, m) && !r.sentInEarlierEra(m) {
 			r.takeBatch(proposer.Forwarded{Batch: m.Forward, Applied: m.Applied, Holders: m.Holders})
 		}
 	case m.Poll != nil:

@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
@@ -16,13 +18,16 @@ import (
 // Were any of their records out of date, the quorum that let in the first of the later runs would include
 // another of them, whose record was then current, and has that floor.
 
+// keepRecordEvery is how soon a record is stored again although nothing has changed, since another program may have removed it.
+const keepRecordEvery = 100 * time.Millisecond
+
 // keepRecord stores the record, if this run keeps one.
 func (r *Replica) keepRecord() {
 	if r.recovery.confirmed() {
 		r.record.confirm()
 	}
 	if r.record.kept && r.cfg.KeepRecord != nil {
-		r.cfg.KeepRecord(r.record.encode(r.histories.own, r.roster))
+		r.record.failed, r.record.keptAt = r.cfg.KeepRecord(r.record.encode(r.histories.own, r.roster)), r.now
 	}
 }
 
@@ -38,6 +43,34 @@ func (r *Replica) learnFloors(theirs *wire.Floors) {
 	}
 }
 
+// learnRosterFloors takes in the floors of earlier voters, whose quorums need not meet the present ones.
+// A run that keeps no record may have been shown the roster of another history.
+func (r *Replica) learnRosterFloors() {
+	if r.record.kept {
+		r.record.floors.merge(r.roster.Floors, r.roster.Removed)
+		r.keepRecord()
+	}
+}
+
+// passFloors leaves no floor ahead of a working replica's term, where it would refute every record until the next election.
+// Such a floor is from a campaign whose voters have all forgotten it.
+func (r *Replica) passFloors() {
+	switch term := r.record.floors.of(everyone).GetTerm(); {
+	case term <= r.term || !r.recovery.current() || r.fetcher.importing():
+	case r.inLaterEra(term): // That is out of reach. It stands for none that this replica helped with beyond its own log.
+		r.record.floors = floors{new(wire.Floors)}
+		r.assumeFloors()
+	default:
+		r.adoptTerm(term)
+	}
+}
+
+// assumeFloors stands in for floors that are not known: none that this disk helped with is beyond it.
+func (r *Replica) assumeFloors() {
+	r.record.floors.raise(everyone, markOf(r.memLog.last()))
+	r.record.floors.raise(everyone, &wire.Mark{Term: r.term})
+}
+
 // learnLoggedFloors looks at entries before they are acknowledged.
 func (r *Replica) learnLoggedFloors(entries []*raftpb.Entry) {
 	for _, e := range entries {
@@ -47,9 +80,12 @@ func (r *Replica) learnLoggedFloors(entries []*raftpb.Entry) {
 	}
 }
 
-// floorsForCatchUp returns the floors that go with a piece. Entries carry their own. State does
-// not, so with that they are as high as any that the entries behind it have set.
+// floorsForCatchUp returns the floors that go with a piece. What a piece holds was committed without the help of its receiver,
+// who needs only the floors of earlier voters. Until the roster has those, a copy of state comes with floors as high as any behind it.
 func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
+	if r.clusterVersion() >= version.Third || r.awaitsEra() {
+		return nil
+	}
 	given := r.record.floors
 	if ofState && !r.recovery.confirmed() { // it may know nothing of those that earlier runs saw
 		given.raise(everyone, markOf(r.memLog.last()))
@@ -60,10 +96,19 @@ func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
 // readmit names p's run in an entry that the leader is about to propose.
 func (r *Replica) readmit(p *peer, e *wire.Entry) {
 	e.Rejoins = append(e.Rejoins, p.boot)
-	if !p.report.Resumed && !r.record.floors.allow(p.ID, p.report.Claim) {
+	if !p.report.Resumed && !r.record.floors.allow(p.ID, p.report.Claim) && !r.hasFloorFor(p) {
 		r.drainRaft() // brings the log up to date with earlier proposals
 		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1})
 	}
+}
+
+// hasFloorFor reports whether p's floor is an entry of this log that names its present run.
+// That entry may confirm the run, whose new record a higher floor would then refute.
+func (r *Replica) hasFloorFor(p *peer) bool {
+	floor := r.record.floors.of(p.ID)
+	term, err := r.memLog.Term(floor.GetIndex())
+	held := err == nil && term == floor.GetTerm() && floor.GetIndex() > r.memLog.base.Index
+	return held && slices.Contains(decodeEntry(r.memLog.at(floor.Index)).GetRejoins(), p.boot)
 }
 
 // claim returns how far an unconfirmed run's record goes, or nil if it has none that may be current.
@@ -74,17 +119,22 @@ func (r *Replica) claim() *wire.Mark {
 	return r.record.reached
 }
 
+// vouches reports whether this run can be one of a quorum that resumes: it has forgotten no floor that it should know.
+func (r *Replica) vouches() bool {
+	remembers := r.recovery.confirmed() || r.claim() != nil && r.strangers() == nil
+	return remembers && (r.clusterVersion() >= version.Third || r.sawVotersChosen()) && r.rosterIsRecent()
+}
+
 // testimony returns the floors by which p may judge its claim, or nil if it has none, or these may be incomplete.
 func (r *Replica) testimony(p *peer) *wire.Floors {
-	remembers := r.recovery.confirmed() || r.claim() != nil
-	if p.report.Claim == nil || !remembers || !r.sawVotersChosen() || !r.rosterIsRecent() {
+	if p.report.Claim == nil || !r.vouches() {
 		return nil
 	}
 	return r.record.floors.known
 }
 
-// sawVotersChosen reports whether this replica has applied the log as far as the present voters. The quorums
-// of earlier ones need not meet theirs, so it must have learnt the floors of that time itself.
+// sawVotersChosen reports whether this replica has applied the log as far as the present voters, and so
+// has learnt the floors of earlier ones from the entries.
 func (r *Replica) sawVotersChosen() bool {
 	applied := r.summary.Roster
 	if applied.GetVersion() == 0 && r.cfg.Roster.GetVersion() == members.Founders {

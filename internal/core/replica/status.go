@@ -97,6 +97,9 @@ func (r *Replica) troubles() (troubles []string) {
 	if r.checkpoints.KeepsFailing(r.checkpointView()) {
 		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
 	}
+	if r.record.failed && len(r.voters) > fewVoters {
+		troubles = append(troubles, "--runtime-dir cannot hold its record, so a restart would count as a reboot")
+	}
 	for _, a := range r.summary.Alarms {
 		if said := "the alarm " + a.Type.String() + " is raised, and writes are refused"; r.serving && !slices.Contains(troubles, said) {
 			troubles = append(troubles, said)

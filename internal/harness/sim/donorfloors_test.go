@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 )
 
@@ -50,5 +49,7 @@ func TestRestartedFollowersThatCopyStateFromEachOtherStillResume(t *testing.T) {
 	for laggard := 1; laggard < 5; laggard++ {
 		stuck = errors.Join(stuck, restartTwoBesideTheLeader(t, limits, 100, laggard))
 	}
-	knownbug.Expect(t, "B372", "accept-risk", stuck)
+	if stuck != nil {
+		t.Error(stuck)
+	}
 }

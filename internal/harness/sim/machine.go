@@ -137,10 +137,11 @@ func (m *Machine) start(trustDisk bool) {
 	p.prepareSegments()
 }
 
-func (m *Machine) keepRecord(record []byte) {
+func (m *Machine) keepRecord(record []byte) (failed bool) {
 	if m.c.cfg.Records {
 		m.record = record
 	}
+	return false
 }
 
 // StartAfter plans a Start, which any earlier Start or crash calls off.

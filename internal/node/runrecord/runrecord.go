@@ -72,7 +72,12 @@ func Open(dir string, owner Owner) (*File, []byte, error) {
 }
 
 // Keep replaces the record. After an error the earlier one may remain, and must be discarded.
+// It fails if the file has been removed, though writing to it would not.
 func (f *File) Keep(record []byte) error {
+	var stat syscall.Stat_t
+	if err := syscall.Lstat(f.file.Name(), &stat); err != nil {
+		return fmt.Errorf("%s: %w", f.file.Name(), err)
+	}
 	f.contents = append(f.contents[:f.keyEnd], record...)
 	body := f.contents[headerBytes:]
 	binary.LittleEndian.PutUint32(f.contents, crc32.ChecksumIEEE(body))

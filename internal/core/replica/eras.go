@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// An election on an operator's word begins an era of terms, whose history may lack what the last one committed.
+// So the trust in a run, and in its record, holds for one era. It ends when the run takes part in such an election,
+// or sees that one was won. A campaign alone shows nothing, and binds only those who took part.
+
+// electedTerm returns a term of the latest era that a message shows to have had a leader, or zero.
+func electedTerm(m *wire.Message) uint64 {
+	switch {
+	case m.Report != nil && m.Report.Standing == wire.Standing_STANDING_UNCONFIRMED:
+		return m.Report.LastTerm
+	case m.Raft.GetUnanimous(), raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgVoteResp:
+		return 0
+	}
+	return max(m.Raft.GetTerm(), m.Report.GetTerm())
+}
+
+func (r *Replica) inLaterEra(term uint64) bool { return lineage.Era(term) > lineage.Era(r.term) }
+
+// sentInEarlierEra reports whether a message has been on its way since before this era began.
+func (r *Replica) sentInEarlierEra(m *wire.Message) bool {
+	return m.Lineage.GetTerm() < lineage.Era(r.term)
+}
+
+// noteTerm ends the trust in this run and its record, if others may have gone on without it in that term.
+// Until their first entry is logged, their lineage does not show whether its history conflicts.
+func (r *Replica) noteTerm(term uint64) {
+	if r.inLaterEra(term) && (r.recovery.admitted() || r.record.reached != nil) {
+		r.recovery, r.record.reached, r.gossip.urgent = recovery{}, nil, true
+		r.keepRecord()
+		r.updateServing()
+		r.frontend.AbandonWrites(r.frontendView()) // Their senders meant them for this history.
+	}
+}
+
+// mayVoteIn reports whether this replica may be asked for its vote in a term. For a new era it must see for itself
+// that the election is needed and allowed, since the request may have been held up while the cluster mended.
+func (r *Replica) mayVoteIn(term uint64) bool {
+	if !r.inLaterEra(term) {
+		return true
+	}
+	voters, obstacle := r.unanimousVoters()
+	return voters != nil && obstacle == ""
+}
+
+// leftForLaterEra reports whether a voter has gone to a later era, and too few are heard in this one to rule out its election.
+func (r *Replica) leftForLaterEra() bool {
+	gone, staying := 0, 0
+	if r.votes() {
+		staying++
+	}
+	for _, p := range r.peers {
+		switch {
+		case p.Learner:
+		case r.inLaterEra(p.report.Term):
+			gone++
+		case p.present(r.now):
+			staying++
+		}
+	}
+	return gone > 0 && staying < r.quorum
+}
+
+// awaitsEra reports whether this replica has stood or voted in an era, and nothing has come of that yet.
+func (r *Replica) awaitsEra() bool {
+	return !r.recovery.admitted() && lineage.Era(r.term) > lineage.Era(r.memLog.last().Term)
+}
+
+// abandonEra takes this replica back to its leader's term, if a quorum is confirmed in that term of an earlier era. None of them
+// voted in the later one, so that had no leader. To go back is to forget votes, as an old disk does. So the replica
+// is left with no record and no trusted disk until an entry confirms it.
+func (r *Replica) abandonEra() {
+	if !r.awaitsEra() || !r.walQueue.Idle() {
+		return
+	}
+	i := slices.IndexFunc(r.peers, r.leadsEarlierEra)
+	if i < 0 {
+		return
+	}
+	leader := r.peers[i]
+	r.log.Warn("an accepted risk came to nothing; rejoining those who went on without it")
+	state := r.walQueue.State()
+	state.Term, state.Vote, state.Provisional = leader.report.Term, leader.ID, true
+	r.record.kept, r.record.floors = false, floors{new(wire.Floors)}
+	r.queueRecord(wal.Record{}, state)
+	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{}
+	for _, p := range r.peers {
+		p.warning = voterWarning{}
+	}
+	if err := r.startRaft(); err != nil {
+		panic(err) // it took the same settings at the start
+	}
+	r.leadershipChanged()
+}
+
+func (r *Replica) leadsEarlierEra(leader *peer) bool {
+	term, confirmed := leader.report.Term, 0
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && p.report.Term == term {
+			confirmed++
+		}
+	}
+	return leader.report.Leading && confirmed >= r.quorum && term < lineage.Era(r.term) && term >= r.memLog.last().Term
+}
