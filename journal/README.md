@@ -591,3 +591,11 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1002](bugs/b1002-salvage-takes-two-histories.md): a salvage took the folders of two histories.
 - [B1003 to B1005](bugs/b1003-folders-left-by-tools.md): three faults in how the tools treat a folder.
 - [B1061](bugs/b1061-voided-waiter-keeps-lock.md): a Lock whose credential ended while it waited left its key.
+- [B941](bugs/b941-relapse.md): a slow replica took etcd's clients back every 20 s.
+- [B944](bugs/b944-late-only-to-clients.md): a replica that was late only towards clients was never found.
+- [B951](bugs/b951-grpc-proxy.md): behind a gRPC proxy, every call hung with no reason given.
+- [B953](bugs/b953-merged-progress-requests.md): ten calls of RequestProgress gave one notice.
+- [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
+- [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
+- [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
+- [B1053](bugs/b1053-forwarded-renewal-twice.md): a renewal that was forwarded counted twice.

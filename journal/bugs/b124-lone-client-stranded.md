@@ -21,3 +21,5 @@ with "too many requests", since 40 MB at once is more than the slow replica take
 were stranded as before (746 of 1,596 failed), and a client with default settings and two endpoints that kept reading one key never left, where it now takes a second. Its next read looks just like a late repetition. It was left out.
 
 A client with `MaxUnaryRetries` of 1 never repeats a call, and is stranded likewise.
+
+**Narrowed by [B941](b941-relapse.md).** Such a client is still sent away. But by reading, its calls are then served at each glimpse, about once a second, and are not bounced there.

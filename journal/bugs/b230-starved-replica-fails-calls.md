@@ -21,3 +21,14 @@ That form also read those who stay during the goodbyes. It made the goodbyes a q
 
 **Test.** `transport.TestAbandonedConnectionsAreClosedAFewAtATime` and `etcdapi.TestWritesThatWaitedForTheGoodbyesGoBeforeNewConnections` fail without the fix.
 `etcdapi.TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes` is expected to fail. It shows the first part of the cause.
+
+**Tried since.** [The leavers were muted first](../data/b230-mute-first.patch), so that the pollers waited only for that. It passes the test above, and did not help on real processes.
+A follower had 3% of a core, 2,500 clients with a lease and a watch each, and 20 more with no other endpoint. The machine was crowded.
+
+| | Leases of the 20 that were lost | Failed calls of the 2,500, in the first 12 s | Their lost leases |
+|---|---|---|---|
+| `cae2f07e` | 0, 20 | 4, 4 | 0, 0 |
+| With [glimpses](b941-relapse.md) | 20, 20 | 52, 3 | 0, 0 |
+| Muting first as well | 20, 20 | 455, 66 | 15, 1 |
+
+It was left out. With 5% of a core, in one run of each at a load average of 120, the 20 lost one lease at `cae2f07e` and none with glimpses. The 2,500 lost none and 11.

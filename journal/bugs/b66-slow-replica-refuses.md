@@ -35,3 +35,6 @@ Tests that asserted the old behaviour: `TestAPausedReplicaShedsStockClientsAndAd
 etcd's client with three endpoints to hang up, under the same fault. `TestAbandonNamesTheCallsThatWereRead` became `TestAbandoningNamesTheCallsThatWereRead`, for a client that has passed its trial.
 It lost its check that a call whose request never came gets REFUSED_STREAM, along with the code that sent that. `TestStarvationFailsNoWrite` no longer wants `Preoccupied`, since nobody has been sent away in it. The table of stances and one case of
 `TestWritesAreHeldWhileTheReplicaIsStuck` name the new stances.
+
+**Narrowed by [B941](b941-relapse.md).** A newcomer in another's place, and a guest that had lost its other endpoints, each waited 19 s. In the package's tests both are now let in after about a second.
+That is longer at a starved replica, or in a crowd. And where a call in a glimpse has once misled, a host's stranded client is served only glimpse by glimpse, until it opens a stream. Before, it was let in after one long wait.

@@ -21,3 +21,5 @@ A watch that the replica would begin before an answer of the peers begins after 
 The watches that still begin early are about as few as before B700. They are probably those that are forwarded, and begin at a peer a moment behind another; that was not traced.
 
 **Tests.** `forward.TestASerializableReadSeesADivertedWriteThoughTheReplicaIsCutOff` and `forward.TestAWatchFromNowBeginsAfterAWriteThatThePeersAnswered` fail without the fixes.
+
+What was left became [B1050](b1050-watch-before-own-write.md) and [B1051](b1051-read-before-own-write.md).

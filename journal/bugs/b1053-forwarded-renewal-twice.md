@@ -1,0 +1,13 @@
+# B1053: a renewal that was forwarded counted twice
+
+**Found by** an independent test of relays and forwarding.
+
+**How it showed.** A follower's links narrowed, and it began to forward. Renewals that it had already taken were answered by its peers, and renewed their leases again when the first copies arrived. 89 of 100 abandoned leases ended up to 9 s late.
+
+**Cause.** A renewal from etcd's API has no identity. The replica stamped its copy with its batch, and the relay stamped the other with its set, so neither covered the other.
+
+**Fix.** The switch names each renewal before it goes to the replica, as it does writes, and the forwarded copy has the same name. The log has always been able to carry that, so no cluster version is needed.
+
+**Cost.** Up to 16 more bytes of log for each renewal from etcd's API. Those that are taken back are forwarded one call at a time, and not in sets.
+
+**Test.** `forward.TestAForwardedRenewalCoversItsFirstCopyAndNoLaterRenewal` fails without the fix.
