@@ -133,8 +133,16 @@ func (r *FrameReader) SkipRequest() (id uint64, _ error) {
 		return 0, fmt.Errorf("%w: %d bytes", ErrFrameTooLarge, size)
 	}
 	id = r.nextID(kind)
-	_, err = r.in.Discard(headerBytes + int(size))
-	return id, unexpected(err)
+	return id, r.Skip()
+}
+
+// Skip discards the next frame, without keeping any of it.
+func (r *FrameReader) Skip() error {
+	_, size, err := r.peek()
+	if err == nil {
+		_, err = r.in.Discard(headerBytes + int(size))
+	}
+	return unexpected(err)
 }
 
 func (r *FrameReader) nextID(kind Kind) uint64 {

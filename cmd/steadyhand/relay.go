@@ -1,18 +1,18 @@
 package main
 
 import (
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
-
-// relayGarbageBytes is how much a relay's heap may grow between two collections.
-const relayGarbageBytes = 256 << 20
 
 func init() { root.AddCommand(relayCommand()) }
 
@@ -38,7 +38,9 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 				}
 			}
 			cfg.Idle = new(idle.Gate)
-			go heap.ManageLean(cmd.Context(), cfg.Idle, relayGarbageBytes)
+			memory := budget.ShareForRelay(upstream.RequestBytes)
+			go heap.ManageLean(cmd.Context(), cfg.Idle, memory.GarbageBytes)
+			debug.SetMemoryLimit(int64(memory.HeapBytes))
 			return node.RunRelay(cmd.Context(), cfg, upstream)
 		},
 	}

@@ -43,7 +43,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		etcdServer.Close()
 		ports.CloseHTTP(httpServer)
 	})
-	ports.AcceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, &n.unread, nativeServer, etcdServer, httpServer)
+	ports.AcceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, nil, &n.unread, nativeServer, etcdServer, httpServer)
 }
 
 func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
+	"github.com/quarrystone/steadyhand/internal/node/heap"
 	"github.com/quarrystone/steadyhand/internal/observe/metrics"
 	"github.com/quarrystone/steadyhand/internal/relay"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
@@ -29,6 +31,8 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		return err
 	}
 	upstream.ClientTLS = keys.clients
+	memory := budget.ShareForRelay(upstream.RequestBytes)
+	upstream.UnreadBytes, upstream.WatchBytes, upstream.AnswerBytes = memory.UnreadBytes, memory.WatchBytes, memory.AnswerBytes
 	r, err := relay.New(upstream)
 	if err != nil {
 		return err
@@ -54,6 +58,9 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	nativeServer.ShareRevocations(keys.clients.Lists)
 	nativeServer.LimitRequests(upstream.RequestBytes)
 	etcdServer.LimitRequests(upstream.RequestBytes)
+	nativeServer.LimitUnsent(memory.UnsentBytes)
+	nativeServer.LimitFrames(memory.FrameBytes)
+	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
 	gateway.AddProbes(etcdServer.Probes(), r)
 	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, cfg.EnablePprof))
 	if err != nil {
@@ -79,7 +86,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		ports.CloseHTTP(httpServer)
 	})
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
-	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nil, nativeServer, etcdServer, httpServer)
+	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, heap.Crowded, nil, nativeServer, etcdServer, httpServer)
 	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil
 }

@@ -194,11 +194,12 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	for frames := api.NewFrameReader(listener{conn, r.epoch, &l.heard}, api.MaxServerFrameBytes); ; {
 		var arriving uint64
 		var began time.Time
-		if size, _ := frames.NextSize(); size > largeBytes { // Next reports any error.
+		size, _ := frames.NextSize() // Next reports any error.
+		if size > largeBytes {
 			arriving, began = frames.NextAnswerID(), time.Now()
 		}
 		l.arriving.Store(arriving)
-		kind, message, err := frames.Next()
+		kind, message, err := r.nextThatFits(frames, size, arriving)
 		if err == nil && kind == api.Kind_KIND_REVOCATIONS {
 			err = r.adoptRevocations(l, message)
 		}
@@ -206,7 +207,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 			return err
 		}
 		if arriving != 0 {
-			l.meter.carried(len(message), time.Since(began))
+			l.meter.carried(size, time.Since(began))
 		}
 		if !r.inbox.Put(event{link: l, kind: kind, message: frames.Keep(message)}, len(message)+overheadBytes) {
 			return nil

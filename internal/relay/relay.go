@@ -61,6 +61,10 @@ type Config struct {
 	ClientTLS *secure.Keys
 	// RequestBytes is the largest request. Zero leaves the default.
 	RequestBytes int
+	// UnreadBytes and WatchBytes, unless zero, lower the limits on events that clients leave unread, and on their watches.
+	UnreadBytes, WatchBytes int
+	// AnswerBytes, unless zero, is the largest answer that is passed on.
+	AnswerBytes int
 	// Greet, unless nil, prepares each new connection in place of TLS. The endpoints are then not client URLs, so the
 	// relay does not follow the members; see SetEndpoints.
 	Greet func(ctx context.Context, socket net.Conn, address string) (net.Conn, error)
@@ -109,6 +113,7 @@ type publishedStatus struct {
 func New(cfg Config) (*Relay, error) {
 	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), frontend: newDoor()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
+	r.watches.LimitMemory(cfg.UnreadBytes, cfg.WatchBytes)
 	r.receipts = receipts{}
 	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes-freeRenewalBytes)
 	r.renewals = r.newGatherer()

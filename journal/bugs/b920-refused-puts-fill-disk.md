@@ -18,7 +18,7 @@ Twelve seconds later no byte was free. No delete or renewal was answered, even a
 |---|---|
 | Until puts are refused | The log and the chain take at most half of the room. |
 | The leader | Logs a refused command as an empty grant with the same identity. Every version refuses that alike, so it needs no gate, and a retry still gets its first result. |
-| Each frontend | Rations writes by the room of the quorum's disks. Puts, deletes and revocations, and all others have a ration each. Renewals have none. |
+| Each frontend | Rations writes by the room of the quorum's disks. Puts and other writes have a ration each, and a third is for senders that have not just been refused. Renewals have none. |
 | Checkpoints | Are increments, unless one would leave no room for another file. One that is mostly leases and sessions is replaced by the next, by one rename. The files' format is unchanged. |
 | A start | Frees the unused ends of the log's finished segments, about a sixteenth of each. So a folder that `cae2f07e` has filled can log a delete. |
 
@@ -26,6 +26,7 @@ Twelve seconds later no byte was free. No delete or renewal was answered, even a
 
 - Refusing every put at the frontend. A named put may be a retry of one that ran, and "no space" would then be a wrong answer. Only unnamed ones beyond the ration are answered there.
 - Rationing at the leader. Frontends send again what it leaves out, and those puts would fill their windows ahead of the delete.
+- A ration for deletes and revocations. A review pointed out that locks and Kubernetes delete by transactions, and that deletes of nothing could take it.
 - An increment as soon as a base had failed. The random floods showed a base that missed by a little, and an increment that then took half of its room. It now waits for 30 s of failures.
 
 The floods also showed a follower that began a copy which could not fit, in the moment before the leader refused puts. It now waits a second longer.

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -23,8 +22,7 @@ const (
 	leastRationedRoom = 256 << 10
 )
 
-// rations are kept apart, so that no flood of other writes keeps out those that free room.
-type rations struct{ adding, freeing, other disklimit.Ration }
+type rations = disklimit.Rations
 
 // logRoom is what this replica reports as such.
 func (r *Replica) logRoom() int64 {
@@ -40,20 +38,17 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 	if !r.putsRefused() || !r.serving || service.IsRenewal(c) {
 		return false
 	}
-	ration, bytes := &r.rations.other, len(c.Body)
-	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: time.Second}
-	switch {
-	case store.Adds(c):
-		ration, bytes = &r.rations.adding, 0
-		if c.Session == 0 { // Otherwise a copy may run elsewhere, and only the log can tell.
-			refusal = service.Answer{Err: rpctypes.ErrGRPCNoSpace}
-		}
-	case c.Op == api.Op_OP_DELETE_RANGE || c.Op == api.Op_OP_LEASE_REVOKE:
-		ration = &r.rations.freeing
+	write := disklimit.Write{Bytes: loneCommandBytes + len(c.Credential), Adds: store.Adds(c), Sender: call.Holder()}
+	if !write.Adds {
+		write.Bytes += len(c.Body)
 	}
 	share := r.diskView(make([]disklimit.Voter, 0, 8)).LogRoom() / int64(len(r.peers)+1)
-	if ration.Take(loneCommandBytes+len(c.Credential)+bytes, max(share, leastRationedRoom), r.now) {
+	if r.rations.Take(write, max(share, leastRationedRoom), r.now) {
 		return false
+	}
+	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: disklimit.StayAway}
+	if write.Adds && c.Session == 0 { // Otherwise a copy may run elsewhere, and only the log can tell.
+		refusal = service.Answer{Err: rpctypes.ErrGRPCNoSpace}
 	}
 	r.frontend.TurnAway(r.frontendView(), call, refusal)
 	return true

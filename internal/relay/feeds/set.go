@@ -22,6 +22,7 @@
 package feeds
 
 import (
+	"cmp"
 	"container/list"
 	"math"
 	"math/rand/v2"
@@ -114,12 +115,20 @@ type frame struct {
 // New returns a set without links or streams.
 func New(host Host, endpoints int) *Set {
 	alias := math.MinInt64 + rand.Int64N(1<<62)
-	return &Set{
+	set := &Set{
 		host: host, linked: map[uint64]*feed{}, alias: alias, lastID: alias, mover: newMover(), pools: newPools(),
-		watchRoom: share.NewLimit(watchBytes), requestRoom: share.NewLimit(requestBytes), heldRoom: share.NewLedger(backlogBytes),
-		unread:   unreadEvents{room: share.NewLedger(unreadBytes)},
-		feedRoom: share.NewLedger(int64(feedsAReplica * max(endpoints, leastReplicas))),
+		requestRoom: share.NewLimit(requestBytes), feedRoom: share.NewLedger(int64(feedsAReplica * max(endpoints, leastReplicas))),
 	}
+	set.LimitMemory(0, 0)
+	return set
+}
+
+// LimitMemory lowers the limits on what clients leave unread, and on their watches. Zero is the usual one. It must come before any stream.
+func (set *Set) LimitMemory(unread, watches int) {
+	lower := func(wish, usual int) int64 { return int64(min(cmp.Or(wish, usual), usual)) }
+	set.watchRoom, set.heldRoom = share.NewLimit(lower(watches, watchBytes)), share.NewLedger(lower(unread, backlogBytes))
+	set.unread.bytes = lower(unread, unreadBytes)
+	set.unread.room = share.NewLedger(set.unread.bytes)
 }
 
 func (set *Set) newID() int64 {

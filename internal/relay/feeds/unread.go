@@ -30,6 +30,7 @@ var errUnread = status.Error(codes.Unavailable, "steadyhand: the watch left its 
 //   - They are delivered only to streams that are admitted. Any other leaves its replica, and later reads the history.
 type unreadEvents struct {
 	room        *share.Ledger
+	bytes       int64 // its limit
 	wantedUntil time.Duration
 }
 
@@ -88,7 +89,7 @@ func (u *unreadEvents) release(s *stream) {
 
 // mustGiveWay reports whether s has long held more than its part of room that another waits for.
 func (u *unreadEvents) mustGiveWay(s *stream, now time.Duration) bool {
-	return s.debt != nil && now-s.debt.since >= unreadPatience && u.room.OverShare(*s.holder.Load(), unreadBytes/2)
+	return s.debt != nil && now-s.debt.since >= unreadPatience && u.room.OverShare(*s.holder.Load(), u.bytes/2)
 }
 
 func (u *unreadEvents) isWanted(now time.Duration) bool { return now < u.wantedUntil }

@@ -17,12 +17,12 @@ import (
 const http2Preface = "PRI * HT"
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
-// The gauge, if not nil, is given those of the native protocol and gRPC.
+// The gauge, if not nil, is given those of the native protocol and gRPC. Crowded, if not nil, says that memory is short for more.
 func AcceptClients(
-	ctx context.Context, listeners []net.Listener, limit int, gauge *unread.Gauge,
+	ctx context.Context, listeners []net.Listener, limit int, crowded func() bool, gauge *unread.Gauge,
 	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
 ) {
-	clients := &headcount{limit: limit, native: nativeServer}
+	clients := &headcount{limit: limit, crowded: crowded, native: nativeServer}
 	all := clientRoom(limit)
 	all.busy = etcdServer.PutsOffAccepting
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {

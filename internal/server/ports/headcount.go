@@ -9,13 +9,17 @@ import (
 
 // A headcount limits the clients' connections, over all protocols.
 type headcount struct {
-	limit  int
-	native *native.Server // counts its own
-	others atomic.Int64   // those that have yet to show their protocol, and gRPC's and HTTP's
+	limit   int
+	crowded func() bool
+	native  *native.Server // counts its own
+	others  atomic.Int64   // those that have yet to show their protocol, and gRPC's and HTTP's
 }
 
 // enter counts a new connection, unless there is no room. Leave may be called many times.
 func (h *headcount) enter() (leave func(), ok bool) {
+	if h.crowded != nil && h.crowded() {
+		return nil, false
+	}
 	if h.limit <= 0 {
 		return func() {}, true
 	}

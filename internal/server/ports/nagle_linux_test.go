@@ -57,7 +57,7 @@ func TestHTTP1HeadersAreAcknowledgedBeforeTheAnswer(t *testing.T) {
 	var accepting sync.WaitGroup
 	defer accepting.Wait()
 	defer stop()
-	accepting.Go(func() { AcceptClients(ctx, []net.Listener{l}, 0, nil, nil, etcdServer, httpServer) })
+	accepting.Go(func() { AcceptClients(ctx, []net.Listener{l}, 0, nil, nil, nil, etcdServer, httpServer) })
 	response, err := http.Get("http://" + l.Addr().String())
 	if err != nil {
 		t.Fatal(err)

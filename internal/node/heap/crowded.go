@@ -1,0 +1,28 @@
+package heap
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+// recountEvery is how often a crowded process collects. It may make too little garbage to find out otherwise that its clients have left.
+const recountEvery = 2 * time.Second
+
+var recounting atomic.Bool
+
+// Crowded reports whether what is live takes over two thirds of the runtime's limit, so that no more connections
+// should be taken. The rest is for garbage, and for the bursts of those that it has.
+func Crowded() bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(samples)
+	crowded := samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()/3*2
+	if crowded && recounting.CompareAndSwap(false, true) {
+		time.AfterFunc(recountEvery, func() {
+			runtime.GC()
+			recounting.Store(false)
+		})
+	}
+	return crowded
+}
