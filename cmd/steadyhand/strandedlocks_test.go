@@ -110,11 +110,18 @@ func TestACampaignThatWasHeldUpLeavesWhatItsCallerHasDoneSince(t *testing.T) {
 	} {
 		req := &v3electionpb.CampaignRequest{Name: []byte("l"), Lease: lockRequest(t, cli).Lease, Value: []byte("old")}
 		call, hearOfDeparture := context.WithCancel(ctx)
+		departed := false
 		if late.echo {
-			call = locks.WithEcho(call, func() <-chan struct{} { hearOfDeparture(); return nil })
+			call = locks.WithEcho(call, func() <-chan struct{} {
+				answer := make(chan struct{})
+				if close(answer); departed {
+					hearOfDeparture()
+				}
+				return answer
+			})
 		}
 		_, _ = locks.New(&heldUpCall{conn, late.before, func() {
-			if !late.retries {
+			if departed = true; !late.retries {
 				return
 			}
 			won, err := service.Campaign(ctx, req)
@@ -133,6 +140,23 @@ func TestACampaignThatWasHeldUpLeavesWhatItsCallerHasDoneSince(t *testing.T) {
 		}
 		if value != late.want {
 			t.Errorf("%s: it left %q, want %q", name, value, late.want)
+		}
+	}
+}
+
+// The request is held up before it arrives, so the call looks new.
+func TestALockRequestThatArrivesAheadOfItsCancellationLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	cli, conn := connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	call, hearOfDeparture := context.WithCancel(patient(t))
+	defer hearOfDeparture()
+	call = locks.WithEcho(call, func() <-chan struct{} { hearOfDeparture(); return nil })
+	for _, call := range []context.Context{call, locks.WithHangUpCheck(patient(t), func() bool { return true })} {
+		_, _ = locks.New(conn).Lock(call, lockRequest(t, cli))
+		left, err := cli.Delete(patient(t), "l/", clientv3.WithPrefix())
+		if must(t, err); left.Deleted > 0 {
+			t.Error("a caller who had left was given the lock")
 		}
 	}
 }

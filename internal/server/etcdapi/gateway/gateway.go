@@ -27,6 +27,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
 
 // jsonBytes bounds one JSON message, given gRPC's limit. It fits the largest request in base64, with room to
@@ -175,6 +176,9 @@ func callerOf(r *http.Request) context.Context {
 // ConnContext must be that of the http.Server. It records the connection's address, which
 // carries the client's certificate.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	if c, ok := conn.(interface{ HungUp() bool }); ok {
+		ctx = locks.WithHangUpCheck(ctx, c.HungUp)
+	}
 	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
 	ctx = context.WithValue(ctx, progressKey{}, conn)
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})

@@ -23,6 +23,13 @@ func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context 
 	return context.WithValue(ctx, echoKey{}, echo)
 }
 
+type hangUpKey struct{}
+
+// WithHangUpCheck is for a protocol that has no echo. The check may miss news that is held up.
+func WithHangUpCheck(ctx context.Context, hungUp func() bool) context.Context {
+	return context.WithValue(ctx, hangUpKey{}, hungUp)
+}
+
 // callerLeft returns an error if the caller has given the call up. Without an echo, the news may be on its way.
 func callerLeft(ctx context.Context) error {
 	if echo, ok := ctx.Value(echoKey{}).(func() <-chan struct{}); ok {
@@ -30,20 +37,19 @@ func callerLeft(ctx context.Context) error {
 		case <-echo():
 		case <-ctx.Done():
 		}
+	} else if hungUp, ok := ctx.Value(hangUpKey{}).(func() bool); ok && hungUp() {
+		return status.FromContextError(context.Canceled).Err()
 	}
 	return status.FromContextError(ctx.Err()).Err()
 }
 
 func (p *place) heldUp() bool { return time.Since(p.cameAt) >= heldUpAfter }
 
-// checkCaller returns an error unless a call may write its key. One that is in use, or has changed since a revision from
-// before the call, may be its retry's: a write could undo what that did, and would entitle this call to withdraw it.
-func (p *place) checkCaller(ctx context.Context, inUse, changed bool) error {
-	switch {
-	case changed && p.heldUp() && ctx.Value(echoKey{}) == nil:
+// checkCaller returns an error unless a call may write its key, which could undo whatever a retry has done. Even a call
+// that has just come may be old. Changed says that the key has been used since a revision from before the call.
+func (p *place) checkCaller(ctx context.Context, changed bool) error {
+	if changed && p.heldUp() && ctx.Value(echoKey{}) == nil {
 		return errOvertaken
-	case inUse || changed && p.heldUp():
-		return callerLeft(ctx)
 	}
-	return status.FromContextError(ctx.Err()).Err()
+	return callerLeft(ctx)
 }

@@ -277,7 +277,7 @@ func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.Respon
 	p.ticket = newTicket()
 	for tries := 0; ; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
-		if err := p.checkCaller(ctx, own != nil || tries > 0, !resp.Succeeded); err != nil {
+		if err := p.checkCaller(ctx, !resp.Succeeded); err != nil {
 			return nil, false, err
 		}
 		if own.GetVersion() > 1 && (atFirst == nil || !bytes.Equal(own.Value, atFirst.Value)) {
@@ -411,9 +411,6 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, err
 	case len(line.GetKvs()) == 0 || line.Kvs[0].CreateRevision == p.created:
 		return nil, false, errKeyGone
-	}
-	if err := callerLeft(ctx); err != nil {
-		return nil, false, err
 	}
 	return s.join(ctx, p, p.deletion.Kv.ModRevision)
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package ports
+
+import "syscall"
+
+func hungUp(syscall.RawConn) bool { return false }
