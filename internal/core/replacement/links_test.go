@@ -12,11 +12,13 @@ import (
 
 func TestOnlyTwoLeadersInARowHandOverForSlowLinks(t *testing.T) {
 	var voters []Voter
+	roster := &wire.Roster{Members: []*wire.Member{{Id: 1}}}
 	for id := uint64(2); id <= 5; id++ {
 		voters = append(voters, Voter{id, &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}})
+		roster.Members = append(roster.Members, &wire.Member{Id: id})
 	}
 	r := New(Config{Self: 1, Health: health.NewDetector(1, []uint64{1, 2, 3, 4, 5}, 0), WakeAt: func(time.Duration) {}})
-	view := View{Role: raft.StateLeader, Leader: 1, Roster: new(wire.Roster), Quorum: 3}
+	view := View{Role: raft.StateLeader, Leader: 1, Roster: roster, Quorum: 3}
 	two, three := []uint64{2, 3}, []uint64{2, 3, 4}
 	for _, term := range []struct {
 		after     time.Duration
