@@ -22,6 +22,11 @@ func (r *Replica) receiveFetch(from *peer, boot uint64, f *wire.Fetch) {
 	})
 }
 
+func (r *Replica) stepDonor() {
+	r.donor.Step()
+	donorSource{r}.releaseLog()
+}
+
 // donorSource implements catchup.Source.
 type donorSource struct{ r *Replica }
 
