@@ -22,7 +22,7 @@ func (s *Switch) Submit(call *service.Call) {
 		c.divert(diverted)
 	case status.Serving && !status.Forwarding:
 		if c.mayBeLent(status) {
-			c.lent = s.lender.lend(call.Party, status.Applied)
+			c.lent = s.lender.lend(call, status.Applied)
 			c.lent.stamp(call.Command)
 		}
 		s.calls.add(c)
@@ -77,7 +77,7 @@ func (c *localCall) done(a service.Answer) {
 	}
 	switch {
 	case takenBack:
-	case c.isLent() && a.NotRun && api.Unsettled(a.Err): // The replica's own session is not forgotten so easily.
+	case c.isLent() && refusesIdentity(a): // The replica's own session is not forgotten so easily.
 		c.submitLocally()
 	case a.Outcome == service.Refused && errors.Is(a.Err, api.ErrNotServing):
 		c.forwardOr(func() { c.call.Done(a) })

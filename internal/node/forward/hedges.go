@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/routing"
 )
@@ -18,7 +18,7 @@ import (
 //
 // Invariants:
 //   - Both copies have one identity, so the store runs at most one.
-//   - A write is submitted again without its identity only if it has had one copy, and that is known not to have run.
+//   - A write is submitted again without its identity only if each of its copies is known not to have run.
 //   - Once there are two copies, an error is believed only if both end with it. Otherwise the outcome is unknown.
 
 const (
@@ -41,7 +41,7 @@ func newLender() *lender { return &lender{session: rand.Uint64() | 1} }
 
 type identity struct{ session, sequence, lowest, born uint64 }
 
-func (l *lender) lend(to share.Party, born uint64) identity {
+func (l *lender) lend(to *service.Call, born uint64) identity {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	sequence := l.numbers.Begin()
@@ -50,11 +50,13 @@ func (l *lender) lend(to share.Party, born uint64) identity {
 }
 
 // sessionOf differs between users, since the store lets only one have each session.
-func (l *lender) sessionOf(party share.Party) uint64 {
-	if party.IsUser() {
-		return splitmix.Hash(l.session, uint64(party)) | 1
+// With authentication off it goes by the credential, since that may have been turned on since.
+func (l *lender) sessionOf(call *service.Call) uint64 {
+	caller := uint64(call.Party)
+	if !call.Party.IsUser() {
+		caller = xxhash.Sum64(call.Command.Credential)
 	}
-	return l.session
+	return splitmix.Hash(l.session, caller) | 1
 }
 
 func (l *lender) settle(id identity) {
@@ -77,6 +79,9 @@ func (c *localCall) mayBeLent(status *service.Status) bool {
 
 func (c *localCall) isLent() bool { return c.lent.session != 0 }
 
+// refusesIdentity reports whether a copy has not run, and never will, for a fault of its identity alone.
+func refusesIdentity(a service.Answer) bool { return a.NotRun && api.Unsettled(a.Err) }
+
 // A race is between the two copies of a write.
 type race struct {
 	mu    sync.Mutex
@@ -95,7 +100,8 @@ func (r *race) take(a service.Answer) (_ service.Answer, settles bool) {
 	case r.first == nil:
 		r.first = &a
 		return a, false
-	case a.Outcome != service.Final || r.first.Outcome != service.Final || a.Err.Error() != r.first.Err.Error():
+	case refusesIdentity(a) && refusesIdentity(*r.first):
+	case a.Outcome != service.Final || r.first.Outcome != service.Final || a.Err.Error() != r.first.Err.Error(), api.Unsettled(a.Err):
 		a = service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
 	}
 	r.over = true
@@ -104,8 +110,14 @@ func (r *race) take(a service.Answer) (_ service.Answer, settles bool) {
 
 // finishRace takes the answer to either copy.
 func (c *localCall) finishRace(a service.Answer) {
-	if a, settles := c.race.take(a); settles {
-		c.owner.lender.settle(c.lent)
+	a, settles := c.race.take(a)
+	if !settles {
+		return
+	}
+	c.owner.lender.settle(c.lent)
+	if refusesIdentity(a) {
+		c.forwardOr(func() { c.forward(c.owner.cfg.Replica) })
+	} else {
 		c.answer(a)
 	}
 }
