@@ -15,7 +15,8 @@ const (
 	// A stream or a wait asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
 	receiptRest  = 200 * time.Millisecond
-	// From receiptMargin before its token's expiry, a receipt is renewed this often, until a voter gives a new one.
+	// A receipt is renewed this often, until a voter gives a new one. That is how the voters know that a simple token is in use.
+	// A JWT's can wait until receiptMargin before its expiry.
 	renewAfter = api.ReceiptLife / 6
 	renewRest  = 2 * time.Second
 )
@@ -115,7 +116,7 @@ func (r *Relay) gotReceipt(encoded []byte) {
 		return
 	}
 	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(renewAfter)
-	if parsed, _ := api.ParseToken(token); parsed.Expiry().Sub(kept.askAt) > receiptMargin {
+	if parsed, _ := api.ParseToken(token); parsed.IsJWT() && parsed.Expiry().Sub(kept.askAt) > receiptMargin {
 		kept.askAt = parsed.Expiry().Add(-receiptMargin)
 	}
 }
