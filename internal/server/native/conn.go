@@ -182,7 +182,7 @@ func (c *conn) release() {
 	for _, s := range streams {
 		c.server.streams.Release(s.holder, 1)
 		if s.source != nil { // It is nil if opening it panicked.
-			s.source.Close()
+			s.close()
 		}
 	}
 }

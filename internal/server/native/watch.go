@@ -27,6 +27,8 @@ type stream struct {
 	id     uint64
 	holder share.Holder
 
+	releaseToken func() // the reader's; nil unless the stream keeps one in use
+
 	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
 	source     service.WatchStream
 	uncredited uint64
@@ -59,7 +61,7 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		if control.Shared && party != share.Strangers {
 			holder = c.holder()
 		}
-		if err := c.openStream(control.Stream, bytes.Clone(credential), holder); err != nil {
+		if err := c.openStream(control.Stream, bytes.Clone(credential), holder, control.Shared); err != nil {
 			return err
 		}
 	}
@@ -80,7 +82,7 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	c.mu.Unlock()
 
 	if control.Close {
-		s.source.Close()
+		s.close()
 	} else if !ended {
 		if control.OwnCredential {
 			s.requestAs(credential, request)
@@ -100,12 +102,23 @@ func (s *stream) requestAs(credential []byte, request *pb.WatchRequest) {
 	}
 }
 
-func (c *conn) openStream(id uint64, credential []byte, holder share.Holder) error {
+// close needs a source.
+func (s *stream) close() {
+	s.source.Close()
+	if s.releaseToken != nil {
+		s.releaseToken()
+	}
+}
+
+func (c *conn) openStream(id uint64, credential []byte, holder share.Holder, shared bool) error {
 	s, err := c.addStream(id, holder)
 	if s == nil {
 		return err
 	}
 	source := c.server.backend.OpenWatch(s, credential, holder)
+	if !shared { // or it may outlast the user who opened it
+		s.releaseToken = service.HoldToken(c.server.backend, credential)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.source = source
