@@ -78,9 +78,10 @@ type Activity struct {
 	Samples         []*SampledCall         `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
 	Slow            []*SampledCall         `protobuf:"bytes,6,rep,name=slow,proto3" json:"slow,omitempty"`
 	Costly          []*SampledCall         `protobuf:"bytes,7,rep,name=costly,proto3" json:"costly,omitempty"`
-	HasState        bool                   `protobuf:"varint,8,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"` // or else the replica's state could not be read, and the rest is missing
-	Stale           bool                   `protobuf:"varint,13,opt,name=stale,proto3" json:"stale,omitempty"`                      // that state may be far behind the cluster's
-	Expired         []*LeaseReport         `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`                    // newest first
+	CallsWithheld   bool                   `protobuf:"varint,14,opt,name=calls_withheld,json=callsWithheld,proto3" json:"calls_withheld,omitempty"` // there are later ones, from after a quorum last confirmed the users who may see them
+	HasState        bool                   `protobuf:"varint,8,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`                 // or else the replica's state could not be read, and the rest is missing
+	Stale           bool                   `protobuf:"varint,13,opt,name=stale,proto3" json:"stale,omitempty"`                                      // that state may be far behind the cluster's
+	Expired         []*LeaseReport         `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`                                    // newest first
 	Locks           []*LockReport          `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
 	LocksIncomplete bool                   `protobuf:"varint,11,opt,name=locks_incomplete,json=locksIncomplete,proto3" json:"locks_incomplete,omitempty"` // there may be others
 	unknownFields   protoimpl.UnknownFields
@@ -171,6 +172,13 @@ func (x *Activity) GetCostly() []*SampledCall {
 		return x.Costly
 	}
 	return nil
+}
+
+func (x *Activity) GetCallsWithheld() bool {
+	if x != nil {
+		return x.CallsWithheld
+	}
+	return false
 }
 
 func (x *Activity) GetHasState() bool {
@@ -541,7 +549,7 @@ const file_api_activity_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/activity.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"%\n" +
 	"\x0fActivityRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\fR\x04lock\"\xf1\x03\n" +
+	"\x04lock\x18\x01 \x01(\fR\x04lock\"\x98\x04\n" +
 	"\bActivity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -551,7 +559,8 @@ const file_api_activity_proto_rawDesc = "" +
 	"\x06window\x18\x04 \x01(\x03R\x06window\x125\n" +
 	"\asamples\x18\x05 \x03(\v2\x1b.steadyhand.api.SampledCallR\asamples\x12/\n" +
 	"\x04slow\x18\x06 \x03(\v2\x1b.steadyhand.api.SampledCallR\x04slow\x123\n" +
-	"\x06costly\x18\a \x03(\v2\x1b.steadyhand.api.SampledCallR\x06costly\x12\x1b\n" +
+	"\x06costly\x18\a \x03(\v2\x1b.steadyhand.api.SampledCallR\x06costly\x12%\n" +
+	"\x0ecalls_withheld\x18\x0e \x01(\bR\rcallsWithheld\x12\x1b\n" +
 	"\thas_state\x18\b \x01(\bR\bhasState\x12\x14\n" +
 	"\x05stale\x18\r \x01(\bR\x05stale\x125\n" +
 	"\aexpired\x18\t \x03(\v2\x1b.steadyhand.api.LeaseReportR\aexpired\x120\n" +

@@ -26,8 +26,14 @@ func (n *node) Activity(ctx context.Context, credential []byte, request *api.Act
 	}
 	defer n.reporting.Release(1)
 
+	// Old users speak only for the calls of their own time.
+	var rootAt time.Duration
+	resolved := n.resolved(credential)
+	if err := n.checkPermit(ctx, func() error { rootAt = n.replica.CurrentAt(); return n.replica.RequireRoot(resolved) }); err != nil {
+		return nil, err
+	}
 	status, _ := n.Status()
-	report := n.recorder.Calls(n.auth.Load(), n.now())
+	report := n.recorder.CallsUntil(rootAt, n.auth.Load(), n.now())
 	report.ClusterId, report.Member = status.ClusterID, status.Label(status.MemberID)
 	report.Applied = status.Applied
 	report.Stale = status.Behind || status.CutOff || status.Leader == 0

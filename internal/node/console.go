@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/observe/console"
 	"github.com/quarrystone/steadyhand/internal/observe/metrics"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
@@ -85,11 +86,11 @@ func (n *node) publicActivity() ([]top.Answer, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stuckAfter)
 	defer cancel()
-	switch users, err := n.CurrentAuth(ctx); {
+	switch err := service.RequireRoot(ctx, n, nil).Err; {
+	case service.IsDenial(err):
+		return nil, errors.New("authentication is on")
 	case err != nil:
 		return nil, errors.New("this replica cannot tell whether authentication is on")
-	case users.Enabled():
-		return nil, errors.New("authentication is on")
 	}
 	own, err := n.Activity(ctx, nil, nil)
 	answers := []top.Answer{{Endpoint: n.cfg.Name, Activity: own, Err: err}}

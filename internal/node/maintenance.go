@@ -46,7 +46,7 @@ var (
 func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) error {
 	credential = n.resolved(credential)
 	permit := func() error { return n.replica.RequireRoot(credential) }
-	if err := n.checkPermit(ctx, permit); err != nil {
+	if err := n.admit(ctx, permit); err != nil {
 		return err
 	}
 	defer n.backups.Add(-1)
@@ -54,6 +54,17 @@ func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) err
 		return errTooManyBackups
 	}
 	return n.backUp(ctx, w, !n.isCurrent(), permit)
+}
+
+// admit is checkPermit for the start of a call, whose guard may have been answered by a peer. Only current users deny it.
+func (n *node) admit(ctx context.Context, permit func() error) error {
+	if err := n.checkPermit(ctx, permit); !service.IsDenial(err) {
+		return err
+	}
+	if !n.isCurrent() {
+		return api.ErrNotServing
+	}
+	return n.checkPermit(ctx, permit)
 }
 
 func (n *node) checkPermit(ctx context.Context, permit func() error) error {
@@ -168,13 +179,17 @@ func (n *node) await(ctx context.Context, do func(now time.Duration), result <-c
 
 func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) error {
 	credential = n.resolved(credential)
+	permit := func() error { return n.replica.RequireRoot(credential) }
+	if err := n.admit(ctx, permit); err != nil {
+		return err
+	}
 	if !n.moving.CompareAndSwap(false, true) {
 		return status.Error(codes.FailedPrecondition, "steadyhand: the leader is already being moved")
 	}
 	defer n.moving.Store(false)
 	result := make(chan error, 1)
 	move := func(now time.Duration) {
-		err := n.replica.RequireRoot(credential)
+		err := permit()
 		if err == nil && n.replica.NewInOffice(now) {
 			err = errNewInOffice
 		} else if err == nil {

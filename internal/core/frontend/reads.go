@@ -24,7 +24,15 @@ type reads struct {
 	number  uint64
 	askedAt time.Duration
 	askNow  bool
+
+	currentAt time.Duration // see Frontend.CurrentAt
 }
+
+// CurrentAt returns a time by which nothing had been acknowledged, at any replica, that this one has not applied.
+func (f *Frontend) CurrentAt() time.Duration { return f.reads.currentAt }
+
+// caughtUpWith is told of a call that has been to a quorum since it was taken, once the state has all that came before.
+func (f *Frontend) caughtUpWith(c *call) { f.reads.currentAt = max(f.reads.currentAt, c.takenAt) }
 
 type readRound struct {
 	number       uint64
@@ -161,6 +169,9 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 	c := result.Caller.(*call)
 	f.noteCost(c, result.Excess)
 	c.cost += result.SlicedCost
+	if !c.stale && result.Err == nil && !f.view.Diverged {
+		f.caughtUpWith(c)
+	}
 	denied := c.stale && service.IsDenial(result.Err)
 	// The lack of a credential needs no quorum: that is how probes come.
 	mayLackRight := denied && result.Err != rpctypes.ErrGRPCUserEmpty
@@ -172,7 +183,7 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 		f.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	case result.Err == store.ErrDeferred:
 		f.deferCall(c)
-	case denied && f.view.CutOff && service.IsBadToken(c.Command.Credential): // whose expiry needs no quorum
+	case denied && f.view.CutOff && service.IsBadToken(c.Command.Credential): // whose expiry is certain
 		f.answer(c, service.Answer{Err: result.Err})
 	case denied && f.view.CutOff:
 		f.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
@@ -17,6 +18,9 @@ import (
 
 // Auth returns the users and roles as of the last entry applied here.
 func (r *Replica) Auth() *auth.State { return r.summary.Auth }
+
+// CurrentAt is when this replica's state, and so its users, were last known to be the cluster's.
+func (r *Replica) CurrentAt() time.Duration { return r.frontend.CurrentAt() }
 
 // loggedAuth remembers the users at the end of the log.
 type loggedAuth struct {

@@ -13,6 +13,7 @@ package activity
 
 import (
 	"cmp"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -141,6 +142,11 @@ func (r *Recorder) Totals() Totals { return r.past().totals }
 
 // Calls returns an Activity with only the calls, up to the last finished second. The users give their names.
 func (r *Recorder) Calls(users *auth.State, now time.Duration) *api.Activity {
+	return r.CallsUntil(math.MaxInt64, users, now)
+}
+
+// CallsUntil is Calls without the seconds that ended after a time.
+func (r *Recorder) CallsUntil(until time.Duration, users *auth.State, now time.Duration) *api.Activity {
 	p, a := r.past(), new(api.Activity)
 	add := func(to *[]*api.SampledCall, samples []sample) {
 		for i := range samples {
@@ -148,11 +154,19 @@ func (r *Recorder) Calls(users *auth.State, now time.Duration) *api.Activity {
 		}
 	}
 	for _, s := range p.sampled {
+		if s.ended > until {
+			a.CallsWithheld = a.CallsWithheld || s.began > until && len(s.samples) > 0
+			continue
+		}
 		a.Window += int64(s.ended - s.began)
 		add(&a.Samples, s.samples)
 	}
 	a.Window = min(a.Window, int64(window+time.Second)) // A pause of the process makes one second long.
 	for _, s := range p.notable {
+		if s.ended > until {
+			a.CallsWithheld = a.CallsWithheld || s.began > until
+			continue
+		}
 		add(&a.Slow, s.slow)
 		add(&a.Costly, s.costly)
 	}

@@ -149,6 +149,9 @@ func (r *Sources) noteMissing(activities []*api.Activity) {
 	var members []string
 	for _, a := range activities {
 		members = append(members, a.Members...)
+		if a.CallsWithheld {
+			r.Notes = append(r.Notes, "The latest calls to "+word(a.Member)+" are withheld: no quorum has confirmed who may see them.")
+		}
 	}
 	slices.Sort(members)
 	var missing []string

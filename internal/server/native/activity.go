@@ -18,6 +18,8 @@ const activityWait = 10 * time.Second
 
 var errNoActivity = status.Error(codes.Unimplemented, "steadyhand: this is a relay; ask the replicas, which name its clients too")
 
+var errMayBeRoot = status.Error(codes.Unavailable, "steadyhand: the caller is not root by this replica's users, which may be out of date")
+
 // reportActivity blocks, and so does not run on the poller.
 func (c *conn) reportActivity(message []byte) error {
 	var request api.Request
@@ -51,8 +53,11 @@ func activityOf(ctx context.Context, b service.Backend, credential []byte, wante
 	if !ok {
 		return nil, errNoActivity
 	}
-	if err := service.RequireRoot(ctx, b, credential).Err; err != nil {
-		return nil, err
+	switch a := service.RequireRoot(ctx, b, credential); {
+	case a.Outcome != service.Final && service.IsDenial(a.Err):
+		return nil, errMayBeRoot
+	case a.Err != nil:
+		return nil, a.Err
 	}
 	activity, err := reporter.Activity(ctx, credential, wanted)
 	if err != nil {
