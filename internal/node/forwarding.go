@@ -20,11 +20,16 @@ import (
 type forwarding struct{ *node }
 
 func (f forwarding) Submit(call *service.Call) {
-	if asksAboutThisReplica(call.Command.Op) {
+	if asksAboutThisReplica(call.Command.Op) || refusedHere(call.Command) {
 		f.node.Submit(call)
 	} else {
 		f.forwarder.Submit(call)
 	}
+}
+
+// refusedHere reports whether a command's token is in doubt, and so lost to the peers. A login needs none.
+func refusedHere(c *api.Command) bool {
+	return service.IsDoubtedToken(c.Credential) && c.Op != api.Op_OP_AUTHENTICATE
 }
 
 // asksAboutThisReplica is true of alarms too, since `etcdctl endpoint health` judges a member by whether it lists them.
@@ -33,6 +38,9 @@ func asksAboutThisReplica(op api.Op) bool {
 }
 
 func (f forwarding) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
+	if service.IsDoubtedToken(credential) {
+		return f.node.OpenWatch(sink, credential, holder)
+	}
 	return f.forwarder.OpenWatch(sink, credential, holder)
 }
 

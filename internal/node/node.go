@@ -209,7 +209,7 @@ func (n *node) connect() {
 				return
 			}
 			if m.TokenUses != nil {
-				n.sendTokenUses(from, n.tokenUses.Receive(from, m.TokenUses))
+				n.sendTokenUses(from, n.tokenUses.Receive(from, m.TokenUses, time.Now()))
 				return
 			}
 			if m.Report != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 )
@@ -23,6 +24,10 @@ func (n *node) UseToken(token api.Token) bool                 { return n.tokenUs
 func (n *node) HoldToken(token api.Token) (release func())    { return n.tokenUses.Hold(token) }
 func (n *node) ProlongToken(token api.Token, until time.Time) { n.tokenUses.Prolong(token, until) }
 
+func (n *node) MayHaveMissedUse(token api.Token) bool {
+	return n.auth.Load().Enabled() && n.tokenUses.MayHaveMissedUse(token, time.Now())
+}
+
 func (n *node) newTokenUses() *uses.Table {
 	return uses.New(n.cfg.Login.TokenLife(), rand.Uint64()|1, func(token api.Token) bool {
 		user, _ := n.auth.Load().Identify([]byte(token.String()))
@@ -35,11 +40,12 @@ func (n *node) followTokenUses(ctx context.Context) {
 	ticker := time.NewTicker(askUsesEvery)
 	defer ticker.Stop()
 	for {
-		n.tokenUses.Tick(time.Now())
 		status, changed := n.Status()
+		n.tokenUses.SetQuorum(restOfQuorum(status))
+		n.tokenUses.Tick(time.Now())
 		for _, m := range status.Members {
-			// One that is not serving may have yet to learn that authentication is on.
-			if m.ID != status.MemberID && (status.AuthEnabled || !status.Serving) {
+			// One that is not serving, or is behind, may have yet to learn that authentication is on.
+			if m.ID != status.MemberID && (status.AuthEnabled || !status.Serving || status.Behind) {
 				n.sendTokenUses(m.ID, n.tokenUses.Question(m.ID))
 			}
 		}
@@ -50,6 +56,21 @@ func (n *node) followTokenUses(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// restOfQuorum returns the other voters, and how many of them make a majority with this member.
+func restOfQuorum(status *service.Status) (voters []uint64, needed int) {
+	own := 0
+	for _, m := range status.Members {
+		switch {
+		case m.Learner:
+		case m.ID == status.MemberID:
+			own = 1
+		default:
+			voters = append(voters, m.ID)
+		}
+	}
+	return voters, (len(voters)+own)/2 + 1 - own
 }
 
 func (n *node) sendTokenUses(to uint64, m *wire.TokenUses) {

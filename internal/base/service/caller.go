@@ -26,8 +26,16 @@ var badToken = []byte("-")
 // BadToken returns the credential that stands for any token which is refused unread. It must not be modified.
 func BadToken() []byte { return badToken }
 
+// doubtedToken is a bad token that a better informed replica might have accepted.
+var doubtedToken = []byte("?")
+
 // IsBadToken reports whether Caller.Credential found a token expired or malformed.
-func IsBadToken(credential []byte) bool { return bytes.Equal(credential, badToken) }
+func IsBadToken(credential []byte) bool {
+	return bytes.Equal(credential, badToken) || IsDoubtedToken(credential)
+}
+
+// IsDoubtedToken reports whether such a token may yet be in use elsewhere. Its caller is to try there.
+func IsDoubtedToken(credential []byte) bool { return bytes.Equal(credential, doubtedToken) }
 
 // Unconfirmed may follow a token that was given by users which no quorum had confirmed. It is no part of the token.
 const Unconfirmed = "~"
@@ -64,6 +72,9 @@ func CallerOf(conn net.Conn) *Caller { return CallerAt(conn.RemoteAddr()) }
 // is where tokens expire, so a stream outlives the token that opened it, unless that is revoked.
 func (c *Caller) Credential(b Backend, presented []byte) []byte {
 	if c != nil && c.Member {
+		if token, ok := api.ParseToken(presented); ok {
+			UseToken(b, token) // That member records no use of a token that is newer than its users.
+		}
 		return presented
 	}
 	if len(presented) == 0 {
@@ -76,11 +87,17 @@ func (c *Caller) Credential(b Backend, presented []byte) []byte {
 		return presented
 	}
 	presented = bytes.TrimSuffix(presented, []byte(Unconfirmed))
-	if token, ok := api.ParseToken(presented); ok && UseToken(b, token) {
+	switch token, ok := api.ParseToken(presented); {
+	case ok && UseToken(b, token):
 		return presented
+	case ok && mayHaveMissedUse(b, token):
+		return doubtedToken
 	}
 	return badToken
 }
+
+// ErrDoubtedToken refuses a call for IsDoubtedToken.
+var ErrDoubtedToken = status.Error(codes.Unavailable, "steadyhand: this replica cannot tell whether the token is still in use; try another")
 
 // ErrNoPassword has etcd's code and text.
 var ErrNoPassword = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")

@@ -12,11 +12,19 @@ type TokenJudge interface {
 	UseToken(api.Token) bool
 }
 
-// A TokenKeeper is a TokenJudge that records the uses itself. Its methods take simple tokens that have been believed, and do not block.
+// A TokenKeeper is a TokenJudge that records the uses itself. Its methods take simple tokens, and do not block.
+// Only a token that has been believed may be held or prolonged.
 type TokenKeeper interface {
 	// HoldToken counts a token as in use until release is called.
 	HoldToken(api.Token) (release func())
 	ProlongToken(token api.Token, until time.Time)
+	// MayHaveMissedUse is for a token that UseToken has refused, and reports whether it may be alive at other replicas.
+	MayHaveMissedUse(api.Token) bool
+}
+
+func mayHaveMissedUse(b Backend, token api.Token) bool {
+	keeper, ok := b.(TokenKeeper)
+	return ok && !token.IsJWT() && keeper.MayHaveMissedUse(token)
 }
 
 // UseToken reports whether a token has yet to expire, as far as b knows.

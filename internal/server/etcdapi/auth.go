@@ -103,11 +103,23 @@ func (s *Server) usersMayBeOld() bool {
 	return isReplica && !st.Serving && !st.Forwarding
 }
 
+// explainDoubt turns service.ErrDoubtedToken into what etcd's Go client acts on. A server that is cut off is left only with
+// those that have nowhere better to go, and they log in again only if their token is called invalid.
+func (s *Server) explainDoubt(err error, etcdClient bool) error {
+	if !etcdClient || !errors.Is(err, service.ErrDoubtedToken) {
+		return err
+	}
+	if st, _ := s.backend.Status(); st.CutOff && !s.usersMayBeOld() {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return errTryElsewhere
+}
+
 // response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a
 // token only to etcd's Go client, which wants one before the call that would tell it why the replica does not serve.
 func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) ([]byte, error) {
 	if op != api.Op_OP_AUTHENTICATE {
-		return a.Body, commandError(a, named)
+		return a.Body, s.explainDoubt(commandError(a, named), etcdClient)
 	}
 	st, _ := s.backend.Status()
 	var login pb.AuthenticateResponse
@@ -179,6 +191,9 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	out.Methods, out.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	enter := func(ctx context.Context, method string) (context.Context, error) {
 		ctx = s.pinCredential(ctx)
+		if service.IsDoubtedToken(s.credentialOf(ctx)) { // which it would stay, however long the call tried
+			return ctx, service.ErrDoubtedToken
+		}
 		if check := guard(desc.ServiceName, method); check != nil {
 			a := check(ctx, s.backend, s.credentialOf(ctx))
 			if a.Err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {

@@ -67,7 +67,7 @@ func (g *generation) offer(name string, m method) h2.Method {
 		}
 		response, err := m.unary(m.service, s.ctx, func(into any) error { return decodeRequest(body, into) }, nil)
 		if err != nil {
-			return err
+			return g.explainDoubt(err, s.stream.EtcdClient())
 		}
 		return s.SendMsg(response)
 	}

@@ -24,6 +24,8 @@ func (d *Desk) issue(state *auth.State, name string) (string, error) {
 func (d *Desk) Resolve(credential []byte) ([]byte, error) {
 	token, isToken := api.ParseToken(credential)
 	switch {
+	case service.IsDoubtedToken(credential):
+		return service.BadToken(), service.ErrDoubtedToken
 	case !isToken, d.jwts == nil && !token.IsJWT():
 		return credential, nil
 	case d.jwts != nil && token.IsJWT():

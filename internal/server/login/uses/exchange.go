@@ -1,6 +1,8 @@
 package uses
 
 import (
+	"time"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
@@ -20,7 +22,8 @@ func (t *Table) Question(member uint64) *wire.TokenUses {
 }
 
 // Receive takes a member's question or answer, and returns the reply, if any.
-func (t *Table) Receive(member uint64, m *wire.TokenUses) *wire.TokenUses {
+func (t *Table) Receive(member uint64, m *wire.TokenUses, now time.Time) *wire.TokenUses {
+	defer t.heard(member, len(m.Uses) == usesAtOnce, now)
 	if len(m.Uses) == 0 {
 		return t.answer(m)
 	}

@@ -6,6 +6,7 @@
 // Invariants:
 //   - A deadline only ever moves later, so tables agree in whatever order they hear of each other.
 //   - A token that has expired is never prolonged by being shown.
+//   - An expiry is certain only once the table has been in touch with a majority since.
 //   - Only genuine tokens take room. Whether one has since been revoked is for the users and roles to say.
 package uses
 
@@ -32,8 +33,11 @@ type Table struct {
 	byChange btree.Map[uint64, key]
 	changes  uint64
 	holds    map[key]int
-	heldAt   time.Time         // when the holds last counted as uses
-	cursors  map[uint64]cursor // by member
+	heldAt   time.Time          // when the holds last counted as uses
+	cursors  map[uint64]cursor  // by member
+	contacts map[uint64]contact // likewise
+	voters   []uint64           // the others
+	needed   int                // of those, for a majority
 }
 
 type key struct {
@@ -54,7 +58,10 @@ type entry struct {
 
 // New returns a table in which a token lasts for life after each use, or up to a quarter longer. Run must be random.
 func New(life time.Duration, run uint64, genuine func(api.Token) bool) *Table {
-	return &Table{life: life, run: run, genuine: genuine, entries: map[key]entry{}, holds: map[key]int{}, cursors: map[uint64]cursor{}}
+	return &Table{
+		life: life, run: run, genuine: genuine,
+		entries: map[key]entry{}, holds: map[key]int{}, cursors: map[uint64]cursor{}, contacts: map[uint64]contact{},
+	}
 }
 
 // Use reports whether a token has yet to expire, and if so prolongs it.
@@ -120,12 +127,12 @@ func (t *Table) addHolds(k key, n int) {
 	}
 }
 
-// Tick prolongs the tokens that are held, and forgets those that have expired. Call it several times a second.
+// Tick prolongs the tokens that are held, and forgets those that are known to have expired. Call it several times a second.
 func (t *Table) Tick(now time.Time) {
 	for _, k := range t.dueHolds(now) {
 		t.Prolong(k.token(), t.deadlineAfter(now))
 	}
-	for t.forgetOldest(now) {
+	for informedAt := t.informedAt(now); t.forgetOldest(informedAt); {
 	}
 }
 

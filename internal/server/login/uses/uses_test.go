@@ -65,7 +65,7 @@ func ask(asker, asked *Table, lost int) (messages int) {
 		if messages++; messages == lost {
 			break
 		}
-		m = asked.Receive(0, m)
+		m = asked.Receive(0, m, at(90))
 	}
 	return messages
 }
