@@ -599,3 +599,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
 - [B1053](bugs/b1053-forwarded-renewal-twice.md): a renewal that was forwarded counted twice.
+- [B1080](bugs/b1080-old-users-see-new-calls.md): a cut-off replica showed later keys and users to a deleted administrator.
+- [B1081 and B1087](bugs/b1081-live-token-called-invalid.md), the latter open: a replica called a token invalid while it was in use elsewhere.
+- [B1082](bugs/b1082-forwarded-token-expires.md): a token in use at a forwarding replica expired.
+- [B1083](bugs/b1083-quiet-stream-is-no-use.md): a quiet stream through a relay was no use of its token.
+- [B1084](bugs/b1084-hedge-shares-session.md): an unnamed put failed because its identity was another user's.
+- [B1085](bugs/b1085-laggard-denies-new-root.md): a forwarding replica denied a new administrator.
+- [B1086](bugs/b1086-native-watch-is-no-use.md): a native watch did not keep its token alive.
