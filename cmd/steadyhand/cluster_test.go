@@ -92,9 +92,13 @@ func TestNoFlagsAtAll(t *testing.T) {
 }
 
 // The clients never stop, so the writes in flight at each kill are retried across it.
-func TestKillingAllUnderLoadLosesNoAcknowledgedWrite(t *testing.T) {
+func TestKillingAllUnderLoadLosesNoAcknowledgedWrite(t *testing.T) { killAllUnderLoad(t) }
+
+func TestRebootingAllUnderLoadLosesNoAcknowledgedWrite(t *testing.T) { killAllUnderLoad(t, rebooting) }
+
+func killAllUnderLoad(t *testing.T, flags ...string) {
 	const replicas, writers, kills, writesBetween = 5, 32, 3, 1000
-	c := localtest.Start(t, replicas)
+	c := localtest.Start(t, replicas, flags...)
 	ctx, stop := context.WithCancel(t.Context())
 	var (
 		wg        sync.WaitGroup
@@ -166,7 +170,7 @@ func TestAMissingMemberIsNamedAndAcceptRiskGoesOn(t *testing.T) {
 	mustRefuse(t, "not waiting for an operator", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpointsFlag(c))
 
 	for i := range 3 {
-		c.Kill(i)
+		c.PowerOff(i)
 	}
 	must(t, c.Restart(0))
 	awaitStatus(t, c, 1, "waiting for a majority: r2, r3 cannot be reached")

@@ -90,7 +90,7 @@ func TestAWatchDoesNotOutlastACopyFromAfterAnAcceptedRisk(t *testing.T) {
 	must(t, c.Pause(follower))
 	endpoints := []string{c.Endpoints()[others[0]], c.Endpoints()[others[1]]}
 	for _, i := range others {
-		c.Kill(i)
+		c.PowerOff(i)
 	}
 	for _, i := range others {
 		must(t, c.Restart(i))

@@ -69,7 +69,7 @@ func TestInitLeavesAUsedFolderAlone(t *testing.T) {
 
 func TestTheMarkOfInitDoesNotOutliveTheLog(t *testing.T) {
 	c := reachableFounder(t)
-	c.Kill(0)
+	c.PowerOff(0)
 	files, err := filepath.Glob(filepath.Join(c.DataDir(0), "*"))
 	must(t, err)
 	for _, file := range files {

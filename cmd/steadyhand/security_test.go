@@ -172,8 +172,8 @@ func TestOnlyRootAcceptsRisk(t *testing.T) {
 	for range 20 {
 		s.do(s.root.Put(patient(t), "key", ""))
 	}
-	s.Kill(0)
-	s.Kill(1)
+	s.PowerOff(0)
+	s.PowerOff(1)
 	must(t, s.Wipe(2))
 	must(t, errors.Join(s.Restart(1), s.Restart(2)))
 	guest := issue(t, s.ca, "guest")

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 )
 
 var (
@@ -40,11 +41,17 @@ const (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Run("Reboots", func(t *testing.T) { audit(t, "") })
+	t.Run("Restarts", func(t *testing.T) { audit(t, runrecord.DefaultDir) })
+}
+
+// audit has the replicas keep their restart records in runtimeDir. With none, each restart is like a reboot.
+func audit(t *testing.T, runtimeDir string) {
 	faults := quickFaults
 	if *full {
 		faults = allFaults
 	}
-	rec := newRun(t).record(slices.Clone(faults))
+	rec := newRun(t, runtimeDir).record(slices.Clone(faults))
 	report := check(rec)
 	describe(t, rec, report)
 	for p, violations := range report.violations {
@@ -84,14 +91,14 @@ type run struct {
 	frozen [replicas]int
 }
 
-func newRun(t *testing.T) *run {
+func newRun(t *testing.T, runtimeDir string) *run {
 	r := &run{t: t, began: time.Now(), rng: rand.New(rand.NewPCG(*seed, 0)), network: new(network)}
 	t.Cleanup(r.network.close)
 	r.cluster = localtest.StartWith(t, local.Config{
 		Replicas: replicas, PeerRelay: r.network.listen,
 		Flags: []string{
 			"--memory-budget", "2GiB", "--history-bytes", "256MiB", "--bcrypt-cost", "4",
-			"--watch-progress-notify-interval", "200ms",
+			"--watch-progress-notify-interval", "200ms", "--runtime-dir", runtimeDir,
 		},
 	})
 	r.network.pids = func() (pids []int) {

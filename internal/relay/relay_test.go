@@ -365,7 +365,7 @@ func TestNeitherARelayNorAClientMovesToAStranger(t *testing.T) {
 				_, err := cli.Put(patient(t), "k", "ours")
 				must(t, err)
 			}
-			c.Kill(0)
+			c.PowerOff(0)
 			aside := filepath.Join(t.TempDir(), "aside")
 			must(t, os.Rename(c.DataDir(0), aside))
 			must(t, c.RestartWith(0, flags...))
@@ -506,7 +506,8 @@ func TestARelayAndAClientKeepTheMembersThatTheyFoundAtAnAcceptedRisk(t *testing.
 	c.Kill(2)
 	write() // by the members that they have found
 
-	c.Kill(3)
+	c.PowerOff(3)
+	c.PowerOff(4)
 	must(t, c.Restart(4))
 	must(t, c.Restart(3))
 	acceptRisk := []string{"accept-risk", "--yes", "--data-dir", c.DataDir(3), "--endpoints", strings.Join(c.Endpoints()[3:], ",")}

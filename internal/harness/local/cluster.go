@@ -189,6 +189,12 @@ func (c *Cluster) PID(i int) int { return c.replicas[i].process.Load().cmd.Proce
 // Kill ends replica i as a crash would, and waits until it is gone.
 func (c *Cluster) Kill(i int) { c.replicas[i].kill() }
 
+// PowerOff is like Kill, but replica i's restart record goes too, as it does with a machine's memory.
+func (c *Cluster) PowerOff(i int) {
+	c.Kill(i)
+	runrecord.Forget(runrecord.DefaultDir, c.DataDir(i))
+}
+
 // Pause freezes replica i. Its connections stay open.
 func (c *Cluster) Pause(i int) error { return c.replicas[i].signal(pauseSignal) }
 
@@ -212,9 +218,14 @@ func (c *Cluster) Roll(ctx context.Context, i int) error {
 	return c.WaitServing(ctx, i)
 }
 
-// Wipe kills replica i and deletes its data. Restart brings it back empty.
+// Wipe kills replica i and deletes its data. Restart brings it back empty, as on a new machine.
+// Only a restart record in a --runtime-dir that the caller has named is kept.
 func (c *Cluster) Wipe(i int) error {
-	c.Kill(i)
+	if slices.Contains(c.replicas[i].args, "--runtime-dir") {
+		c.Kill(i)
+	} else {
+		c.PowerOff(i)
+	}
 	return os.RemoveAll(c.DataDir(i))
 }
 
@@ -229,9 +240,8 @@ func (c *Cluster) Crashed() error {
 
 // Stop kills every replica, and removes the folder if it is a temporary one.
 func (c *Cluster) Stop() error {
-	for _, r := range c.replicas {
-		r.kill()
-		runrecord.Forget(runrecord.DefaultDir, r.dataDir)
+	for i := range c.replicas {
+		c.PowerOff(i)
 	}
 	for _, p := range c.ports {
 		p.release()
