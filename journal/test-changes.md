@@ -428,3 +428,17 @@ These came with [noisy-machines.md](noisy-machines.md), and have had no separate
 
 Seed 168 of `sim.TestSeedsWithChangingMembers` came to flip bits in the identity file and every log header of a replica that had been removed, which then rightly refused its folder.
 The simulator now allows that one refusal, of a machine that is no member and has had a bit flipped. An independent check judged this a narrow loosening, and acceptable.
+
+## With B954
+
+The first six were checked apart from the work that made them. [B954](bugs/b954-blind-tests.md) has the measurements, and the successors of the tests that had vanished.
+
+| Change | Judgment |
+|---|---|
+| The lab's hasty attempts cancel; the sweep of renewals in stalls is back | Stricter. |
+| The tools' tests excuse a bounce after a change of stance | **Hardly stricter**, since most clusters change it as they start. Mended. |
+| Restart records are on, and some tests turn them off | Those tests are as they were. **Others lost their reboots.** Mended. |
+| The roll is from the real last release | Stricter, but **the rise from version 1 was lost**. `TestWhatAnOlderProgramStoredOpensWhole` has it now. Without the commit the roll is skipped, which `scripts/test` says, and does not fail for. |
+| `TestNoRestoreRepeatsARevision` expects a bump beyond the clock to be refused | The old test was wrong, since such a bump let a later restore begin lower (B904). Every restore is still held to rise, and an exact bump is checked. |
+| `TestRelaysAreJudgedAndForgotten` expects a silent relay to go | The old test held B952. The new one holds both sides of the limit, to the nanosecond. |
+| `PowerOff` and `Wipe` take the record; the audit and the killing of all run twice; the roll requires resent counters | These came with that check, and have had no separate review. No expectation was eased. |

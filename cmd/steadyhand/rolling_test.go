@@ -69,6 +69,9 @@ func startCheckedLoad(t *testing.T, cfg load.Config) (finish func()) {
 		if v.Violations > 0 || v.Writes < 200 || v.WatchEvents < 200 || calls.Failed > 0 || len(stats.Failures) > 0 || stats.LeasesLost > 0 {
 			t.Fail()
 		}
+		if !cfg.Stock && stats.Retries == 0 {
+			t.Error("no counter hung up and asked again")
+		}
 	}
 }
 

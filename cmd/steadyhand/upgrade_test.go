@@ -125,6 +125,8 @@ func checkOldFoldersServe(t *testing.T, archive, dir string, replicas int) {
 		must(t, c.Restart(i))
 	}
 	check()
+	mustSay(t, "to 3", "upgrade", "finalize", endpointsFlag(c), "--user=root:old root")
+	check()
 	_, err := connectAsOldRoot(t, c.Endpoints()...).Put(patient(t), "new", "write")
 	must(t, err)
 }

@@ -92,13 +92,16 @@ func (c tool) fails(want string, args ...string) {
 // movedOn is the line that etcd's client logs when a replica that is slow for a moment has it try another.
 var movedOn = regexp.MustCompile(`(?m)^\{.*"retrying of unary invoker failed".*there is no connection available"\}\n?`)
 
+// unwell leaves out "shedding" and "welcoming", which a replica may go through as it starts.
+var unwell = regexp.MustCompile(`stance="?(deflecting|cut off|slow|distant|starved)`)
+
 // withoutMoves leaves out those lines, but only if a replica has found itself unwell.
 func (c tool) withoutMoves(out []byte) []byte {
 	if !movedOn.Match(out) || c.logs == nil {
 		return out
 	}
 	for range 100 { // A replica writes its log in the background.
-		if strings.Contains(c.logs(), "changed how etcd's own clients are treated") {
+		if unwell.MatchString(c.logs()) {
 			return movedOn.ReplaceAll(out, nil)
 		}
 		time.Sleep(20 * time.Millisecond)

@@ -28,7 +28,15 @@ import (
 )
 
 func TestAnExpiredJWTFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
-	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4", briefJWTs(t)), patient(t)
+	checkRangeStreamOutlivesToken(t, briefJWTs(t), rpctypes.ErrGRPCInvalidAuthToken)
+}
+
+func TestARangeStreamKeepsItsTokenAlive(t *testing.T) {
+	checkRangeStreamOutlivesToken(t, "--auth-token-ttl=5", nil)
+}
+
+func checkRangeStreamOutlivesToken(t *testing.T, flag string, newReadGets error) {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4", flag), patient(t)
 	url, _ := startRelay(t, c)
 	check := func(_ any, err error) { t.Helper(); must(t, err) }
 	admin := connect(t, clientv3.New, url, "")
@@ -73,7 +81,7 @@ func TestAnExpiredJWTFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
 	for answer.Id != 2 {
 		exchange(api.Kind_KIND_ANSWER, &api.Request{Id: 2, Command: read, Receipt: given.Receipt}, &answer)
 	}
-	if err := answer.Failure.Err(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+	if err := answer.Failure.Err(); !errors.Is(err, newReadGets) {
 		t.Errorf("a new read with the expired token and a receipt got %v", err)
 	}
 

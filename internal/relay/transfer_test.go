@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
@@ -18,9 +21,8 @@ func (l *link) count(wanted api.Kind) (frames int) {
 	return frames
 }
 
-// passOffers has a write hedged before there is any sign of its answer, which both voters then offer.
-func passOffers(t *testing.T) (p *passage, first, second *link) {
-	p = passDelete(t, new(fakeRoom))
+// hedgeAndOffer has a call hedged before there is any sign of its answer, which both voters then offer.
+func hedgeAndOffer(t *testing.T, p *passage) (first, second *link) {
 	if p.wait(50 * time.Millisecond); p.call.route.Copies() != 2 {
 		t.Fatal("it was not hedged")
 	}
@@ -36,11 +38,26 @@ func passOffers(t *testing.T) (p *passage, first, second *link) {
 		}
 		p.answered(v.link, &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_OFFERED})
 	}
-	return p, p.voters[0].link, p.voters[1].link
+	return p.voters[0].link, p.voters[1].link
 }
 
 func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
-	p, first, second := passOffers(t)
+	checkAnswerCrossesOnce(t, passDelete(t, new(fakeRoom)))
+}
+
+func TestALargeAnswerToAReadCrossesARelaysLinkOnce(t *testing.T) {
+	p := passWrite(t)
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
+	p.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
+	p.handle(nil)
+	p.dispatch()
+	p.call, p.answers = p.calls[p.lastID], nil
+	checkAnswerCrossesOnce(t, p)
+}
+
+func checkAnswerCrossesOnce(t *testing.T, p *passage) {
+	first, second := hedgeAndOffer(t, p)
 	for i := range uint64(10) {
 		first.arriving.Store(p.call.id + 1 - i/5) // Another call's answer is ahead of its own.
 		first.heard.Store(int64(p.clock()))
@@ -67,7 +84,8 @@ func TestAnotherOfferIsTakenIfTheFirstFails(t *testing.T) {
 			p.reroute()
 		},
 	} {
-		p, first, second := passOffers(t)
+		p := passDelete(t, new(fakeRoom))
+		first, second := hedgeAndOffer(t, p)
 		if fail(p, first); second.count(api.Kind_KIND_TAKE) != 1 {
 			t.Errorf("%s, and the other was not taken", name)
 		}
