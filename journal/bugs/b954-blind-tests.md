@@ -45,4 +45,4 @@ All were run again on a busy machine.
 | `TestRaisedLimitsOnRequestsHoldEverywhere` | Two bugs of the system: [B437](b437-slow-donor.md) and [B630](b630-large-write-stops-every-leader.md). | 12 of 12, with the race detector |
 | `TestABurstBeyondTheLimitOnMessagesIsWaitedOut` | [B436](b436-burst-closes-connection.md), in the system. | 400 of 400 show B170 as expected. |
 | `TestSeedsWithRanges` | It required a path that 2 seeds of 400 reached ([B771](b771-a-path-reached-by-luck.md)). | 100 fresh seeds pass, and 28 reach the rarest required path. |
-| `TestNoisyVMs` | Earlier failures were a pause in a fault's last second ([B431](b431-noisy-vms.md)). | **Seed 8 of seeds 1 to 60 still fails** in `vms-faults`: "leader loss 10%: recovery never". It failed in B431 too. Neither the test nor the system was changed for it. |
+| `TestNoisyVMs` | Earlier failures were a pause in a fault's last second ([B431](b431-noisy-vms.md)). | **Seed 8 of seeds 1 to 60 still fails** in `vms-faults`: "leader loss 10%: recovery never". The lossy leader is replaced in 32 ms, and the next seconds have a p99 of 21 to 45 ms. But its successor is replaced too, 35 ms before the fault ends, and that second has 198 ms. B431 traced the same seed to a pause of the new leader, for 103 ms. The scoring blames the fault for it. Neither the test nor the system was changed for it. |
