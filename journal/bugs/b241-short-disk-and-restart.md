@@ -21,11 +21,23 @@ One that has stopped taking entries for want of room now counts as such whatever
 **Cost.** Such a restart stalls writes for a second, and puts are then refused until the replica is confirmed. A hang stalls them for up to 4 s. A disk whose syncs take over 3 s counts as hung,
 so beside a short one that has stopped logging, puts are refused that might have been served after 3 s or more.
 
-**What remains.** The short replica must be able to log. Writes still stop after such a restart, or in such a hang, if its disk has become quite full (its own increments can do that), or if it is so far behind that it needs a copy, which does not fit.
+**What remained.** The short replica must be able to log. Writes still stop after such a restart, or in such a hang, if its disk has become quite full (its own increments can do that), or if it is so far behind that it needs a copy, which does not fit.
 Two of three are then out, and the restarted one cannot be confirmed until there is room. An independent test showed the second on real processes, and stalls of 5 to 15 s with 20 to 28 MB free.
 No fix was found. The short replica could make room by giving up its checkpoints, but the leader's would then be the only state that is known to be whole. And a new shortage has to [last 15 s](b45-small-disks.md), or a disk that is full for a moment would fail puts.
 
 **Test.** `sim.TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete`, `sim.TestAHungDiskBesideAShortOneRefusesPutsWhileItLastsAndKeepsTheHistory` and `sim.TestAHungDiskBesideAShortOneThatStillLogsRefusesNoPut`.
-`sim.TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.
 
 **Looked at again** when [the need for room fell](../small-disks.md#disks-in-proportion). What remains is unchanged: the short replica can follow only by giving up its checkpoints, while the leader has the one state that is known to be whole.
+
+## The restart needs no room
+
+Both earlier looks asked how the short replica could follow. It need not: it only has to vote. A unanimous election admits a restarted replica without any entry, but none was held while a majority was confirmed.
+
+**Fix** (`copyBlocksQuorum`). If every voter is present with a whole disk, and the quorum needs one whose copy does not fit, the leader resigns after 3 s, and all elect another. The rule of that election is unchanged.
+[B920](b920-refused-puts-fill-disk.md) keeps the short replica's own log and increments from taking its last room.
+
+**Cost.** Writes stop for those 3 s, and the leader may change.
+
+**Test.** `sim.TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete` was expected to fail. It now passes, and also restarts the leader, with and without a record.
+
+**Still open.** If the other replica's disk hangs, or the short one's is too full to store a vote, two disks of three are out. A new shortage also still has to last 15 s before anything is done about it (`sim.TestARestartBesideANewlyShortDiskStopsNoDeleteForLong`).

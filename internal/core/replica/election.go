@@ -216,8 +216,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 			missing = append(missing, p.Name)
 		}
 	}
+	needless := confirmed >= r.quorum || vouching >= r.quorum && r.quorum > 1 // The latter are about to resume.
 	switch {
-	case confirmed >= r.quorum, vouching >= r.quorum && r.quorum > 1: // The latter are about to resume.
+	case needless && !r.copyBlocksQuorum():
 		return nil, ""
 	case founding && len(existing) > 0:
 		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",

@@ -38,6 +38,7 @@ type leaderState struct {
 
 	disks         disklimit.Limiter
 	warnOfDisksAt time.Duration
+	unblockedAt   time.Duration // see copyBlocksQuorum
 
 	readRounds readindex.Rounds
 	readAt     time.Duration // when the latest started
@@ -88,7 +89,7 @@ func (r *Replica) stepLeader() {
 	if r.commit < o.longWriteIndex {
 		o.longWriteUntil = r.now + longWriteLingers
 	}
-	if r.stepHandOver() {
+	if r.resignForShortDisk() || r.stepHandOver() {
 		return
 	}
 	r.proposeUpkeep()

@@ -136,3 +136,44 @@ func (r *Replica) othersHaveItAll() bool {
 func (r *Replica) stuckForRoom() bool {
 	return r.checkpoints.StuckForRoom() && r.othersHaveItAll()
 }
+
+// copyBlocksQuorum reports whether a restarted voter can be admitted only by a unanimous election, and all are there for one.
+// An entry cannot do it, since the quorum for that needs a voter whose copy of the state does not fit its disk.
+func (r *Replica) copyBlocksQuorum() bool {
+	acknowledging, restarted, stuck := 0, 0, 0
+	count := func(standing wire.Standing, isStuck bool) {
+		switch {
+		case isStuck:
+			stuck++
+		case standing == wire.Standing_STANDING_UNCONFIRMED:
+			restarted++
+		default:
+			acknowledging++
+		}
+	}
+	count(r.recovery.level, r.fetcher.importing() && r.checkpoints.NoRoomForBase())
+	for _, p := range r.peers {
+		if p.Learner {
+			continue
+		}
+		if !p.attends(r.now) || !p.report.Whole || time.Duration(p.report.DiskDelay) > leaderTimeout {
+			return false
+		}
+		count(p.report.Standing, p.report.Importing && p.report.NoRoomForBase)
+	}
+	return stuck > 0 && acknowledging < r.quorum && acknowledging+restarted >= r.quorum
+}
+
+// resignForShortDisk makes way for that election, and reports whether it did.
+func (r *Replica) resignForShortDisk() bool {
+	o := &r.leaderState
+	if !r.copyBlocksQuorum() {
+		o.unblockedAt = r.now
+	}
+	if r.now < max(o.unblockedAt, o.electedAt)+3*leaderTimeout { // A voter with its record resumes sooner.
+		return false
+	}
+	r.log.Warn("a restarted replica cannot be confirmed while another's disk is too small for its copy; resigning, so that all can elect a leader")
+	r.adoptTerm(r.term + 1)
+	return true
+}

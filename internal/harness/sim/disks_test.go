@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -860,9 +859,16 @@ func TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
 	t.Parallel()
 	c, short, roomy := besideAShortDisk(t)
 	putUntilBehind(t, c, short, 100) // beyond the leader's tail
-	roomy.PowerOff()
-	roomy.Start()
-	knownbug.Expect(t, "B241", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
+	for _, m := range []*Machine{roomy, c.Leader()} {
+		for _, end := range []func(){m.PowerOff, m.Kill} {
+			end()
+			m.Start()
+			if err := answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})); err != nil {
+				t.Fatalf("after the restart of %s: %v%s", m.name, err, c.describe())
+			}
+			c.Run(3 * time.Second)
+		}
+	}
 }
 
 // answerWithin offers a command to the leader until it has a final answer, and returns that.

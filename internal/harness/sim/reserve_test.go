@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -124,4 +125,18 @@ func TestTimeAloneNeverFillsDisksThatHaveShrunk(t *testing.T) {
 	}
 	c.Run(10 * time.Minute)
 	requireADeleteMakesRoom(t, c, put)
+}
+
+func TestARestartBesideANewlyShortDiskStopsNoDeleteForLong(t *testing.T) {
+	t.Parallel()
+	c, short, roomy := besideANewlyShortDisk(t)
+	putUntilBehind(t, c, short, 3)
+	roomy.PowerOff()
+	roomy.Start()
+	deletion := command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})
+	late := answerWithin(c, 5*time.Second, deletion)
+	if err := answerWithin(c, 15*time.Second, deletion); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "B241", "no answer", late)
 }
