@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 )
 
 func TestAStartKeepsALongHistoryWithinASmallerBudget(t *testing.T) {
@@ -41,5 +42,23 @@ func TestAStartKeepsALongHistoryWithinASmallerBudget(t *testing.T) {
 	t.Logf("it kept %d versions, and took %d MiB at most", kept, peak>>20)
 	if kept < 10 || peak > budgetBytes {
 		t.Fail()
+	}
+}
+
+func TestAStartWithASmallerBudgetKeepsOnlyTheHistoryThatItsLogReads(t *testing.T) {
+	c := localtest.Start(t, 1, "--memory-budget=4GiB")
+	cli := connect(t, c.Endpoints()...)
+	for i := range 570 {
+		ops := []clientv3.Op{clientv3.OpPut("k", strings.Repeat("v", 1e6))}
+		if i > 500 {
+			ops = append(ops, clientv3.OpGet("k", clientv3.WithRev(5)))
+		}
+		_, err := cli.Txn(patient(t)).Then(ops...).Commit()
+		must(t, err)
+	}
+	must(t, c.RestartWith(0, fmt.Sprint("--memory-budget=", budget.Least)))
+	must(t, c.WaitServing(patient(t), 0))
+	if peak := peakResidentBytes(t, c.PID(0)); peak > budget.Least {
+		t.Errorf("the start took %d MiB", peak>>20)
 	}
 }

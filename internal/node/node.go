@@ -318,17 +318,24 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	// Unlike a newcomer, a founder gets here without having met a peer that it can work with.
 	mayNeverJoin := n.founds && len(n.flags.roster.Members) > 1
 	options := datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4, LeaveEmpty: mayNeverJoin}
-	shed := func() { n.shedHistory(st) }
+	var spared []int64
+	shed := func() {
+		st.Shedder().Spare(spared)
+		n.shedHistory(st)
+	}
 	for {
 		machine := newLoader(st, n.newLoadProgress(datadir.BytesToLoad(folder)).add)
 		machine.grown = shed
 		files, recovered, err := datadir.Open(folder, identity, options, machine)
 		machine.close()
 		if err == nil && shed != nil && st.Shedder().Misread() {
-			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping all of that")
+			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping that")
 			_ = files.Close() // Opening it again reports any error.
+			if spared != nil { // Those were not all.
+				shed = nil
+			}
+			spared = st.Shedder().Read()
 			st.Reset()
-			shed = nil
 			continue
 		}
 		if rev := st.Shedder().TrimTo(); rev != 0 {

@@ -26,3 +26,6 @@ Until then, leave the machine a fifth more memory than the budget, as the defaul
 **Cost.** None.
 
 **Test.** `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget` is expected to fail.
+
+**Under a real limit.** A lone replica in a cgroup of 512 MiB, with its keys at or near their limit, peaked at 307 MiB under large writes, large reads and 300 unread watches over gRPC. With 16,000 TLS clients it peaked at 407 MiB.
+Each ran once. Unread native answers beside a stalled copy were not tried, so the arithmetic stands.

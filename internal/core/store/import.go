@@ -221,6 +221,7 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 			s.addRecord(&r.record, r.value)
 			s.rev, s.nextSeq = r.Rev, r.Seq+1
 			s.hollowUntil = max(s.hollowUntil, r.hollowUntil)
+			s.shedder.cameHollow = max(s.shedder.cameHollow, r.hollowUntil)
 			m.spent = r.Spent
 			added++
 		}

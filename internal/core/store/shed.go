@@ -1,6 +1,13 @@
 package store
 
-import "github.com/quarrystone/steadyhand/internal/core/store/index"
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
+)
+
+// maxNotedReads bounds the revisions that a Shedder remembers.
+const maxNotedReads = 4096
 
 // A Shedder lets a start fit a history that was kept with more memory. The log alone may trim, so it makes the
 // oldest replaced versions hollow, as in leanexport.go.
@@ -15,6 +22,9 @@ type Shedder struct {
 	edge    uint64 // the first record with no more than the limit after it
 	next    uint64 // the records before this one have hollow predecessors
 	misread bool
+
+	read, spared []int64 // revisions, in order
+	cameHollow   int64   // the store's hollowUntil, counting only imported records
 }
 
 // Shedder returns the store's. Reset starts it afresh.
@@ -34,7 +44,7 @@ func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
 			return false
 		}
 		d.next = seq + 1
-		if r.Prev != 0 && s.record(r.Prev).Size() > 0 {
+		if r.Prev != 0 && s.record(r.Prev).Size() > 0 && !d.spares(s.record(r.Prev).Rev, r.Rev) {
 			d.hollowPredecessor(r)
 		}
 		return true
@@ -73,5 +83,23 @@ func (d *Shedder) TrimTo() int64 {
 func (d *Shedder) Misread() bool { return d.misread }
 
 func (d *Shedder) noteRead(rev int64) {
-	d.misread = d.misread || (rev > 0 && rev < d.from.hollowUntil)
+	if rev <= 0 {
+		return
+	}
+	whole := rev >= d.from.hollowUntil || rev >= d.cameHollow && d.spares(rev, rev+1)
+	d.misread = d.misread || !whole
+	if i, noted := slices.BinarySearch(d.read, rev); !noted && len(d.read) < maxNotedReads {
+		d.read = slices.Insert(d.read, i, rev)
+	}
+}
+
+// Read returns the past revisions that entries have read, as far as they are remembered.
+func (d *Shedder) Read() []int64 { return d.read }
+
+// Spare keeps the values of such revisions, for a second replay of those entries. It must come before the first Shed.
+func (d *Shedder) Spare(revisions []int64) { d.spared = revisions }
+
+func (d *Shedder) spares(from, until int64) bool {
+	i, _ := slices.BinarySearch(d.spared, from)
+	return i < len(d.spared) && d.spared[i] < until
 }

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
@@ -49,6 +52,37 @@ func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
 	}
 }
 
+func TestASecondReplayShedsAllButWhatTheLogReads(t *testing.T) {
+	saved := 0
+	rapid.Check(t, func(t *rapid.T) {
+		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}, sliceKeys: rapid.Int64Range(0, 2).Draw(t, "slice")}
+		whole, first, second := c.replicas[0], c.replicas[1], c.replicas[2]
+		defer whole.Close()
+		defer first.Close()
+		defer second.Close()
+		for range 150 {
+			c.extend()
+		}
+		second.Shedder().Spare(whole.Shedder().Read())
+		for i, entry := range c.log {
+			apply(first, entry)
+			if got := apply(second, entry); second.Shedder().Misread() || string(got.Body) != string(c.results[i].Body) {
+				t.Fatalf("entry %d gave %v, want %v", i+1, got, c.results[i])
+			}
+			for _, s := range []*Store{first, second} {
+				tidy(s)
+				s.Shedder().Shed(1, 0)
+			}
+		}
+		if first.Shedder().Misread() && second.hollowUntil != 0 {
+			saved++
+		}
+	})
+	if saved == 0 {
+		t.Error("no log read what would have been shed")
+	}
+}
+
 // B730. Hollow records also reach a store by way of a checkpoint or a copy.
 func TestACopyOfAShedStoreKnowsWhatItLacks(t *testing.T) {
 	shed := newStore(t)
@@ -74,4 +108,18 @@ func TestACopyOfAShedStoreKnowsWhatItLacks(t *testing.T) {
 	if !misreads(shed.hollowUntil - 1) {
 		t.Error("an entry read a hollow value unnoticed")
 	}
+}
+
+func TestAHistoryOfSmallChangesIsShedToo(t *testing.T) {
+	const memoryBytes = 1 << 20
+	s := newStore(t)
+	for range 50_000 {
+		must[proto.Message](t, s, putOf(keyName(0), 8))
+		s.Shedder().Shed(memoryBytes/4, memoryBytes)
+	}
+	var excess error
+	if used := s.arena.Used(); used > 2*memoryBytes {
+		excess = fmt.Errorf("the history takes %d bytes", used)
+	}
+	knownbug.Expect(t, "B1032", "the history takes", excess)
 }
