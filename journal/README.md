@@ -607,3 +607,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1084](bugs/b1084-hedge-shares-session.md): an unnamed put failed because its identity was another user's.
 - [B1085](bugs/b1085-laggard-denies-new-root.md): a forwarding replica denied a new administrator.
 - [B1086](bugs/b1086-native-watch-is-no-use.md): a native watch did not keep its token alive.
+- [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
+- [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
+- [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.
+- [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes does not fit a start with less memory. Open.
