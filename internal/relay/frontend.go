@@ -51,12 +51,14 @@ type frontend struct {
 	seed maphash.Seed
 	lent routing.Sequence
 
-	renewer, setsSent uint64        // the identity of the latest set of renewals
-	pingAt            time.Duration // see pingVoters
+	renewer      uint64 // the session of its sets of renewals
+	hasRenewed   bool
+	loneRenewers map[uint64]uint64 // see loneRenewerFor
+	pingAt       time.Duration     // see pingVoters
 }
 
 func newDoor() frontend {
-	return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed(), renewer: rand.Uint64() | 1}
+	return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed(), renewer: rand.Uint64() | 1, loneRenewers: map[uint64]uint64{}}
 }
 
 type call struct {
@@ -179,6 +181,9 @@ func (r *Relay) lend(c *call) {
 	c.lentNumber = r.lent.Begin()
 	command.Session, command.Sequence, command.Born = r.sessionFor(command.Credential), c.lentNumber, informed.applied
 	command.LowestUnanswered = r.lent.Lowest()
+	if c.lane == renewalLane {
+		command.Session = r.loneRenewerFor(command.Session)
+	}
 }
 
 // sessionFor returns the session lent to a user's writes, since the voters let only one user have each.

@@ -46,9 +46,18 @@ func (r *Relay) beginSet(c *call) {
 	oldest, latest := c.set.Seal()
 	c.takenAt = r.now.Add(min(latest.Sub(r.now), 0)) // Any of them may have come since the loop read the clock.
 	c.gatheredOver = max(c.takenAt.Sub(oldest), 0)
-	r.setsSent++
-	c.Command.Session, c.Command.Sequence = r.renewer, r.setsSent
+	r.hasRenewed = true
+	c.Command.Session, c.Command.Sequence = r.renewer, r.lent.Begin()
+	r.lent.Settle(c.Command.Sequence) // No result is kept.
 	r.begin(c)
+}
+
+// loneRenewerFor replaces a user's lent session, for a renewal that is too costly for a set. Its lease must still count as this relay's.
+func (d *frontend) loneRenewerFor(lent uint64) uint64 {
+	if d.loneRenewers[lent] == 0 {
+		d.loneRenewers[lent] = lease.SiblingSession(d.renewer, 1+len(d.loneRenewers))
+	}
+	return d.loneRenewers[lent]
 }
 
 // pingVoters tells them how this relay is, and once it has renewed any lease, that it is running. See lease.Relays.
@@ -57,7 +66,7 @@ func (r *Relay) pingVoters() {
 		return
 	}
 	ping := &api.Request{Relay: r.tally.report(r.published.Load().Status)}
-	if r.setsSent > 0 {
+	if r.hasRenewed {
 		ping.Renewer = r.renewer
 	} else if ping.Relay == nil {
 		return

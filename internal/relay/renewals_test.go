@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) { synctest.Test(t, renewAFleet) }
@@ -95,6 +96,35 @@ func TestWorkersWithACredentialEachAreRenewedInOneRoundTrip(t *testing.T) {
 		r.handle(nil)
 		if r.dispatch(); len(r.calls) != workers {
 			t.Errorf("%d of %d renewals were sent", len(r.calls), workers)
+		}
+	})
+}
+
+func TestALeaseThatIsRenewedAloneStillCountsAsTheRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, l := linked(t)
+		sessions, last := map[uint64]bool{}, lease.NewStamp(r.renewer, 0, 0)
+		answer := func(ttls ...int64) {
+			time.Sleep(5 * time.Millisecond)
+			r.handle(nil)
+			r.dispatch()
+			sent := r.calls[r.lastID].Command
+			stamp := lease.NewStamp(sent.Session, sent.Sequence, 0)
+			if !stamp.Covers(last) || last.Covers(stamp) {
+				t.Errorf("the stamp %v does not follow %v", stamp, last)
+			}
+			sessions[sent.Session], last = true, stamp
+			r.answered(l, &api.Answer{Id: r.lastID, Body: service.RenewalResponse(9, 0, ttls)})
+		}
+		for _, user := range []string{"a", "b", "a"} {
+			c := service.RenewalOf(1)
+			c.Credential = api.Vouch(user)
+			r.Submit(&service.Call{Command: c, Done: func(service.Answer) {}})
+			answer(0, api.RenewAlone)
+			answer(5)
+		}
+		if len(sessions) != 3 {
+			t.Errorf("the sets and two users have %d sessions", len(sessions))
 		}
 	})
 }

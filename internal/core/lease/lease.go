@@ -44,9 +44,10 @@ type Stamp struct{ Sender, Sequence uint64 }
 // userMask is the part of a Sender that names its user, or is zero while authentication is off. The rest is of its session.
 const userMask = 1<<24 - 1
 
+const spread = 0x9e3779b97f4a7c15 // carries a session's low bits upwards
+
 // NewStamp makes the user part of the sender, so that nobody can make another's renewals pass for old copies.
 func NewStamp(session, sequence uint64, user uint32) Stamp {
-	const spread = 0x9e3779b97f4a7c15 // carries a session's low bits upwards
 	return Stamp{Sender: session*spread&^userMask | uint64(user)&userMask, Sequence: sequence}
 }
 
