@@ -394,7 +394,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B212](bugs/b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
 - [B213](bugs/b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out.
 - [B214](bugs/b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
-- [B215](bugs/b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
+- [B215](bugs/b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line.
 - [B216](bugs/b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.
 - [B217](bugs/b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
 - [B218](bugs/b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
@@ -611,3 +611,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.
 - [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes does not fit a start with less memory. Open.
+- [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
+- [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.
+- [B1064](bugs/b1064-chain-of-relays.md): behind two relays, a wait does not outlive its JWT (open).

@@ -21,3 +21,7 @@ those of older clients.
 fail without the fix, and `replica.TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen`.
 
 On real processes built with a table of 20,000 sessions, beside 70,000 new ones a second, 92 of 283 puts failed without the second sending, and none of 1,133 with it.
+
+**What stays open.** To run a write that may have run, the store must know that it has never seen that session. Without users, a new client looks just like one of the flood, so that takes memory for every session of the last five minutes: 24 million at this rate.
+Floors divided by a session's hash were weighed. A flood of random sessions raises 65,536 of them within a few seconds. The answer is true, and nothing runs twice.
+`store.TestWithoutUsersAFloodOfSessionsSparesANewClientsRetry` is expected to fail.

@@ -19,6 +19,11 @@ type Relay struct {
 
 // StartRelay does not wait for the relay to serve. It must be closed.
 func (c *Cluster) StartRelay(name string, flags ...string) (*Relay, error) {
+	return c.StartRelayTo(c.Endpoints(), name, flags...)
+}
+
+// StartRelayTo is StartRelay with other endpoints than the replicas'.
+func (c *Cluster) StartRelayTo(endpoints []string, name string, flags ...string) (*Relay, error) {
 	port, err := reserve(0)
 	if err != nil {
 		return nil, err
@@ -28,7 +33,7 @@ func (c *Cluster) StartRelay(name string, flags ...string) (*Relay, error) {
 		scheme = "https://"
 	}
 	endpoint := fmt.Sprint("127.0.0.1:", port.port)
-	args := []string{"relay", "--name", name, "--listen-client-urls", scheme + endpoint, "--endpoints", strings.Join(c.Endpoints(), ",")}
+	args := []string{"relay", "--name", name, "--listen-client-urls", scheme + endpoint, "--endpoints", strings.Join(endpoints, ",")}
 	r := &Relay{port: port, program: &replica{
 		name: name, endpoint: endpoint, logPath: filepath.Join(filepath.Dir(first.logPath), name+".log"),
 		binary: first.binary, tls: first.tls, args: append(args, flags...),
