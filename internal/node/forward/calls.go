@@ -25,6 +25,7 @@ func (s *Switch) Submit(call *service.Call) {
 			c.lent = s.lender.lend(call, status.Applied)
 			c.lent.stamp(call.Command)
 		}
+		c.nameRenewal(call)
 		s.calls.add(c)
 		call.Done = c.done
 		s.cfg.Replica.Submit(call)

@@ -13,6 +13,7 @@ package forward
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,8 @@ type Switch struct {
 
 	floor            floor
 	calls            localCalls
+	renewer          uint64        // the session of the renewals that it names
+	renewals         atomic.Uint64 // how many it has
 	lender           *lender
 	local, forwarded streamSet
 	requestRoom      *share.Limit
@@ -99,7 +102,7 @@ type runningRelay struct {
 func New(cfg Config) *Switch {
 	return &Switch{
 		cfg: cfg, lagChanged: make(chan struct{}, 1), undecided: queue.New[waiter](1),
-		lender: newLender(), requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes)),
+		lender: newLender(), renewer: rand.Uint64() | 1, requestRoom: share.NewLimit(int64(cfg.WatchRequestBytes)),
 	}
 }
 
