@@ -29,6 +29,7 @@ func TestRulesAreSafe(t *testing.T) {
 		"N=3 CAMPAIGNS=2 ENTRIES=1 FOUNDED RECORDS",
 		"N=3 CAMPAIGNS=2 ENTRIES=1 PRUNED FOUNDED RECORDS MOVES=2",
 		"N=5 CAMPAIGNS=1 ENTRIES=2 PRUNED FOUNDED RECORDS MOVES=2 ONLY_MOVES",
+		"N=3 CAMPAIGNS=2 ENTRIES=1 PRUNED FOUNDED RECORDS RISKS",
 	} {
 		t.Run(bounds, func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +84,7 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 		{"LOG_UNCHECKED", withRecords, "committedEntryLost"},
 		{"BALLOT_UNCHECKED", withRecords, "committedEntryLost"},
 		{"NO_CEILING", withRecords, "falseMatch"},
+		{"ERA_ABANDONED_FOR_ANY_LEADER", "N=3 CAMPAIGNS=2 ENTRIES=1 FOUNDED RECORDS RISKS", "foundedAgain"},
 		{"WITNESS_UNCHECKED", "N=5 CAMPAIGNS=1 ENTRIES=2 FOUNDED RECORDS MOVES=2 ONLY_MOVES", "falseMatch"},
 		{"MAJORITY_LOST", "N=3 CAMPAIGNS=1 ENTRIES=1 FOUNDED", "committedEntryLost"},
 	} {

@@ -1,7 +1,7 @@
 /*
  * Steadyhand's elections, rejoining, and return from a power cut: internal/core/replica's
  * recovery.go, election.go, consensus.go, walqueue.go, fetcher.go and leader.go.
- * With RECORDS, also record.go and floors.go: see resume.pml.
+ * With RECORDS, also record.go, floors.go and eras.go: see resume.pml.
  * With DIRECT, followers count acknowledgements and poll for reads too (internal/core/direct).
  * journal/rejoin.md says what is abstracted, and why that hides no violation.
  *
@@ -115,6 +115,9 @@ typedef Campaign {
 	byte earlier;     /* the same replica's campaigns before this one */
 	bit unanimous;
 	bit won;
+#ifdef PROGRESS
+	bit needed;       /* no quorum had only restarted when it began */
+#endif
 	bit live          /* its run has neither ended nor moved on */
 }
 
@@ -148,6 +151,7 @@ typedef Replica {
 	byte leftTerm; byte leftVote; byte leftLog; /* with the disk as it then was */
 	byte flooredBy;   /* entries that set a floor for this member */
 	bit resumed;      /* confirmed by its record, and not yet by an entry */
+	bit intact;       /* with PROGRESS: it has caught up, and suffered only restarts since */
 #endif
 	/* What no replica knows. */
 	byte lost;        /* wiped or rolled back, and not confirmed since */
@@ -168,7 +172,7 @@ bit powerWasCut;
 #define inMemory(i) (leading(i) -> campaign[r[i].running].tip : r[i].log)
 
 /* The step that was chosen, and its arguments. All are zero between steps. */
-mtype = { Restart, LoseDisk, Stand, StandUnanimously, Grant, Propose, Append, Pull, Respawn, CopyBack, Move, Return, Resume };
+mtype = { Restart, LoseDisk, Stand, StandUnanimously, Grant, Propose, Append, Pull, Respawn, CopyBack, Move, Return, Resume, FailRisk };
 mtype step;
 byte who, x, y;
 
@@ -193,6 +197,13 @@ hidden byte falseMatch, oldEntryConfirms, needsOperator, recovered;
 #else
 #define dropRecord()        skip
 #define recordVote(c)       skip
+#define recordWin(c)        skip
+#define recordStand()       skip
+#define recordAppend(last)  skip
+#define recordCopy(last)    skip
+#define recordEntry(i, e)   skip
+#define checkProgress()     skip
+#define unanimityIsNeeded   true
 #define recordProposal()    skip
 #define recordLogs()        skip
 #define endResumption(i)    skip
@@ -253,7 +264,7 @@ inline stand(inTerm, all) {
 	r[who].granted = r[who].granted | only(campaigns);
 	EACH_REPLICA(j) { WHEN(mayAdmit(campaigns), r[j].asked = r[j].asked | only(campaigns)) };
 	WHEN(all && r[who].log == 0, r[who].whole = true);
-	recordVote(campaigns)
+	recordStand()
 }
 
 inline grant(c) {
@@ -274,6 +285,7 @@ inline propose(office) {
 
 inline append(c, last) {
 	WHEN(r[who].running != c, follow(campaign[c].term));
+	recordAppend(last);
 	WHEN(!holds(r[who].log, last), r[who].log = last);
 	EACH_ENTRY(e) {
 		WHEN(counted(c) && holds(last, e) && countsIn(e, c),
@@ -284,6 +296,7 @@ inline append(c, last) {
 /* Committed entries come from any donor, with a term no older than the donor's. */
 inline pull(last) {
 	follow(entry[last].committedIn);
+	recordCopy(last);
 	WHEN(!holds(r[who].log, last), r[who].log = last)
 }
 
@@ -300,6 +313,7 @@ inline elect(c) {
 		:: else
 		fi
 	};
+	recordWin(c);
 	campaign[c].won = true; campaign[c].unanimous = false; campaign[c].earlier = 0;
 	closeBallot(c)
 }
@@ -336,7 +350,7 @@ inline confirmRuns() {
 			   holds(committed, e) && r[j].term >= entry[e].committedIn ->
 				r[j].standing = CONFIRMED; r[j].bootedAt = 0; r[j].whole = true;
 				lostDisks = lostDisks - r[j].lost; r[j].lost = false;
-				endResumption(j)
+				recordEntry(j, e); endResumption(j)
 			:: else
 			fi
 		}
@@ -450,7 +464,7 @@ inline sortReplicas() {
 #define canLoseDisk(i, to, b) (faultsGoOn && to <= entries && (r[i].lost || lostDisks < MAY_LOSE))
 #define canCampaign(i, t)     (campaigns < CAMPAIGNS && t <= TERMS && t > r[i].term)
 #define canStand(i, t, b)     (canCampaign(i, t) && mayVote(i))
-#define canStandUnanimously(i, t, b) (canCampaign(i, t) && ALL(newTo, i, t))
+#define canStandUnanimously(i, t, b) (canCampaign(i, t) && ALL(newTo, i, t) && unanimityIsNeeded)
 #define canGrant(i, c, b) (c <= campaigns && campaign[c].live && !campaign[c].won && !has(r[i].granted, c) && \
 	(mayVote(i) || campaign[c].unanimous && has(r[i].asked, c)) && asGood(campaign[c].tip, inMemory(i)) && \
 	(r[i].term < campaign[c].term || r[i].term == campaign[c].term && (r[i].vote == 0 || has(campaign[c].earlier, r[i].vote))))
@@ -497,6 +511,9 @@ active proctype cluster() {
 		OPTION(Move, 0, 0)
 		OPTION(Return, 0, 0) OPTION(Return, 1, 0)
 		OPTION(Resume, 0, 0)
+#ifdef RISKS
+		OPTIONS(FailRisk, 0)
+#endif
 #endif
 		:: else
 		fi;
@@ -518,11 +535,12 @@ active proctype cluster() {
 			:: step == Move             -> restart(); move()
 			:: step == Return           -> restart(); comeBack(x)
 			:: step == Resume           -> resume()
+			:: step == FailRisk         -> restart(); failRisk(x)
 #endif
 			:: else
 			fi;
 			countVotes(); countAcks(); confirmRuns(); recordLogs();
-			checkLeaders(); checkDisks(); checkRecovery();
+			checkLeaders(); checkDisks(); checkRecovery(); checkProgress();
 			sortReplicas();
 			step = 0; who = 0; x = 0; y = 0
 		}
