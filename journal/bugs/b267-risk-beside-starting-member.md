@@ -11,6 +11,6 @@
 
 **Cost.** The command takes up to `--timeout` longer if a missing member's address does not answer.
 
-**Limits.** Only the command checks, and `client.AcceptRisk` does not. A member that it cannot reach, or that starts after the check, counts as missing.
+**Limits.** At first [only the command checked](b1021-gaps-in-accept-risk.md). A member that it cannot reach, or that starts after the check, counts as missing.
 
 **Test.** `steadyhand.TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting`, which fails without the fix.

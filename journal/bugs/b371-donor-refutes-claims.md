@@ -1,6 +1,6 @@
 # B371 and B372: catching up from a restarted peer kept restarted processes from resuming
 
-B371 is fixed, and B372 is open. Both cost availability only.
+Both are fixed, and both cost availability only.
 
 **How it showed.** In one of 312 rounds of `kill -9` on real processes, four of five ran, three of them with current records, and they waited for the fifth.
 In the simulator, staggered kills and restarts with one or two members left dead did the same in 12 of 300 seeds. The random seeds cannot
@@ -16,7 +16,10 @@ and that is all that the model assumes of a log. None of the 300 seeds then wait
 **B372.** A copy of state has no entries to read, so it keeps the floor, and the wait. That showed in 1 of 600 further seeds with a tail of 1 KiB, and in none of 600 with the default.
 `sim.TestRestartedFollowersThatCopyStateFromEachOtherStillResume` stages it.
 
-| Option for B372 | Why it was not built |
+**Fix for B372.** From cluster version 3, no piece of catch-up carries floors. What it holds was committed without its receiver, so the quorum that did commit it has the floors. The model now treats every catch-up so, and stays safe.
+Only the floors of earlier voters were needed, and [the roster has those](b923-missed-learner.md). That test fails without the fix.
+
+| Earlier option for B372 | Why it was not built |
 |---|---|
 | Prefer the leader to an unconfirmed donor | It only narrows the bug: the leader may end during the copy. |
 | A donor with a claim sends only the floors that it knows | No quorum has checked that claim, and its disk may have been used elsewhere. It may be safe, but copies are not in the model. |

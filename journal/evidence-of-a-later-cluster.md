@@ -1,0 +1,56 @@
+# Nobody goes on alone against the evidence
+
+## The problem
+
+Disks that were once all the voters agree with each other, so they elect a leader however far the cluster has gone on since.
+The guarantees said that this took the loss of the machine's record too, and that nothing else could show it. Both were wrong:
+two old disks ignored their records ([B901](bugs/b901-two-old-disks.md)), and a sole one ignored flags that named three members ([B902, B903](bugs/b902-flags-ignored.md)).
+
+## The rule
+
+A voter that has evidence of a larger or later cluster says so in its reports, and no unanimous election is held until the evidence is answered, or an operator accepts the risk.
+
+| Evidence | It counts while | It outlasts a reboot |
+|---|---|---|
+| The record knows of a committed entry | no voter present has a log that reaches it | Yes, if it also shows other voters: the disk is marked as old |
+| The folder is empty, and the record shows other members than the founders | every voter present is empty | No |
+| The flags name members that the roster never had | those are at least as many as the voters that they name | With the flags |
+| A peer has shown a later roster to one of one or two voters, whose log lacks the change | it has not caught up | Yes: the disk is marked as old |
+
+A mark on one disk of three is a minority, so it stops nothing by itself.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Count a folder that has gone back as emptied | One record among three old disks would then stop nothing. And a member that comes back to a machine with a newer disk can seem to have gone back. |
+| Any change of the flags is evidence | kubeadm rewrites them to name the member alone. |
+| Any stranger in the flags is evidence | Three members whose flags were edited ahead of a growth to five could not recover from a power cut. The three are a majority either way. |
+| Believe the flags only with `existing` | B903's flags say `new`. |
+| Keep former members' addresses in the roster | Addresses are used again, so the commonest case would stay as unclear. The rule counts former members instead. |
+| Listen for longer | It was 10 s for an emptied sole founder whose record showed peers. A cut can last longer. That wait is gone: the founder now waits until it is called, or for `init` or `accept-risk`. |
+| A second record, on another disk | Not built. A container or a hardened unit has no such disk, and a restored machine takes it back too. |
+
+`model/doubts.pml` checks that no minority goes on against its record or current flags, and that the true voters never wait. Each of its three planted bugs is caught.
+`sim.TestSeedsWithEvidenceOfALaterCluster` does the first to the real code.
+
+## What no rule can do
+
+Each proof gives two runs that a replica cannot tell apart. It must serve in the first, so it serves in the second.
+
+**An old sole voter, with no record, its first flags and no call.** In the first run a cluster of one loses power at time t, and boots later. In the second it grows after t, the founder's disk goes
+back to t, and it boots cut off. The disk, flags, memory, clock and messages are the same. The only way out is to refuse the first, which makes every reboot of a cluster of one need an operator.
+The same holds for two or three former voters together.
+
+**The same with changed flags, if the disk remembers as many removed members as the flags have strangers.** In the first run the flags were edited while those members were there, and the cluster shrank
+before its next start. In the second they were added again under their old names and addresses. Other names could be told apart, if the roster kept them.
+
+**Founders that are all empty, and have no records.** That is a first start. A sole founder that others can reach already needs `init` for this reason. To ask it of the rest would break every start with etcd's flags.
+Founders whose records show only each other also found again, on purpose: nobody is left who has the first cluster.
+
+**A machine restored with its memory.** Of A, B and C, C lags. In the first run B is paused at time t, and A dies. When B wakes, B and C must go on. In the second B runs on after t and acknowledges a write of A's,
+A dies, and B is restored to t. B and C have the same states and messages in both. It could be refused only by making a pause, with one member dead, stop the cluster.
+
+**A majority of old disks, with no records.** With the minority old or lagging too, that is a power cut at the time of the copies.
+
+Three folders from a trial, started as three of five founders, also go on as the cluster of three. That is a choice, and not forced: they are a majority of the five, so no second cluster can be founded beside them.
