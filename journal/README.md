@@ -42,6 +42,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
 - [resume](resume.md): a restarted process votes by a record in its machine's memory, once a quorum knows of no later run (B307).
+- [evidence-of-a-later-cluster](evidence-of-a-later-cluster.md): old disks do not go on against a record, the flags or a call, and what no rule can do.
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
@@ -440,7 +441,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B361](bugs/b361-withdrawable-unhashed.md): the state's hash left out the withdrawable keys.
 - [B362](bugs/b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
 - [B370](bugs/b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
-- [B371, B372](bugs/b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
+- [B371, B372](bugs/b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming.
 - [B380](bugs/b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
 - [B381](bugs/b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
 - [B430](bugs/b430-laggard-holds-expiry.md): after one slow commit, a renewal at a laggard held back every expiry.
@@ -614,3 +615,11 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
 - [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.
 - [B1064](bugs/b1064-chain-of-relays.md): behind two relays, a wait does not outlive its JWT (open).
+- [B901](bugs/b901-two-old-disks.md): two old disks elected a leader against their records.
+- [B902, B903](bugs/b902-flags-ignored.md): a sole voter believed its disk against its flags.
+- [B922](bugs/b922-needless-unanimous-election.md): kills amid an election voided the records.
+- [B923](bugs/b923-missed-learner.md): a member that missed a learner's visit could not help a restarted majority.
+- [B924](bugs/b924-record-removed.md): a record that was removed under a running member stayed lost.
+- [B925, B926](bugs/b925-risk-that-came-to-nothing.md): a failed `accept-risk` spoiled the records, or stopped a working majority.
+- [B1020](bugs/b1020-copy-outruns-record.md): a process that ended just after a copy of state lost the use of its record.
+- [B1021, B1022](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
