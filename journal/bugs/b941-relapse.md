@@ -26,6 +26,7 @@ Its wait now counts from its goodbye, since a starved replica may accept the dia
 
 **Test.** `etcdapi.TestAClientThatWasSentAwayStaysAwayWhileTheReplicaIsSlow`, `TestAGuestThatLosesItsOtherEndpointsIsLetIn` and `TestANewcomerInAnothersPlaceIsLetIn` fail without the fix.
 `TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost` guards the cost. The two cases that showed it had 6 and 8 bad seconds of 40 before, and none after.
+With one follower starved and another late for 92 s, neither Go client had a bad second after the first four, and no call failed. A Kubernetes API server beside a leader starved for 60 s had no write take over 0.22 s.
 
 **In a crowd.** With 2,500 clients and 3% of a core, the relapse at `cae2f07e` failed 923 of their calls, and had not ended after 10 s. Now there was none in 38 s.
 But that replica takes 170 dials a second for as long as the fault lasts, and those who stay feel it. At first the guests all dialled again together, and at 5% of a core their reads then took up to 4.9 s.

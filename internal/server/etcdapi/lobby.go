@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -12,7 +13,9 @@ import (
 )
 
 const (
-	// lobbyPatience is less than gRPC's own wait for a handshake, of 20 s, by what a starved server needs to get round a crowd.
+	// longestDial is a little less than gRPC's own wait for a handshake, so that a client's place is free when it dials again.
+	longestDial = 19 * time.Second
+	// lobbyPatience is less again, by what a starved server needs to get round a crowd.
 	lobbyPatience = 15 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away, once it has accepted all that have dialled again.
 	placeKept = 5 * time.Second
@@ -37,7 +40,7 @@ type lobby struct {
 
 // vacancies are the places that are kept for one host. There is at least one.
 type vacancies struct {
-	since     []time.Time // when each client was sent away, and so began to dial
+	since     []time.Time // when each client began to dial, or zero if it backs off first
 	changedAt time.Time
 }
 
@@ -54,7 +57,10 @@ func hostOf(remote net.Addr) netip.Addr {
 	return netip.Addr{}
 }
 
-func (l *lobby) expect(host netip.Addr) {
+// expect keeps a place for a client that dials at once.
+func (l *lobby) expect(host netip.Addr) { l.keepPlace(host, time.Now()) }
+
+func (l *lobby) keepPlace(host netip.Addr, since time.Time) {
 	if l.places == nil {
 		l.places = map[netip.Addr]*vacancies{}
 	}
@@ -63,10 +69,10 @@ func (l *lobby) expect(host netip.Addr) {
 	}
 	v := l.places[host]
 	v.changedAt = time.Now()
-	v.since = append(v.since, v.changedAt)
+	v.since = append(v.since, since)
 }
 
-// takePlace returns since when the place was kept, if there was one.
+// takePlace returns when the dial began, if there was a place.
 func (l *lobby) takePlace(host netip.Addr) (since time.Time, found bool) {
 	v := l.places[host]
 	if v == nil {
@@ -76,7 +82,7 @@ func (l *lobby) takePlace(host netip.Addr) (since time.Time, found bool) {
 		delete(l.places, host)
 	}
 	v.changedAt = time.Now()
-	return queue.TakeFirst(&v.since), true
+	return cmp.Or(queue.TakeFirst(&v.since), v.changedAt), true
 }
 
 // noteQueue says that expected clients may be waiting to be accepted.
@@ -161,7 +167,7 @@ func (l *lobby) dismiss(after time.Duration) {
 	for len(l.waiting) > 0 && time.Since(l.waiting[0].since) >= after {
 		g := queue.TakeFirst(&l.waiting)
 		if g.Discard(); l.places != nil {
-			l.expect(g.host)
+			l.keepPlace(g.host, time.Time{})
 		}
 	}
 }

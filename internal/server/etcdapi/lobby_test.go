@@ -71,3 +71,18 @@ func TestAPlaceIsKeptWhileItsClientMayBeWaitingToBeAccepted(t *testing.T) {
 		}
 	})
 }
+
+func TestAGuestThatHasBackedOffHasItsWholeWaitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lobby
+		socket := h2.Socket{Conn: fromHost{host: 1}}
+		l.expect(hostOf(socket.RemoteAddr()))
+		l.enter(socket)
+		l.dismiss(0)
+		time.Sleep(time.Minute)
+		l.enter(socket)
+		if l.dismiss(lobbyPatience); len(l.waiting) == 0 {
+			t.Error("it is closed as it arrives, and so backs off further")
+		}
+	})
+}

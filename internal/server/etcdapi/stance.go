@@ -87,7 +87,7 @@ func (s *Server) Adopt(stance Stance) {
 	switch {
 	case stance == Shedding:
 		s.retireCurrent()
-		s.lobby.dismiss(lobbyPatience)
+		s.lobby.dismiss(longestDial)
 	case stance.dismisses() && previous.dismisses():
 		s.lobby.forgetAbsent()
 		if g != nil {
