@@ -15,3 +15,5 @@ Refusing without a quorum would have hidden the calls that led up to an outage. 
 **Cost.** Root no longer sees the calls that a replica took after it lost its quorum or fell behind, until it has caught up. That holds with authentication off too. The metrics still count them.
 
 **Test.** `steadyhand.TestACutOffReplicaShowsAnAdministratorOnlyEarlierCalls` and `steadyhand.TestTheConsoleOfACutOffReplicaShowsNoLaterKey`.
+
+The first form of the fix panicked when a batch was applied after all its calls had timed out. `sim.TestSeedsWithUsers` found that, in 6 of 22 seeds.
