@@ -9,7 +9,7 @@ Or the candidate died with its new term stored. When it returned, three healthy 
 
 **Fix.** `replica/eras.go`. Trust ends only when a run stands or votes in a later era, or sees that it had a leader. That voids its own claim, and sets no floor.
 A voter ignores the request unless it too sees that the election is needed and allowed. One that took part goes back to the old era once it sees a confirmed quorum there.
-A working replica drops a floor of a later era, which is meant to mend records that are spoiled already.
+A working replica leaves no floor ahead of its term, which also mends records that are spoiled already (`sim.TestAFloorAheadOfEveryTermDoesNotLast`).
 
 **What failed.** To let the returning member's term spread would have been simpler, but begins a new history long after the operator's word has lapsed. The first model let a member go back
 to any leader's term, and a cluster was then founded again (`BUG_ERA_ABANDONED_FOR_ANY_LEADER`). So the quorum must be confirmed in that very term.

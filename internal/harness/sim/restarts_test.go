@@ -166,3 +166,19 @@ func TestAProcessThatEndsBetweenACopyAndItsLogStillResumes(t *testing.T) {
 	startAll(laggard, others[0])
 	within(t, c, 10*time.Second, "going on", serve(laggard, others[0]))
 }
+
+func TestAFloorAheadOfEveryTermDoesNotLast(t *testing.T) {
+	for _, term := range []uint64{9, 1 << 50} { // of this era, and of a later one
+		c := founded(t, Config{Replicas: 3, Records: true})
+		killAll(c.Machines...)
+		for _, m := range c.Machines {
+			record := new(wire.RunRecord)
+			if err := record.UnmarshalVTUnsafe(m.record); err != nil {
+				t.Fatal(err)
+			}
+			record.Floors = &wire.Floors{List: []*wire.Floor{{At: &wire.Mark{Term: term}}}}
+			m.record, _ = record.MarshalVT()
+		}
+		requireRestartsToResume(t, c)
+	}
+}
