@@ -24,6 +24,7 @@ const (
 
 type sentBatch struct {
 	number uint64
+	sentAt time.Duration
 	flight admission.Flight
 	calls  []*call
 }
@@ -92,7 +93,7 @@ func (f *Frontend) forward() {
 
 func (f *Frontend) sendBatch(batch *wire.Batch, calls []*call, bytes admission.Bytes) {
 	if len(calls) > 0 {
-		f.sent = append(f.sent, sentBatch{number: batch.Number, flight: f.admission.Sent(bytes, f.view.Now), calls: calls})
+		f.sent = append(f.sent, sentBatch{number: batch.Number, sentAt: f.view.Now, flight: f.admission.Sent(bytes, f.view.Now), calls: calls})
 	}
 	f.cfg.Effects.Forward(batch)
 }

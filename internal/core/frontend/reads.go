@@ -31,8 +31,8 @@ type reads struct {
 // CurrentAt returns a time by which nothing had been acknowledged, at any replica, that this one has not applied.
 func (f *Frontend) CurrentAt() time.Duration { return f.reads.currentAt }
 
-// caughtUpWith is told of a call that has been to a quorum since it was taken, once the state has all that came before.
-func (f *Frontend) caughtUpWith(c *call) { f.reads.currentAt = max(f.reads.currentAt, c.takenAt) }
+// caughtUpWith is told a time since which a quorum has been asked, once the state has all that came before.
+func (f *Frontend) caughtUpWith(at time.Duration) { f.reads.currentAt = max(f.reads.currentAt, at) }
 
 type readRound struct {
 	number       uint64
@@ -170,7 +170,7 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 	f.noteCost(c, result.Excess)
 	c.cost += result.SlicedCost
 	if !c.stale && result.Err == nil && !f.view.Diverged {
-		f.caughtUpWith(c)
+		f.caughtUpWith(c.takenAt)
 	}
 	denied := c.stale && service.IsDenial(result.Err)
 	// The lack of a credential needs no quorum: that is how probes come.

@@ -77,8 +77,8 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 	c := f.callFor(b, b.Commands[i])
 	if b.Boot == f.cfg.Boot {
 		f.noteCost(c, result.Excess)
-		if len(f.sent) > 0 && f.sent[0].number == b.Number && len(f.sent[0].calls) > 0 {
-			f.caughtUpWith(f.sent[0].calls[0]) // and not with c, which may be a later copy
+		if len(f.sent) > 0 && f.sent[0].number == b.Number {
+			f.caughtUpWith(f.sent[0].sentAt) // and not with c, which may be a later copy
 		}
 	} else {
 		f.noteCost(nil, result.Excess)
