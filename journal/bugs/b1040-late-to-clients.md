@@ -9,3 +9,8 @@
 **Cause.** No majority of peers sees anything, so there is no verdict, and each client has only its own hedges to go by. Why those do not move it in time was not traced.
 
 **Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`. The sweep's runs of these two kinds must still fail no command.
+
+**Tried for B1041.** A client whose two connections are both late dials a spare. By reading, that gets only hedges, and those stop once the lateness has become its median.
+[Probing all its connections at once when the spare arrives](../data/b1041-compare-the-spare.patch) passed B1041's test, and all of the sweep's runs of that kind but two mild ones.
+It was not kept, since one other run of the scenarios then failed, `L:ABc-narrow-out-disk`: the leader handed over for its slow links 7.5 s after the fault, and that second's p99 was 67 ms.
+That was 1 seed of 16, against none without the change. Why the hand-over came so late was not traced. Nor was the change run on real processes under overload.
