@@ -14,6 +14,10 @@ At first the disk was noted only once the folder had been usable. An independent
 A replica that started with the disk unmounted could not tell, and saved to the disk beneath. The mount point is now noted in the data folder at each backup, unless the two share a disk.
 A replica that is moved to the disk beneath on purpose is told which file to remove. An empty data folder has no note, and nothing to tell its start from a first one.
 
+An independent test of that fix found that it had lost sight of a disk behind a symbolic link, and missed a bound folder that had fallen on the log's disk.
+Links are now resolved, and a folder that was apart from the data folder's disk may not come to be on it (`snapshot.TestAFolderThatHasFallenOnTheDataFoldersDiskIsNotUsed`).
+A bound folder that falls on some third disk cannot be told from a new disk.
+
 **Cost.** In a cluster of several, a mistaken `--backup-dir` shows only in the log.
 
 **Test.** `steadyhand.TestAReplicaThatLostBothItsDisksRejoinsAndBacksUpToANewOne` fails without the fix. `snapshot.TestAnUnmountedFolderIsNotMadeOnTheDiskBeneath` covers the new check.

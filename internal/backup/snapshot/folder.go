@@ -21,7 +21,10 @@ type Folder struct {
 	noted   place
 }
 
-type place struct{ Dir, Mount string }
+type place struct {
+	Dir, Mount string
+	Apart      bool // from the data folder's disk
+}
 
 // NewFolder returns the folder dir, which is expected on the disk that the data folder has noted for it. It does not touch dir.
 func NewFolder(dir, dataDir string) (*Folder, error) {
@@ -39,18 +42,20 @@ func (f *Folder) notePath() string { return filepath.Join(f.dataDir, noteName) }
 // unmounted, since backups would then fill the one beneath, which may be the log's.
 func (f *Folder) Check() error {
 	mount := mountOf(f.Dir)
-	if len(mount) < len(f.Mount) {
+	own, _ := deviceOf(f.dataDir)
+	apart := !isOn(mount, own)
+	if below, _ := filepath.Rel(mount, f.Mount); f.Apart && !apart || below != "." && filepath.IsLocal(below) {
 		return fmt.Errorf("the disk of %s is no longer mounted at %s: mount it, or, to use the disk beneath, remove %s and restart the replica",
 			f.Dir, f.Mount, f.notePath())
 	}
-	f.Mount = mount
+	f.Mount, f.Apart = mount, apart
 	return vfs.MakeDir(f.Dir)
 }
 
 // Note has later runs expect the disk that Check last saw.
 func (f *Folder) Note() error {
 	seen := f.place
-	if own, _ := deviceOf(f.dataDir); isOn(f.Dir, own) {
+	if !seen.Apart {
 		seen = place{} // The two can only be moved together.
 	}
 	if seen == f.noted {
@@ -63,10 +68,14 @@ func (f *Folder) Note() error {
 	return err
 }
 
-// mountOf returns the highest folder in a path from which on, as far as it exists, the path stays on one device.
+// mountOf returns the mount point of the disk that a folder is on, or would be made on.
 func mountOf(dir string) string {
 	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if device, exists := deviceOf(dir); exists && !isOn(filepath.Dir(dir), device) {
+		device, exists := deviceOf(dir)
+		if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+			dir = resolved
+		}
+		if exists && !isOn(filepath.Dir(dir), device) {
 			break
 		}
 	}
