@@ -68,6 +68,7 @@ type Service struct {
 	Revision func() int64
 
 	revisionSeen atomic.Int64 // in a recent response
+	withdrawing  atomic.Int64 // calls of keepWithdrawing
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient

@@ -17,7 +17,9 @@ import (
 const (
 	// A withdrawal that finds the server unavailable is made again at every withdrawEvery.
 	withdrawEvery = 500 * time.Millisecond
-	noTicket      = 0
+	// While more than maxWithdrawing are being repeated, each is given up after outcomeWait.
+	maxWithdrawing = 4096
+	noTicket       = 0
 )
 
 func newTicket() int64 {
@@ -29,7 +31,9 @@ func newTicket() int64 {
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
 func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
 	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, ticket: p.ticket, ownLease: p.ownLease, doubted: p.doubted}
-	for {
+	s.withdrawing.Add(1)
+	defer s.withdrawing.Add(-1)
+	for began := time.Now(); time.Since(began) < outcomeWait || s.withdrawing.Load() <= maxWithdrawing; {
 		select {
 		case <-s.Lifetime.Done():
 			return
