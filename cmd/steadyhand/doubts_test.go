@@ -27,6 +27,8 @@ func TestASoleMembersFolderDoesNotServeAsOneOfThreeFounders(t *testing.T) {
 		must(t, c.RestartWith(0, naming(c, 3), trust))
 		awaitRefusal(t, c, 0, "of whom the data folder knows nothing")
 	}
+	must(t, c.RestartWith(0, naming(c, 2))) // which could found no cluster
+	awaitRefusal(t, c, 0, "of whom the data folder knows nothing")
 	must(t, c.RestartWith(0, naming(c, 1)))
 	requireValue(t, c, "trial", 0)
 }

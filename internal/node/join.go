@@ -35,7 +35,7 @@ const (
 
 // newSetup reads the flags. As in etcd, a mistake in the initial ones matters only until the folder has been used.
 func newSetup(cfg Config) (*setup, error) {
-	s := &setup{cfg: cfg}
+	s := &setup{cfg: cfg, named: namedMembers(cfg)}
 	mistake := s.readFlags()
 	if mistake == nil || !cfg.hasOwnedFolder() {
 		return s, mistake
@@ -298,8 +298,13 @@ func (n *node) flagsToRecord(stored *wire.Roster) uint64 {
 	return n.flags.id
 }
 
-// others returns the members but for this replica.
-func (c *cluster) others() []*wire.Member {
+// namedMembers returns the other members in --initial-cluster, even if the settings could not found a cluster.
+func namedMembers(cfg Config) []*wire.Member {
+	cfg.Existing, cfg.InitialAdvertisePeerURLs = true, nil
+	c, err := cfg.parseCluster()
+	if err != nil {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(c.roster.Members), func(m *wire.Member) bool { return m.Id == c.self })
 }
 

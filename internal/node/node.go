@@ -47,8 +47,9 @@ type setup struct {
 	cfg     Config
 	flags   *cluster // the one that --initial-cluster and the token would found
 	keys    keys
-	founds  bool // see mayFound
-	trusted bool // the next run follows a confirmed one, and the data folder has been held since
+	named   []*wire.Member // see namedMembers
+	founds  bool           // see mayFound
+	trusted bool           // the next run follows a confirmed one, and the data folder has been held since
 }
 
 type node struct {
@@ -57,7 +58,8 @@ type node struct {
 	cfg     Config
 	log     *slog.Logger
 	cluster *cluster
-	flags   *cluster // as in setup
+	flags   *cluster       // as in setup
+	named   []*wire.Member // the same
 	keys    keys
 	started time.Time
 
@@ -148,7 +150,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
 	cfg.TrustDisk = cfg.TrustDisk || s.trusted
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, witnesses: s.newWitnesses(), started: time.Now()}
-	n.founds = s.founds
+	n.founds, n.named = s.founds, s.named
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
@@ -259,7 +261,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.stateRunner = newStateRunner(n.now)
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
-		Roster: n.cluster.roster, Named: n.flags.others(), ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
+		Roster: n.cluster.roster, Named: n.named, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
@@ -330,7 +332,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		machine.close()
 		if err == nil && shed != nil && st.Shedder().Misread() {
 			n.log.Warn("a logged command reads history that does not fit --memory-budget; reading the folder again, and keeping that")
-			_ = files.Close() // Opening it again reports any error.
+			_ = files.Close()  // Opening it again reports any error.
 			if spared != nil { // Those were not all.
 				shed = nil
 			}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -21,14 +20,18 @@ func (r *Replica) doubt() string {
 	case r.recovery.admitted() || !r.votes():
 		return ""
 	case r.recordIsAhead() && r.lineage().Empty():
-		return "the data folder is empty, but this replica last ran on this machine with other members; " +
+		return "the data folder is empty, but this replica last ran on this machine in a cluster whose writes no voter present has; " +
 			"to found a new cluster all the same, stop it, remove the folder and run `steadyhand init`"
+	case r.recordIsAhead() && !continues(r.lineage(), r.record.history):
+		return "the data folder is not of the cluster in which this replica last ran on this machine, with other members; put the right one back"
+	case r.learnerIsAhead():
+		return "a learner has writes that the voters lack, so their data folders are old; put the newer ones back, or salvage the learner's"
 	case r.recordIsAhead(), r.record.wentBack && len(r.voters) == 1:
 		return wentBackReason + ", and no voter that it knows of has what it lacks; put the newer one back"
 	}
 	if strangers := r.strangers(); strangers != nil {
-		return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so that is an old one or another cluster's; "+
-			"move it aside, or else correct the flags", strings.Join(strangers, ", "))
+		return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so one of the two is out of date; "+
+			"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(strangers, ", "))
 	}
 	return ""
 }
@@ -42,19 +45,48 @@ func (r *Replica) strangers() []string {
 }
 
 // recordIsAhead reports whether the machine's record knows of a committed entry that no voter present holds.
-// Founders that were the only members may found again: nobody is left to go on with the first cluster.
+// It says nothing against voters that have begun another history.
 func (r *Replica) recordIsAhead() bool {
-	seen, last := r.record.history.Encode(), markOf(r.memLog.last())
+	seen := r.record.history.Encode()
 	committed := &wire.Mark{Term: seen.CommittedTerm, Index: seen.CommittedIndex}
-	if last.Index == 0 {
-		if !r.recordHasOtherMembers() {
+	lacking := continues(r.lineage(), r.record.history)
+	if lacking && !precedes(markOf(r.memLog.last()), committed) {
+		return false
+	}
+	for _, p := range r.peers {
+		lacks := continues(p.history.lineage, r.record.history) && precedes(&wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex}, committed)
+		if !lacks && p.attends(r.now) && p.report.LastIndex > 0 {
 			return false
 		}
-		committed = &wire.Mark{Term: 1} // any log ends the doubt, even a restored one
+		lacking = lacking || lacks // even before it attends, so that the first report that it can count has the doubt
 	}
-	return precedes(last, committed) && !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.attends(r.now) && !precedes(&wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex}, committed)
-	})
+	// Founders that were the only members may found again: nobody is left to go on with the first cluster.
+	return lacking || r.recordHasOtherMembers()
+}
+
+// continues reports whether a disk's history may be the recorded one, at an earlier or a later time.
+func continues(disk, recorded lineage.Lineage) bool {
+	conflict := lineage.Compare(disk, recorded)
+	return disk.Named() && (conflict == lineage.None || conflict == lineage.Untraced)
+}
+
+// learnerIsAhead reports whether a learner has applied more than any voter present holds.
+func (r *Replica) learnerIsAhead() bool {
+	held, applied := r.memLog.last().Index, uint64(0)
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			held = max(held, p.report.LastIndex)
+		} else if p.Learner && p.history.conflict == lineage.None {
+			applied = max(applied, p.report.Applied)
+		}
+	}
+	return applied > held
+}
+
+// recordProvesDiskOld reports whether the disk is of the recorded history, and the cluster has since had other members.
+func (r *Replica) recordProvesDiskOld(present []*peer) bool {
+	allLack := len(present) == len(r.voters)-1 && continues(r.lineage(), r.record.history) && r.recordIsAhead()
+	return (r.record.wentBack || allLack) && r.recordHasOtherMembers()
 }
 
 func (r *Replica) recordHasOtherMembers() bool {

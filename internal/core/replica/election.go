@@ -83,7 +83,7 @@ func (r *Replica) stepElection() {
 		} else if r.recovery.confirmed() && !r.stopping && !r.gossip.diverged {
 			e.failures++
 			_ = r.raft.Campaign()
-		} else if voters != nil && len(voters) == len(r.voters)-1 && r.recordIsAhead() && r.recordHasOtherMembers() {
+		} else if voters != nil && !r.recovery.admitted() && !r.recovery.caughtUp && r.recordProvesDiskOld(voters) {
 			r.markOld()
 		}
 	}

@@ -21,7 +21,7 @@ type runRecord struct {
 	kept     bool // the disk agreed with the record that was found, or the run has been confirmed since
 	wentBack bool // the disk is an older copy than that record describes
 
-	// What that record had seen of the cluster, unless the disk is of another history.
+	// What that record had seen of the cluster, unless the disk has just been restored.
 	history  lineage.Lineage
 	hadPeers bool
 
@@ -49,14 +49,13 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 		return record
 	}
 	recorded := lineage.Decode(found.Lineage)
-	conflict := lineage.Compare(history, recorded)
-	if history.Empty() || history.Named() && (conflict == lineage.None || conflict == lineage.Untraced) {
+	if history.Empty() || history.Named() {
 		record.history, record.hadPeers = recorded, found.HadPeers
 	}
 	if !looksWhole(from) {
 		return record
 	}
-	if conflict != lineage.None {
+	if lineage.Compare(history, recorded) != lineage.None {
 		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.Term < found.Term // too far to trace
 		return record
 	}

@@ -61,6 +61,8 @@ type Machine struct {
 
 	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
+	listenFirst time.Duration // as in replica.Config
+
 	record   []byte // in its memory
 	promises promises
 
@@ -125,7 +127,7 @@ func (m *Machine) start(trustDisk bool) {
 	c.ledger.started(p, recovered, trustDisk)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
-		Record: m.record, KeepRecord: m.keepRecord, Named: m.named,
+		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
