@@ -13,7 +13,8 @@ A voter that has evidence of a larger or later cluster says so in its reports, a
 | Evidence | It counts while | It outlasts a reboot |
 |---|---|---|
 | The record knows of a committed entry | no voter present has a log that reaches it | Yes, if it also shows other voters: the disk is marked as old |
-| The folder is empty, and the record shows other members than the founders | every voter present is empty | No |
+| The folder is empty or another history's, and the record shows other members | no voter present has that entry, or has begun another history | No |
+| A learner has applied more than any voter holds | that is so | While the learner is heard |
 | The flags name members that the roster never had | those are at least as many as the voters that they name | With the flags |
 | A peer has shown a later roster to one of one or two voters, whose log lacks the change | it has not caught up | Yes: the disk is marked as old |
 
@@ -25,7 +26,7 @@ A mark on one disk of three is a minority, so it stops nothing by itself.
 |---|---|
 | Count a folder that has gone back as emptied | One record among three old disks would then stop nothing. And a member that comes back to a machine with a newer disk can seem to have gone back. |
 | Any change of the flags is evidence | kubeadm rewrites them to name the member alone. |
-| Any stranger in the flags is evidence | Three members whose flags were edited ahead of a growth to five could not recover from a power cut. The three are a majority either way. |
+| Any stranger in the flags is evidence | Three members whose flags were edited ahead of a growth to five could not recover from a power cut. That leaves [B1023](bugs/b1023-three-former-voters.md). |
 | Believe the flags only with `existing` | B903's flags say `new`. |
 | Keep former members' addresses in the roster | Addresses are used again, so the commonest case would stay as unclear. The rule counts former members instead. |
 | Listen for longer | It was 10 s for an emptied sole founder whose record showed peers. A cut can last longer. That wait is gone: the founder now waits until it is called, or for `init` or `accept-risk`. |

@@ -12,3 +12,12 @@ an old sole voter forgot a peer's call at its next start, and an emptied founder
 **Cost.** To found a cluster again where one had grown, at the same path and with no reboot, takes `steadyhand init`. A candidate that runs the previous program ignores its voters' doubts.
 
 **Tests.** `sim.TestSeedsWithEvidenceOfALaterCluster`, `sim.TestAnOldDiskRemembersThatItWasCalled` and `sim.TestAnEmptiedSoleFounderWhoseRecordShowsPeersWaitsForThem`. Each fails without the fix.
+
+**An independent attempt to break it** found five more ways past the rule. One is open: [B1023](b1023-three-former-voters.md). The rest are fixed, and each test fails without its fix.
+
+| What went on alone | Test |
+|---|---|
+| Old disks beside an emptied member, whose record was ignored once any peer had a log | `sim.TestAnEmptiedMembersRecordSpeaksAgainstOldDisks` |
+| Two old disks that had each started by itself, and then rebooted | `sim.TestAnOldDiskIsMarkedThoughTheOtherIsDown` |
+| A trial's folder, beside the record of a cluster that was founded after it | `sim.TestATrialsFolderDoesNotServeBesideTheClustersRecord` |
+| An old sole voter, whose learner had later writes | `sim.TestASoleVoterHeedsALearnerThatIsAhead` |

@@ -13,3 +13,6 @@ Neither a record nor `--trust-disk` overrides that. The present members' call en
 **Cost.** A cluster of one whose operator tries to grow it by editing `--initial-cluster` stops, and says why, until the flags are put back.
 
 **Tests.** `steadyhand.TestAnOldDiskWaitsForTheMembersThatItsFlagsName` and `steadyhand.TestASoleMembersFolderDoesNotServeAsOneOfThreeFounders`, which fail without the fix. `members.TestFlagsShowALargerCluster` has the flags that must still start.
+
+**An independent attempt to break it** found that flags which could found no cluster, such as those with an even number of members, were not heeded. They now are, and the second test has that case.
+It also found a cost: a member that is restored as a cluster of one waits while its flags still name three. That stays, since three members that were each restored alone by mistake look the same.
