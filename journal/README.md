@@ -623,3 +623,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B925, B926](bugs/b925-risk-that-came-to-nothing.md): a failed `accept-risk` spoiled the records, or stopped a working majority.
 - [B1020](bugs/b1020-copy-outruns-record.md): a process that ended just after a copy of state lost the use of its record.
 - [B1021, B1022](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
+- [B1023](bugs/b1023-three-former-voters.md): three former voters forget a call, and pass over flags that name five (open).
