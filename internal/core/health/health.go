@@ -122,6 +122,8 @@ type Testimony struct {
 const (
 	// Freshness is how long testimony counts. Replicas must testify more often than this.
 	Freshness = 300 * time.Millisecond
+	// LastWordStands is how long it counts against the replica that heard it, whose fault may be what keeps newer words away.
+	LastWordStands = 3 * time.Second
 
 	// An observer that was itself stopped for longer than this cannot tell whose fault a
 	// late reply is.
@@ -599,7 +601,8 @@ func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusati
 	accusers := 0
 	for _, witness := range d.members {
 		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
-		if i < 0 || !witness.fresh(now) || witness.testimony.Accusations[i].Resource >= resources {
+		stands := witness.fresh(now) || m == d.self && now-witness.heardAt < LastWordStands
+		if i < 0 || !stands || witness.testimony.Accusations[i].Resource >= resources {
 			continue
 		}
 		a := witness.testimony.Accusations[i]

@@ -121,7 +121,7 @@ func (r *Replica) slowOnMostLinks(id uint64) bool {
 		links++
 	}
 	for _, p := range r.peers {
-		if !p.present(r.now) {
+		if !p.present(r.now) && (id != r.cfg.ID || r.now-p.heardAt >= health.LastWordStands) {
 			continue // its last words would stand for ever
 		}
 		for _, a := range p.report.Accusations {

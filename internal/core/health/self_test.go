@@ -1,0 +1,28 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+// Heavy loss stalls a replica's links in turn, so that it never has a majority's words at once.
+func TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow(t *testing.T) {
+	d := NewDetector(0, []uint64{0, 1, 2, 3, 4}, 0)
+	accusing := Testimony{Accusations: []Accusation{{Member: 0, Resource: Network, Loss: 200_000}}, Convicts: []uint64{0}}
+	var now time.Duration
+	hear := func(said Testimony, length time.Duration) {
+		for end := now + length; now < end; now += ms {
+			d.Heard(1+uint64(now/(500*ms))%4, said, 0, now)
+			d.Update(Testimony{}, now)
+		}
+	}
+	hear(accusing, 2*time.Second)
+	for range 100 {
+		if hear(accusing, 100*ms); !d.Accused(0) {
+			t.Fatalf("at %v it calls itself healthy", now)
+		}
+	}
+	if hear(Testimony{}, 3*time.Second); d.Slow(0) {
+		t.Error("its verdict outlasts the accusations and the probation")
+	}
+}
