@@ -38,6 +38,8 @@ type Peer struct {
 	Present bool
 	Slow    bool
 	Path    *netpath.Estimate
+	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
+	SlowUntil time.Duration
 
 	yield   yield
 	served  *outStream // the answer to its latest fetch

@@ -39,6 +39,7 @@ type Donor struct {
 
 	turns     []*outStream // those with more to send
 	exporting bool         // the state loop is making chunks for one more
+	spare     sparePace
 }
 
 // An outStream is the pieces that answer one fetch.
@@ -95,11 +96,12 @@ func (d *Donor) queue(s *outStream) {
 
 // Step sends, or begins to make, at most one piece.
 func (d *Donor) Step() {
-	if len(d.turns) == 0 || d.exporting || !d.source.MayWork() {
+	next := slices.IndexFunc(d.turns, d.spare.allows)
+	if next < 0 || d.exporting || !d.source.MayWork() {
 		return
 	}
-	s := d.turns[0]
-	d.turns = slices.Delete(d.turns, 0, 1)
+	s := d.turns[next]
+	d.turns = slices.Delete(d.turns, next, next+1)
 	switch applied, sound := d.source.Applied(); {
 	case !sound || applied < s.after:
 		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
@@ -192,6 +194,7 @@ func (d *Donor) send(s *outStream, piece *wire.Piece) {
 	piece.Term = d.source.Term()
 	size := piece.SizeVT()
 	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
+	d.spare.spend(s, float64(size)/float64(d.limits.PieceBytes))
 	if s.state {
 		// A chunk is short while a range's tombstones are being written, and the receiver's queue is of chunks.
 		size = max(size, s.pieceBytes/2)

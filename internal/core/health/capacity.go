@@ -65,14 +65,15 @@ func throttling(c, usual Capacity) time.Duration {
 
 // Lesser reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
 // That may be enough for a follower, which then has no verdict, and still too little for a leader.
-func (d *Detector) Lesser(id uint64) bool { return d.lesserQuota(id) || d.foundNarrow(id) }
+func (d *Detector) Lesser(id uint64) bool { return d.LesserQuota(id) || d.foundNarrow(id) }
 
 // Starved reports whether id says that it has used up a quota that is smaller than a quorum's.
 func (d *Detector) Starved(id uint64) bool {
-	return d.lesserQuota(id) && d.member(id).testimony.usedUp()
+	return d.LesserQuota(id) && d.member(id).testimony.usedUp()
 }
 
-func (d *Detector) lesserQuota(id uint64) bool {
+// LesserQuota reports whether id has a smaller CPU quota than a quorum has.
+func (d *Detector) LesserQuota(id uint64) bool {
 	quota := d.member(id).testimony.Limit
 	usual := d.usualBound(func(p Processor) float64 { return p.Limit })
 	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota)
@@ -93,7 +94,7 @@ func (d *Detector) Saturated(id uint64) bool {
 }
 
 func (d *Detector) worseProcessor(m *member) bool {
-	return m.cost.tripped(d.updated) || d.lesserQuota(m.id)
+	return m.cost.tripped(d.updated) || d.LesserQuota(m.id)
 }
 
 func (d *Detector) noteSaturation(m *member, now time.Duration) {

@@ -23,6 +23,7 @@ func (r *Replica) receiveFetch(from *peer, boot uint64, f *wire.Fetch) {
 }
 
 func (r *Replica) stepDonor() {
+	r.paceDonor()
 	r.donor.Step()
 	donorSource{r}.releaseLog()
 }

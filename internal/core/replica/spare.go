@@ -1,0 +1,21 @@
+package replica
+
+import "time"
+
+const (
+	// crowdedFrom is the wait for a link from which it has nothing spare.
+	crowdedFrom = 3 * time.Millisecond
+	// A peer counts as slow for slowLingers longer, since a full link makes the others look as late.
+	slowLingers = 2 * time.Second
+)
+
+// paceDonor keeps the catch-ups of slow replicas from filling this one's link.
+func (r *Replica) paceDonor() {
+	for _, p := range r.peers {
+		if r.health.Slow(p.ID) && (r.health.LesserQuota(p.ID) || r.slowOnMostLinks(p.ID)) {
+			p.catchUp.SlowUntil = r.now + slowLingers
+		}
+	}
+	crowded := r.gossip.capacity.Link.Queues && r.health.UsualQueueing(r.now) > crowdedFrom
+	r.due(r.donor.Pace(crowded, r.now))
+}
