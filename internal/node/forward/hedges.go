@@ -1,7 +1,9 @@
 package forward
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,7 +21,7 @@ import (
 // Invariants:
 //   - Both copies have one identity, so the store runs at most one.
 //   - A write is submitted again without its identity only if each of its copies is known not to have run.
-//   - Once there are two copies, an error is believed only if both end with it. Otherwise the outcome is unknown.
+//   - Once there are two copies, an error is believed only if it came from running the write, or both end with it. Otherwise the outcome is unknown.
 
 const (
 	// A larger write is not worth sending twice.
@@ -82,6 +84,16 @@ func (c *localCall) isLent() bool { return c.lent.session != 0 }
 // refusesIdentity reports whether a copy has not run, and never will, for a fault of its identity alone.
 func refusesIdentity(a service.Answer) bool { return a.NotRun && api.Unsettled(a.Err) }
 
+// resultErrors come only from running a write. The store keeps them, so no other copy can end differently.
+var resultErrors = []error{
+	rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge,
+	rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev,
+}
+
+func hasRun(a service.Answer) bool {
+	return a.Err == nil || slices.ContainsFunc(resultErrors, func(result error) bool { return errors.Is(a.Err, result) })
+}
+
 // A race is between the two copies of a write.
 type race struct {
 	mu    sync.Mutex
@@ -96,7 +108,7 @@ func (r *race) take(a service.Answer) (_ service.Answer, settles bool) {
 	switch {
 	case r.over:
 		return a, false
-	case a.Err == nil:
+	case hasRun(a):
 	case r.first == nil:
 		r.first = &a
 		return a, false

@@ -92,7 +92,7 @@ func TestALaggingReplicaTakesNoWriteThatThePeersWill(t *testing.T) {
 func TestAWriteThatALaggingReplicaHasTakenIsHedgedUnderOneIdentity(t *testing.T) {
 	ran := service.Answer{}
 	refused := service.Answer{Err: api.ErrNotServing, Outcome: service.Refused}
-	failed := service.Answer{Err: rpctypes.ErrGRPCLeaseNotFound}
+	failed := service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken} // which the store does not keep
 	forgotten := service.Answer{Err: api.ErrForgotten, NotRun: true}
 	unknown := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
 	for _, c := range []struct{ first, second, want service.Answer }{

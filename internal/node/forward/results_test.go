@@ -1,0 +1,29 @@
+package forward
+
+import (
+	"errors"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+func TestAHedgedWriteThatRanAndFailedDoesNotWaitForTheReplica(t *testing.T) {
+	for _, result := range []error{rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCCompacted} {
+		r := newRig(t)
+		var got []service.Answer
+		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(a service.Answer) { got = append(got, a) }})
+		r.setBehind(true)
+		r.peers.calls[0].Done(service.Answer{Err: status.ErrorProto(status.Convert(result).Proto())})
+		if len(got) != 1 || !errors.Is(got[0].Err, result) {
+			t.Errorf("once a peer has answered %q, the client has %v", result, got)
+		}
+		r.replica.calls[0].Done(service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown})
+		if len(got) != 1 {
+			t.Errorf("the client has the answers %v", got)
+		}
+	}
+}
