@@ -37,7 +37,7 @@ type Load struct {
 	Costly float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
-	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.
+	// FollowsMembers makes a native client move only to the voters that the last replica to serve it knows, as a real one does.
 	FollowsMembers bool
 	// Users turns authentication on, gives the clients credentials, and keeps changing their rights.
 	Users bool
@@ -79,7 +79,8 @@ type session struct {
 	id, heard     uint64
 	sequence      routing.Sequence
 	home, standby *Machine
-	owned         bool // a write of its user's has succeeded with authentication on
+	servedBy      *Machine // the latest to give a final answer
+	owned         bool     // a write of its user's has succeeded with authentication on
 }
 
 // A request is one command, however many copies of it are sent.
@@ -202,7 +203,7 @@ func (cs *clients) move(r *request) {
 	known := cs.c.Machines
 	if cs.load.FollowsMembers {
 		known = slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool {
-			return m.index >= cs.c.cfg.Replicas && !s.home.countsAsVoter(m) && !s.standby.countsAsVoter(m)
+			return s.servedBy != nil && !s.servedBy.countsAsVoter(m)
 		})
 	}
 	others := slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool { return m == s.home || s.shuns(m) })
@@ -282,6 +283,9 @@ func (cs *clients) receive(r *request, logins int, from *Machine, kind store.Kin
 	c, s := cs.c, r.session
 	if s != nil {
 		s.heard = max(s.heard, a.Index)
+		if a.Outcome == service.Final {
+			s.servedBy = from
+		}
 	}
 	switch {
 	case errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests):
