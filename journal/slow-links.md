@@ -39,6 +39,7 @@ With all five machines like that, twelve runs had 32 changes of leader before, 1
 The trial costs 0.3 s of the recovery. Its failures also say at which end the fault is, which B1042 needed.
 
 **The hand-over is bounded** like the other changes: two in a row, since at most two machines are sick.
+The heir's own link to the leader must be sound. At first it could be a follower that had yet to find that link slow. In one run of the sweep the lead then moved 4.5 s after the invitation, and p99 was 68 ms in that second.
 
 ## What it costs, and what it leaves
 

@@ -38,7 +38,8 @@ func (r *Replacer) betterLinkedPeer() uint64 {
 	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn {
 		return 0
 	}
-	return r.transferee(func(id uint64) bool { return !r.hemmedIn(id) })
+	// An invitation could wait on a slow link for seconds, and then start an election that its guest cannot win.
+	return r.transferee(func(id uint64) bool { return !r.slowLink(r.cfg.Self, id) && r.hasSoundQuorum(id) && !r.hemmedIn(id) })
 }
 
 // hemmedIn reports whether id needs a slow link for a quorum, or a voter has found every way to it slow.
@@ -53,8 +54,7 @@ func (r *Replacer) hemmedIn(id uint64) bool {
 func (r *Replacer) hasSoundQuorum(id uint64) bool {
 	sound := 1
 	count := func(other uint64) {
-		slowLink := slices.Contains(r.slowLinks(id), other) || slices.Contains(r.slowLinks(other), id)
-		if other != id && !slowLink && !r.cfg.Health.Slow(other) {
+		if other != id && !r.slowLink(id, other) && !r.cfg.Health.Slow(other) {
 			sound++
 		}
 	}
@@ -63,6 +63,10 @@ func (r *Replacer) hasSoundQuorum(id uint64) bool {
 		count(p.ID)
 	}
 	return sound >= r.view.Quorum
+}
+
+func (r *Replacer) slowLink(a, b uint64) bool {
+	return slices.Contains(r.slowLinks(a), b) || slices.Contains(r.slowLinks(b), a)
 }
 
 func (r *Replacer) slowLinks(id uint64) []uint64 {

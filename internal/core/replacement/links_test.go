@@ -1,6 +1,7 @@
 package replacement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestOnlyTwoLeadersInARowHandOverForSlowLinks(t *testing.T) {
 	} {
 		view.Term++
 		view.Now, view.SlowLinks = view.Now+term.after, term.slowLinks
-		if heir := r.Step(view, voters).HandOverTo; (heir != 0) != term.handsOver {
+		if heir := r.Step(view, voters).HandOverTo; (heir != 0) != term.handsOver || slices.Contains(term.slowLinks, heir) {
 			t.Errorf("in term %d the heir is %d", view.Term, heir)
 		}
 	}
