@@ -588,6 +588,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B943](bugs/b943-copies-fill-narrow-link.md): a follower filled its own narrow link with copies.
 - [B1040 and B1041](bugs/b1040-late-to-clients.md), open: clients stay with replicas that are late only to them.
 - [B1042](bugs/b1042-narrow-way-in.md): a leader with a narrow way in was kept.
+- [B1043, and B1044](bugs/b1043-lossy-replica-calls-itself-healthy.md), which is open: a replica that lost 20% of its packets called itself healthy, and times writes out.
+- [B1045](bugs/b1045-slow-replicas-fill-donor.md): two slow replicas filled a healthy one's link by catching up. It has what is known of B945.
+- [B1046](bugs/b1046-hedged-error-waits.md): a hedged write whose result was an error waited for the slow replica.
 - [B1001](bugs/b1001-salvage-leaves-changes-unlisted.md): a salvage lost acknowledged writes, and did not list them.
 - [B1002](bugs/b1002-salvage-takes-two-histories.md): a salvage took the folders of two histories.
 - [B1003 to B1005](bugs/b1003-folders-left-by-tools.md): three faults in how the tools treat a folder.
