@@ -98,6 +98,9 @@ func TestAClientThatOnlyWatchesLeavesReplicasThatAreLateOnlyToIt(t *testing.T) {
 			const delay, recovery = 100 * time.Millisecond, 5 * time.Second
 			cli := c.client()
 			watch := cli.Watch(t.Context(), "k")
+			for _, r := range c.replicas {
+				c.locked(func() { r.delay = delay / 8 })
+			}
 			var faultAt time.Time
 			for n := range 400 {
 				if n == 20 {

@@ -55,7 +55,7 @@ func (r *Router[T]) timeEcho(e *Endpoint[T], now time.Duration) {
 		}
 	case !timed:
 		return
-	case late:
+	case late || r.extra > 0: // By the time that a spare is connected, the lateness may have become usual.
 		r.comparedAt, r.firstEcho = now, Never
 		for _, each := range r.connected {
 			r.probe(&each.reading, now)

@@ -10,6 +10,9 @@
 
 **Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`. The sweep's runs of these two kinds must still fail no command.
 
+**B1041 can fail writes.** On real processes two replicas were 100 ms late each way, to their clients alone. Of 20 clients that each put 25 times a second, one seems to have had only those two. Its puts waited ever longer, and after 19 s up to 35 a second timed out.
+`cae2f07e` shows the same growing wait. By reading, a round trip of 200 ms makes every probe late, since `Router.distance` is the least that has ever been seen. So the client takes both replicas not to be reading, and keeps only four calls out at each.
+
 **Tried for B1041.** A client whose two connections are both late dials a spare. By reading, that gets only hedges, and those stop once the lateness has become its median.
 [Probing all its connections at once when the spare arrives](../data/b1041-compare-the-spare.patch) passed B1041's test, and all of the sweep's runs of that kind but two mild ones.
 It was not kept, since one other run of the scenarios then failed, `L:ABc-narrow-out-disk`: the leader handed over for its slow links 7.5 s after the fault, and that second's p99 was 67 ms.

@@ -8,6 +8,7 @@
 
 **Fix, in the client** (`routing/roundtrips.go`). A connection that brings events, and has had no call, is probed every second or two. If that is late, all are probed at once, and each is penalized by what it took beyond twice the first.
 One that loses by far becomes the client's last choice. At first it was only kept out of rebalancing, and a second fault then drove watches back to it. If all are far later than before, another is dialled.
+In a run with two late replicas a watcher still stayed: the lateness had become usual before its spare was compared. They are now compared for as long as there is a spare.
 
 **Fix, in the replica** (`node/clientside.go`). Each replica puts in its vitals what the kernel knows of the round trips to a sample of etcd's Go clients. One whose lower quartile is far above the upper quartile of a majority steers as a slow one does,
 and also sends on the watches that have any event. Comparing those quartiles keeps a mix of near and far clients from convicting anybody. Guests in the lobby count, so the evidence outlasts the clients' departure.
@@ -15,5 +16,7 @@ Comparing with a socket's own past was not built: a slow network at the clients 
 
 **Cost.** Up to 32 system calls four times a second, and a probe for each watching client that has events. The kernel's figure includes delayed acknowledgements: it was about 20 ms where the true round trip was under 1.
 So the margin is 45 ms, and etcd's clients stay at a replica that is 20 ms late each way. That belongs with [B1040](b1040-late-to-clients.md). Loss towards clients is not looked at, and relays do not compare themselves so. An older replica sends no figures, and counts as no evidence.
+
+With two replicas 100 ms late each way for 92 s, etcd's clients left within 3 s and did not come back. Steadyhand's clients that make calls can stay: that is [B1041](b1040-late-to-clients.md).
 
 **Test.** `client.TestAClientThatOnlyWatchesLeavesReplicasThatAreLateOnlyToIt` fails without the fix. The replica's side has `node.TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority` and `etcdapi.TestAWatchWithFewEventsLeavesADistantReplica`.
