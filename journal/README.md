@@ -614,6 +614,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.
+- [B1033](bugs/b1033-renewals-use-the-last-room.md): with no room even for an increment, renewals and ticks use up the rest. Open.
 - [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes does not fit a start with less memory. Open.
 - [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
 - [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.

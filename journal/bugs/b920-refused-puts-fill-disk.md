@@ -34,7 +34,12 @@ The floods also showed a follower that began a copy which could not fit, in the 
 **Cost.** While puts are refused, other writes can get "too many requests". With 90 MiB left on three replicas, each takes a burst of about 7,000 deletes, and then 60 a second. That is by the formula; a range counts as one.
 A put without permission then gets "no space" and not a denial. A shortage stops the log sooner where less than 128 MiB is left.
 
-**What remains.** If the other program leaves too little even for an increment, ticks, renewals and rationed writes still use up the rest in time. The disk is then quite full, as if that program had taken it all.
+**What remains.** If the other program leaves too little even for an increment, ticks, renewals and rationed writes still use up the rest in time. The disk is then quite full, as if that program had taken it all ([B1033](b1033-renewals-use-the-last-room.md)).
+
+**An independent attempt to break it** showed that short deletes kept a longer one out of the first version's ration, 97 times of 97. With the ration for senders that wait, the same case takes it at the first try
+(`disklimit.TestAFloodIsRationedAndKeepsOutNoPatientSender`). A return to `cae2f07e` amid a shortage, and an old follower beside shortened puts, held.
+
+**Folders that `cae2f07e` had filled** took a delete within 17 s of a start with the fix, in three runs of four. The fourth asked only a replica that needed a copy; the other two were serving. Results that are kept can go on barring puts for five minutes.
 
 **Tests.** `sim.TestNoFloodTakesTheRoomOfADeleteOnDisksThatHaveShrunk` varies the room, the leases, the sessions and the kind of flood (`-flood-seeds`). Without the fix 8 of its first 12 seeds fail, and so does `sim.TestTimeAloneNeverFillsDisksThatHaveShrunk`.
 `wal.TestALogThatHasFilledItsDiskHasRoomAfterARestart` has the start. `datadir.TestNothingCountsAsSavedAfterAStepThatFailed` fails each step of the log and of every kind of checkpoint in turn, with short writes, and found nothing.

@@ -148,9 +148,9 @@ func (v View) allowedBy(s survey) Limit {
 	return Limit{NoGrowth: v.BaseBytes() >= s.holds, HistoryBytes: history, KeptBytes: v.keptLimit(left)}
 }
 
-// keptLimit gives results half of the room that is left. They cannot be refused as growth is.
+// keptLimit gives results a quarter of the room that is left, which the newest may pass by half. They cannot be refused as growth is.
 func (v View) keptLimit(left int64) int64 {
-	if kept := max(left/2, v.LeastHistory); kept < store.MaxKeptResultBytes {
+	if kept := max(left/4, v.LeastHistory/2, 1); kept < store.MaxKeptResultBytes {
 		return kept
 	}
 	return 0

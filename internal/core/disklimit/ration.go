@@ -23,7 +23,7 @@ const (
 func (v View) LogRoom() int64 {
 	rooms := make([]int64, 0, 8)
 	for _, voter := range v.Voters {
-		if voter.Present && voter.NoRoomForBase {
+		if voter.Present && voter.LogRoom > 0 { // An older program does not say.
 			rooms = append(rooms, voter.LogRoom)
 		}
 	}

@@ -29,7 +29,7 @@ func (r *Replica) logRoom() int64 {
 	if !r.checkpoints.NoRoomForBase() {
 		return 0
 	}
-	return r.checkpoints.LogRoom()
+	return max(r.checkpoints.LogRoom(), 1)
 }
 
 // refuseBeyondRation answers a write that the log has no room for while puts are refused, and reports whether it did.

@@ -111,18 +111,25 @@ func TestNoFloodTakesTheRoomOfADeleteOnDisksThatHaveShrunk(t *testing.T) {
 	})
 }
 
-// Ticks alone fill the log, and each increment that frees it repeats the leases.
-func TestTimeAloneNeverFillsDisksThatHaveShrunk(t *testing.T) {
-	t.Parallel()
-	c, put := onSmallDisks(t, 0, 2<<20)
+// shrunkUnderLeases has 100 KB of them, and so much room left.
+func shrunkUnderLeases(t *testing.T, left int64) (c *Cluster, put func(key int) error) {
+	t.Helper()
+	c, put = onSmallDisks(t, 0, 2<<20)
 	mustPutAll(t, func(int) error {
 		return persist(t, c, command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{TTL: 100_000}))
 	}, 2500)
 	mustPutAll(t, put, 250)
 	c.Run(time.Second)
 	for _, m := range c.Machines {
-		m.Disk.SetCapacity(m.Disk.Used() + 300<<10)
+		m.Disk.SetCapacity(m.Disk.Used() + left)
 	}
+	return c, put
+}
+
+// Ticks alone fill the log, and each increment that frees it repeats the leases.
+func TestTimeAloneNeverFillsDisksThatHaveShrunk(t *testing.T) {
+	t.Parallel()
+	c, put := shrunkUnderLeases(t, 300<<10)
 	c.Run(10 * time.Minute)
 	requireADeleteMakesRoom(t, c, put)
 }
@@ -139,4 +146,15 @@ func TestARestartBesideANewlyShortDiskStopsNoDeleteForLong(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "B241", "no answer", late)
+}
+
+func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
+	t.Parallel()
+	c, _ := shrunkUnderLeases(t, 0)
+	for _, m := range c.Machines {
+		m.process.files.Log.Yield(1 << 30) // Its spare segments would be room too.
+		m.Disk.SetCapacity(m.Disk.Used() + 100<<10)
+	}
+	c.Run(8 * time.Minute)
+	knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }

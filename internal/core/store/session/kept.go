@@ -18,7 +18,11 @@ func (ss *Cache) limitKept() {
 		return
 	}
 	for ss.keptBytes > limit && (!ss.sparesNewest || ss.keptPayers.heaviest().weight > limit/2) {
-		ss.makeStub(ss.firstToGo(&ss.kept, &ss.keptPayers))
+		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
+		if ss.outlastsLoweredLimit(n) {
+			break
+		}
+		ss.makeStub(n)
 	}
 	if ss.keptBytes > limit {
 		ss.dropOldest(limit)
@@ -30,7 +34,7 @@ func (ss *Cache) limitKept() {
 func (ss *Cache) dropOldest(limit int) {
 	share := limit / len(ss.keptPayers.ranked)
 	unseen := ss.keptBytes
-	for next := ss.kept.first; ss.keptBytes > limit && unseen > ss.newestBytes(); {
+	for next := ss.kept.first; ss.keptBytes > limit && unseen > ss.newestBytes() && !ss.outlastsLoweredLimit(next); {
 		n := next
 		next = n.next
 		_, bytes := ss.weigh(&n.item)
@@ -39,6 +43,11 @@ func (ss *Cache) dropOldest(limit int) {
 			ss.makeStub(n)
 		}
 	}
+}
+
+// outlastsLoweredLimit holds for the newest result, since such a limit may be less than that alone.
+func (ss *Cache) outlastsLoweredLimit(n *node[outcome]) bool {
+	return ss.loweredLimit > 0 && n == ss.kept.last
 }
 
 func (ss *Cache) makeStub(n *node[outcome]) {
