@@ -9,10 +9,13 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
+// waitingForAStartingMember returns three members, of which the last does not finish reading its folder.
+func waitingForAStartingMember(t *testing.T, emptied ...int) *local.Cluster {
 	c := startPoisonable(t, 3, "hang")
 	awaitStatus(t, c, 0, "The cluster is healthy")
 	c.Kill(1) // so that the third's disk has every write
@@ -23,12 +26,28 @@ func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
 	}
 	c.Kill(0)
 	c.Kill(2)
+	for _, i := range emptied {
+		must(t, c.Wipe(i))
+	}
 	must(t, os.WriteFile(c.DataDir(2)+".slow", nil, 0o600))
 	for i := range 3 {
 		must(t, c.Restart(i))
 	}
 	awaitStatus(t, c, 1, "waiting for r3", "reading the data folder")
+	return c
+}
 
+func TestEmptiedMembersDoNotGoOnWithoutOneThatIsStarting(t *testing.T) {
+	c := waitingForAStartingMember(t, 0, 1)
+	var err error
+	if client.AcceptRisk(patient(t), c.Endpoints()[0], nil) == nil {
+		err = errors.New("the risk was accepted")
+	}
+	knownbug.Expect(t, "B1024", "was accepted", err)
+}
+
+func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
+	c := waitingForAStartingMember(t)
 	others := "--endpoints=" + strings.Join(c.Endpoints()[:2], ",")
 	for _, endpoints := range []string{endpointsFlag(c), others} {
 		mustRefuse(t, "r3 is running, but has not joined the others yet", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpoints)

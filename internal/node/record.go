@@ -24,6 +24,7 @@ type recordKeeper struct {
 
 	file     *runrecord.File // nil while none is kept
 	failedAt time.Time       // zero while one is
+	existed  bool            // the folder has held one in this run
 }
 
 // openRecord returns the keeper for this run, and what the last run on this machine left.
@@ -36,10 +37,14 @@ func (n *node) openRecord() (k *recordKeeper, found []byte) {
 }
 
 func (k *recordKeeper) open() (found []byte) {
+	if k.existed { // systemd-logind removes a user's files and folders from /dev/shm at a logout.
+		_ = os.MkdirAll(k.dir, 0o700) // Opening reports any error.
+	}
 	var err error
 	if k.file, found, err = runrecord.Open(k.dir, k.owner); err != nil {
 		k.fail(err)
 	}
+	k.existed = k.existed || err == nil
 	return found
 }
 
@@ -54,10 +59,7 @@ func (k *recordKeeper) keep(record []byte) (failed bool) {
 	if k.dir == "" || k.file != nil && k.file.Keep(record) == nil {
 		return false
 	}
-	if k.file != nil { // systemd-logind removes a user's files and folders from /dev/shm at a logout.
-		k.discard()
-		_ = os.MkdirAll(k.dir, 0o700) // Opening reports any error.
-	}
+	k.discard()
 	if time.Since(k.failedAt) < reopenEvery {
 		return true
 	}

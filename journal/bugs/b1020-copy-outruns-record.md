@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `sim.TestAProcessThatEndsBetweenACopyAndItsLogStillResumes`, which fails without the fix.
+
+**An independent attempt to break it** had only the copies of its random runs, and found nothing, here or for B372.

@@ -11,3 +11,5 @@
 **Cost.** A roster grows by up to ten floors. The fix begins at cluster version 3.
 
 **Test.** `sim.TestAMemberThatMissedChangesOfMembersStillResumes`, which fails without it.
+
+**An independent attempt to break it** found nothing.

@@ -11,3 +11,5 @@
 **Cost.** One `lstat` for each sync. With three voters or more, `status` now fails where `--runtime-dir` is unusable, unless that is set to nothing.
 
 **Test.** `steadyhand.TestARemovedRecordIsStoredAgainOrElseStatusSaysSo`, which fails without the fix.
+
+**An independent attempt to break it** found that a folder was made again only once, so a second removal at that moment lasted. It is now made at each try (`node.TestARuntimeFolderIsMadeAgainAfterAFailedTry`).

@@ -17,3 +17,5 @@ to any leader's term, and a cluster was then founded again (`BUG_ERA_ABANDONED_F
 **Cost.** A member that stood or voted counts as rebooted until it is confirmed again, since it cannot know that the election was lost. If that leaves no majority, the cluster waits for every member, or for `accept-risk` again, and begins the new history.
 
 **Tests.** `sim.TestARiskThatCameToNothingSpoilsNoRecord` and `sim.TestAMemberThatReturnsFromARiskThatCameToNothingDisturbsNobody`, which fail without the fix.
+
+**An independent attempt to break it** killed or paused the candidate at several moments, at cluster versions 2 and 3, and found nothing. A rolling upgrade mended records that the last release had spoiled.
