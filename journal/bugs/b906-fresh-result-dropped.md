@@ -19,3 +19,5 @@ A session is sure of only half a share, so departed ones cannot hold all the roo
 
 **Test.** `store.TestAPromptRetryGetsItsResultWhateverOthersHaveLeftBehind`, whose last case runs the old rule and gets the error, and `TestAFloodByManySessionsSparesASmallResult`.
 On real processes all 15 retries now get their results, where none did.
+
+**An independent attempt to break it** found that on full disks of 100 MiB, where B921's fix lowers the limit, a new result of 1 MB was still dropped as it was made.

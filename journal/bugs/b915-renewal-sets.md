@@ -29,3 +29,8 @@ On real processes, in one run each on a busy machine, no put failed and no lease
 | One role, 12 keys | 3 ms | 271 ms |
 | The same through a relay | 2 ms | 12 ms |
 | Root's (32 ms before) | 4 ms | 18 ms |
+
+**An independent attempt to break it** found that the fix lost leases. One worker flooded a relay that the replicas had not been told to trust, and 488 and 500 of the same user's 500 other leases expired.
+The relay's link was one client, so their sets waited behind the flood. Each connection now has 32 lines that take turns: by the origin that it names, and by whether a set is full. All 500 then lasted, in one run.
+A flood of sets that are not full can still share a line with one worker in 16. A line for every origin was rejected, since each turn looks at all lines.
+`TestOneWorkersFloodDoesNotHoldUpTheOthersBehindItsRelay` fails without this.

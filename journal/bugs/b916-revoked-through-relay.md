@@ -14,3 +14,5 @@ To send the certificate's serial number with each command was rejected. It would
 **Cost.** Ten bytes in each notice, if there is a list. Any client with a good certificate can fetch the lists, once for each connection and edition. Both the relay and a replica must have the fix.
 
 **Test.** `steadyhand.TestARelayRefusesACertificateThatTheReplicasHaveRevoked`.
+
+**An independent attempt to break it** found nothing, with lists of up to 400,000 entries, and with a relay that started beside a paused replica.

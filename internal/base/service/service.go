@@ -78,6 +78,8 @@ type Call struct {
 	Timeout time.Duration
 	// RelayWait is how long a renewal waited in a relay before it was sent here.
 	RelayWait time.Duration
+	// Origin is as in api.Request, whoever sent it. It is not to be trusted.
+	Origin uint32
 	// HeldBack is as in api.Request.
 	HeldBack uint32
 	// Room, unless nil, is asked before a write runs that may have a large result.

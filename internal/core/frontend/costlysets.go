@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
@@ -25,13 +26,22 @@ func mostExcess(c *api.Command) int64 {
 	return int64((1+api.FurtherOf(c.Body).Len())*store.MostRenewalCost - store.FreeCost(len(c.Body)))
 }
 
+// lineOfSet divides a connection into a few lines, since it may be a relay's, and one worker's flood must not cost
+// the others their leases. The party's share is the same however many it uses.
+func (c *call) lineOfSet() share.Holder {
+	const origins, lineShift = 16, 59
+	h, full := c.Holder(), min(api.FurtherOf(c.Command.Body).Len()/api.MaxRenewed, 1)
+	h.Client ^= (uint64(c.Origin%origins)<<1 | uint64(full)) << lineShift
+	return h
+}
+
 // deferSet makes a renewal wait for its turn if it must, and reports whether it did.
 func (f *Frontend) deferSet(c *call) bool {
-	if c.turn.Granted() || mostExcess(c.Command) <= 0 || !f.costlySets.InDebt(c.Holder(), f.view.Now) {
+	if c.turn.Granted() || mostExcess(c.Command) <= 0 || !f.costlySets.InDebt(c.lineOfSet(), f.view.Now) {
 		return false
 	}
 	c.paced = true
-	f.costlySets.Push(c.Holder(), c)
+	f.costlySets.Push(c.lineOfSet(), c)
 	f.again()
 	return true
 }

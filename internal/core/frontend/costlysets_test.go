@@ -81,7 +81,7 @@ func (r *renewers) run(d time.Duration) {
 
 // keepRenewing sends a full set again whenever it has been answered, and notes the longest wait.
 func (r *renewers) keepRenewing(f *Frontend, party uint32, client uint64, lease int64, longest *time.Duration) {
-	c, began := service.RenewalOf(slices.Repeat([]int64{lease}, api.MaxRenewed)...), r.view.Now
+	c, began := service.RenewalOf(slices.Repeat([]int64{lease}, 1+api.MaxRenewed)...), r.view.Now
 	c.Credential = api.Vouch("user")
 	f.Submit(r.view, &service.Call{Command: c, Party: share.User(party), Client: client, Done: func(service.Answer) {
 		*longest = max(*longest, r.view.Now-began)
@@ -104,5 +104,22 @@ func TestCostlyRenewalsGetAQuarterOfTheTimeAndDelayOnlyTheirSender(t *testing.T)
 	}
 	if bystandersWait == 0 || bystandersWait > 2*time.Millisecond || r.frontends[0].RenewalWait() > 2*time.Millisecond {
 		t.Errorf("another user waited for %v, and expiry for %v", bystandersWait, r.frontends[0].RenewalWait())
+	}
+}
+
+func TestOneWorkersFloodDoesNotHoldUpTheOthersBehindItsRelay(t *testing.T) {
+	r := newRenewers(t)
+	for range 200 {
+		r.keepRenewing(r.frontends[0], 1, 1, 1, new(time.Duration))
+	}
+	r.run(200 * time.Millisecond)
+	for origin, leases := range []int{100, 1 + api.MaxRenewed} {
+		c, answered := service.RenewalOf(slices.Repeat([]int64{2}, leases)...), false
+		c.Credential = api.Vouch("user")
+		call := &service.Call{Command: c, Party: share.User(1), Client: 1, Origin: uint32(origin), Done: func(service.Answer) { answered = true }}
+		r.frontends[0].Submit(r.view, call, store.Write, r.view.Now)
+		if r.run(50 * time.Millisecond); !answered {
+			t.Errorf("a set of %d from origin %d waits behind the flood", leases, origin)
+		}
 	}
 }

@@ -343,6 +343,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Repeat:   c.request.Repeat,
 		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		HeldBack: c.request.HeldBack,
+		Origin:   c.request.Origin,
 		Done:     call.done,
 	}
 	if c.relay {
