@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -158,5 +160,25 @@ func TestALockRequestThatArrivesAheadOfItsCancellationLeavesNoKey(t *testing.T) 
 		if must(t, err); left.Deleted > 0 {
 			t.Error("a caller who had left was given the lock")
 		}
+	}
+}
+
+func TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	service, req, ended := locks.New(connectGRPC(t, c.Endpoints()[0])), lockRequest(t, cli), make(chan error, 2)
+	must(t, failure(cli.Put(ctx, "l/holder", "")))
+	go func() { ended <- failure(service.Lock(ctx, req)) }()
+	awaitWrites(t, cli, req.Lease, 1)
+	retry, giveUp := context.WithCancel(ctx)
+	withdrawn := make(chan error)
+	go func() { withdrawn <- failure(service.Lock(retry, req)) }()
+	awaitWrites(t, cli, req.Lease, 2)
+	giveUp()
+	<-withdrawn
+	must(t, failure(cli.Delete(ctx, "l/holder")))
+	if err := <-ended; status.Code(err) != codes.Aborted {
+		t.Errorf("the first call ended with %v", err)
 	}
 }

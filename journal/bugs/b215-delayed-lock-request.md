@@ -39,3 +39,6 @@ One was built: a failed call offered its key to the other waiters for 0.5 s befo
 **Cost.** It goes to the end of the line. A call whose caller has vanished behind a proxy, with no deadline, is no longer removed by a retry that gives up, but only when the proxy ends it.
 
 **Test.** `TestADelayedLockRequestDoesNotEvictItsRetry` now requires the lock, and fails without the fix.
+
+**An independent attempt to break it** found that an abandoned JSON call joined again after its caller's Unlock, and kept the lock, in 4 runs of 4. Its replica had lost the network, and the caller's close was still in TCP's back-off.
+So a call now joins again only after an answered PING, and over HTTP/1.1 gets `Aborted`. `TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain` fails without that.

@@ -23,6 +23,8 @@ func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context 
 	return context.WithValue(ctx, echoKey{}, echo)
 }
 
+func hasEcho(ctx context.Context) bool { return ctx.Value(echoKey{}) != nil }
+
 type hangUpKey struct{}
 
 // WithHangUpCheck is for a protocol that has no echo. The check may miss news that is held up.
@@ -48,7 +50,7 @@ func (p *place) heldUp() bool { return time.Since(p.cameAt) >= heldUpAfter }
 // checkCaller returns an error unless a call may write its key, which could undo whatever a retry has done. Even a call
 // that has just come may be old. Changed says that the key has been used since a revision from before the call.
 func (p *place) checkCaller(ctx context.Context, changed bool) error {
-	if changed && p.heldUp() && ctx.Value(echoKey{}) == nil {
+	if changed && p.heldUp() && !hasEcho(ctx) {
 		return errOvertaken
 	}
 	return callerLeft(ctx)

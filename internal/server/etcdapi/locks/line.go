@@ -384,7 +384,8 @@ func (s *Service) awaitDeletion(ctx context.Context, p *place, keys ...[]byte) e
 }
 
 // rejoin is for a call whose key has gone. Another call with its lease may have withdrawn that, since neither can know which
-// of them its caller still waits for. It joins again only if the key never had its turn, or else it might undo an Unlock.
+// of them its caller still waits for. It joins again only if it can hear from that caller, and the key never had
+// its turn. Otherwise it might undo an Unlock.
 func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	p.yields = false
 	if p.deletion == nil {
@@ -401,7 +402,7 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, err
 	case lease.GrantedTTL == 0:
 		return nil, false, errPlaceLost
-	case last == nil:
+	case last == nil || !hasEcho(ctx):
 		return nil, false, errKeyGone
 	}
 	head := service.HeadOfLine(p.name)
