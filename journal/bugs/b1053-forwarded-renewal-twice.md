@@ -8,6 +8,9 @@
 
 **Fix.** The switch names each renewal before it goes to the replica, as it does writes, and the forwarded copy has the same name. The log has always been able to carry that, so no cluster version is needed.
 
+**An independent attempt to break it did.** A renewal that is costly to check is logged as a command, which opened the switch's one session for its user. A second user's leases of 20 and 32 keys were then refused, and expired, with no fault.
+The frontend now lends such a renewal its own identity, as it did before (`steadyhand.TestEachUsersRenewalCanBecomeACommand`). So a renewal of that kind can still count twice, if it is forwarded.
+
 **Cost.** Up to 16 more bytes of log for each renewal from etcd's API. Those that are taken back are forwarded one call at a time, and not in sets.
 
 **Test.** `forward.TestAForwardedRenewalCoversItsFirstCopyAndNoLaterRenewal` fails without the fix. In the case that showed it, none of the 100 was then late.

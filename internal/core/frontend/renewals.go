@@ -87,6 +87,9 @@ func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
 		f.answer(c, service.Answer{Err: set.Err})
 	case set.TTLs[c.span.From] == api.RenewAlone:
 		c.inSet, c.forwarded = false, false
+		if c.Command.Born == 0 { // It has only a stamp, which many users share. So it is lent an identity.
+			c.Command.Session = 0
+		}
 		f.takeWrite(c)
 	default:
 		f.answer(c, service.Answer{Body: service.RenewalResponse(set.Revision, lease, set.TTLs[c.span.From:c.span.To])})
