@@ -20,7 +20,8 @@ const (
 )
 
 // A clientSide notices that the way between this replica and its clients is slow, which no peer can see. It needs
-// nobody's consent, since it moves only its own clients, and by its comparison only a minority can do so.
+// nobody's consent, since it moves only its own clients. But it does nothing while another replica is slow or as far,
+// since a client that has only those two could be sent away by both.
 type clientSide struct {
 	far      bool
 	agreedAt time.Time // when the evidence last did
@@ -41,7 +42,11 @@ func (c *clientSide) seemsFar(s *service.Status) bool {
 		if c.far {
 			limit = theirs + stillFarMargin
 		}
-		if theirs > 0 && m.VitalsAge < vitalsLast && m.Slow == "" && own > limit {
+		switch {
+		case m.ID == s.MemberID || m.Vitals == nil || m.VitalsAge >= vitalsLast:
+		case m.Lasting || theirs > 0 && own <= limit:
+			return false
+		case theirs > 0:
 			nearer++
 		}
 	}

@@ -15,7 +15,7 @@ func TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority(t *testing.T) {
 	}{
 		"all are near":         {[]int64{1, 1, 1, 1, 1}, false},
 		"it alone is far":      {[]int64{200, 1, 1, 1, 1}, true},
-		"another is too":       {[]int64{200, 200, 1, 1, 1}, true},
+		"another is too":       {[]int64{200, 200, 1, 1, 1}, false},
 		"a majority is":        {[]int64{200, 200, 150, 1, 1}, false},
 		"it is a bit further":  {[]int64{9, 1, 1, 1, 1}, false},
 		"the others have none": {[]int64{200, 0, 0, 1, 1}, false},

@@ -17,6 +17,9 @@ Comparing with a socket's own past was not built: a slow network at the clients 
 **Cost.** Up to 32 system calls four times a second, and a probe for each watching client that has events. The kernel's figure includes delayed acknowledgements: it was about 20 ms where the true round trip was under 1.
 So the margin is 45 ms, and etcd's clients stay at a replica that is 20 ms late each way. That belongs with [B1040](b1040-late-to-clients.md). Loss towards clients is not looked at, and relays do not compare themselves so. An older replica sends no figures, and counts as no evidence.
 
-With two replicas 100 ms late each way for 92 s, etcd's clients left within 3 s and did not come back. Steadyhand's clients that make calls can stay: that is [B1041](b1040-late-to-clients.md).
+**An independent attempt to break it did.** Two replicas were 150 ms late each way, and some of etcd's clients had only those two. Both sent them away: 85 calls timed out and 3 of 20 leases were lost, where `cae2f07e` failed none.
+Adding the round trip to a trial's wait still lost 2 leases in one run of two, and was left out. So a replica now does nothing for its distance while another is slow or as far.
+
+**Still open,** as part of [B1041](b1040-late-to-clients.md): with two such replicas etcd's clients stay, and so can Steadyhand's that make calls. Its 60 that only watched left, and had no relapse in 90 s.
 
 **Test.** `client.TestAClientThatOnlyWatchesLeavesReplicasThatAreLateOnlyToIt` fails without the fix. The replica's side has `node.TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority` and `etcdapi.TestAWatchWithFewEventsLeavesADistantReplica`.
