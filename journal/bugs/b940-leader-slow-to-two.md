@@ -9,6 +9,6 @@
 **Fix.** [Slow links](../slow-links.md) are bypassed, and a leader that has no quorum without one hands over to a replica that has. On real replicas the median then stayed at 4 ms, under the one sound follower.
 In the simulator, at 50,000 commands a second, p99 is back in 1.4 to 1.6 s on quiet, distant, busy and noisy machines. Before, it never was, and about 100,000 commands failed.
 
-**Cost.** One change of leader, and what the detours cost.
+**Cost.** One change of leader, and what the detours cost. An independent attempt to break those found [one harm](b942-slow-way-to-leader.md), which is mended.
 
 **Test.** `scenario.TestALeaderWhoseQuorumNeedsASlowLinkHandsOver` and `TestAFaultOnSomeLinksIsLeftBehind` fail without the fix. `replacement.TestOnlyTwoLeadersInARowHandOverForSlowLinks` bounds the changes.

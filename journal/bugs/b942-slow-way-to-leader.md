@@ -8,6 +8,9 @@
 
 **Fix.** [Slow links](../slow-links.md) are bypassed. On real replicas p99 was then 15 and 10 ms, against 8 and 11 before the fault, and no call failed.
 
+**An independent attempt to break it** found that all of a leader's ways to a quorum could cross one intermediary. With that pausing for 250 ms at a time, beside a link 5 ms late, p99 was about 240 ms, where it had been 20 without detours.
+An intermediary is now left for 5 s once its own round trip has been worse than the slow link's (`scenario.TestAnIntermediaryThatPausesIsLeftForTheSlowLink`).
+
 **Cost.** A third replica carries that follower's messages.
 
 **Test.** `scenario.TestANarrowLinkIsUsedAgainOnlyOnceItIsMended` and `TestAFaultOnSomeLinksIsLeftBehind` fail without the fix. `TestDetoursThatAreJustAsNarrowDoNoHarm` stages what its first version broke.

@@ -14,6 +14,8 @@ const (
 	lateMargin = 2 * time.Millisecond
 	// lossCosts is what a lost packet counts for. TCP mends most losses too soon for an average to show them, but not all.
 	lossCosts = 200 * time.Millisecond
+	// worstLasts is how long a pause counts against an intermediary.
+	worstLasts = 5 * time.Second
 	// smoothing is the time over which delays are averaged.
 	smoothing = 100 * time.Millisecond
 	// A link is slow once it has been late for patience. Time in which it is not late counts against that,
@@ -24,10 +26,11 @@ const (
 
 // A timer follows the round trips of one direct link. An unanswered probe counts by its age.
 type timer struct {
-	probedAt     time.Duration
-	awaitedSince time.Duration // or zero
-	latest, mean time.Duration
-	loss         float64
+	probedAt       time.Duration
+	awaitedSince   time.Duration // or zero
+	latest, mean   time.Duration
+	loss           float64
+	worst, worstAt time.Duration // the highest mean, until none has come near it for worstLasts
 }
 
 func (m *timer) advance(elapsed, now time.Duration) {
@@ -37,6 +40,11 @@ func (m *timer) advance(elapsed, now time.Duration) {
 	}
 	delay += time.Duration(m.loss * float64(lossCosts))
 	m.mean += (min(delay, patience) - m.mean) * elapsed / smoothing
+	if m.mean >= m.worst/2 {
+		m.worst, m.worstAt = max(m.worst, m.mean), now
+	} else if now-m.worstAt >= worstLasts {
+		m.worst = m.mean
+	}
 }
 
 // lateness is what is held against one direct link.

@@ -75,7 +75,8 @@ func (t *Table) routeRoundDelay(to *peer, now time.Duration, avoid, slow func(id
 	direct := max(to.lateness.cost, to.timer.mean)
 	eligible := func(p *peer) bool {
 		helps := p.costTo(to) < direct || p == present && !slow(p.id)
-		return helps && !t.slowLeg(p, to) && !to.failures[p.id].stands(now)
+		// All that a quorum needs may cross it, so its pauses must cost less than the link does.
+		return helps && p.timer.worst < direct && !t.slowLeg(p, to) && !to.failures[p.id].stands(now)
 	}
 	if best := t.find(t.intermediary(to, now, avoid, eligible)); best == nil || best == present {
 		to.trial = trial{}

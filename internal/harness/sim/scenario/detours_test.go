@@ -112,3 +112,17 @@ func TestAReplicaThatLosesAFifthOfItsPacketsAnswersWhatItHasTaken(t *testing.T) 
 		return nil
 	})
 }
+
+// The leader, A and B are a quorum throughout, but every detour between them crosses C or D.
+func TestAnIntermediaryThatPausesIsLeftForTheSlowLink(t *testing.T) {
+	t.Parallel()
+	s := lasting(onLinks("pausing-intermediaries", false, Fault{Seat: L, Kind: Delay, Amount: 5, Out: []Seat{A, B}, In: []Seat{A, B}}), 16*second)
+	for _, seat := range []Seat{C, D} {
+		s.Faults = append(s.Faults, Fault{At: 5 * second, For: 13 * second, Target: Seated, Seat: seat, Kind: Freeze, On: 250 * ms, Off: 1500 * ms})
+	}
+	play(t, s, func(t *testing.T, r *Result) {
+		if p99 := r.Sheet.P99(10*second, r.Lasts); p99 > 60*ms {
+			t.Errorf("p99 stays at %v", p99)
+		}
+	})
+}
