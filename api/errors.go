@@ -47,6 +47,9 @@ var (
 		"steadyhand: the lease already has as many keys as --max-write-keys allows (60,000 by default); "+
 			"grant another lease for further keys, or restart the replicas with a higher --max-write-keys (0 for no limit)")
 
+	// ErrDoubtedToken refuses a token that has expired, unless it is in use at a replica which this one has not heard from.
+	ErrDoubtedToken = status.Error(codes.Unavailable, "steadyhand: this replica cannot tell whether the token is still in use; try another")
+
 	// ErrSkipped answers a retry of a command that a salvage has left out. It changed nothing.
 	ErrSkipped = status.Error(codes.FailedPrecondition,
 		"steadyhand: the operator had this command skipped, because applying it stopped the replicas; it changed nothing")

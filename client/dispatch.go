@@ -230,6 +230,9 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 		}
 	case a.Outcome != api.Outcome_OUTCOME_FINAL:
 		r.turnedDown(c, l, a, now)
+		if r.account.canSettleDoubt(c, a) {
+			r.account.renewToken(c)
+		}
 		r.scheduler.nudge(c)
 	case routing.OutcomeOf(a) != routing.Final:
 		r.pool.hearIndex(l, a.Index, now)

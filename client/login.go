@@ -181,6 +181,11 @@ func (a *account) outlivesToken(c *call, answer *api.Answer) bool {
 		c.class == write && (c.route.Copies() > 0 || len(c.asideOn) > 0) && mayReturnKeys(&c.command)
 }
 
+// canSettleDoubt reports whether a newer token would get a call past a replica that cannot tell if this one has expired.
+func (a *account) canSettleDoubt(c *call, answer *api.Answer) bool {
+	return a.hasPassword && c.renewals < maxLogins && c.command.Op != api.Op_OP_AUTHENTICATE && errors.Is(answer.Failure.Err(), api.ErrDoubtedToken)
+}
+
 // renewToken has c's further copies wait for a newer token. Those that are out may still end it.
 func (a *account) renewToken(c *call) {
 	if c.renewals++; c.logins == a.logins {

@@ -171,3 +171,18 @@ func TestAWatchOfThisModulesClientKeepsItsContextsTokenAlive(t *testing.T) {
 	s.do(cli.Get(showing(t, open), "k"))
 	says(t, "the token of a watch that has ended", failure(cli.Get(showing(t, closed), "k")), badToken)
 }
+
+func TestANativeClientLogsInAgainWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3, shortTokens...)
+	s := enableUsers(t, c, 0)
+	s.addAdministrator("app")
+	s.settle()
+	cli := s.connect(client.New, clientv3.Config{Endpoints: c.Endpoints()[:1], Username: "app", Password: "app"})
+	later, err := cli.Authenticate(patient(t), "app", "app")
+	must(t, err)
+	c.Kill(1)
+	c.Kill(2)
+	time.Sleep(time.Until(pastExpiry(later.Token)))
+	must(t, failure(cli.Get(patient(t), "k", clientv3.WithSerializable())))
+}

@@ -165,8 +165,15 @@ func TestALockRequestThatArrivesAheadOfItsCancellationLeavesNoKey(t *testing.T) 
 
 func TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain(t *testing.T) {
 	t.Parallel()
+	answered := make(chan struct{})
+	close(answered)
+	requireNoSecondJoin(patient(t), t)
+	requireNoSecondJoin(locks.WithProxy(locks.WithEcho(patient(t), func() <-chan struct{} { return answered })), t)
+}
+
+func requireNoSecondJoin(ctx context.Context, t *testing.T) {
 	c := localtest.Start(t, 1)
-	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	cli := connect(t, c.Endpoints()...)
 	service, req, ended := locks.New(connectGRPC(t, c.Endpoints()[0])), lockRequest(t, cli), make(chan error, 2)
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
 	go func() { ended <- failure(service.Lock(ctx, req)) }()

@@ -96,9 +96,6 @@ func (c *Caller) Credential(b Backend, presented []byte) []byte {
 	return badToken
 }
 
-// ErrDoubtedToken refuses a call for IsDoubtedToken.
-var ErrDoubtedToken = status.Error(codes.Unavailable, "steadyhand: this replica cannot tell whether the token is still in use; try another")
-
 // ErrNoPassword has etcd's code and text.
 var ErrNoPassword = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
 

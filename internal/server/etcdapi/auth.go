@@ -103,10 +103,10 @@ func (s *Server) usersMayBeOld() bool {
 	return isReplica && !st.Serving && !st.Forwarding
 }
 
-// explainDoubt turns service.ErrDoubtedToken into what etcd's Go client acts on. A server that is cut off is left only with
+// explainDoubt turns api.ErrDoubtedToken into what etcd's Go client acts on. A server that is cut off is left only with
 // those that have nowhere better to go, and they log in again only if their token is called invalid.
 func (s *Server) explainDoubt(err error, etcdClient bool) error {
-	if !etcdClient || !errors.Is(err, service.ErrDoubtedToken) {
+	if !etcdClient || !errors.Is(err, api.ErrDoubtedToken) {
 		return err
 	}
 	if st, _ := s.backend.Status(); st.CutOff && !s.usersMayBeOld() {
@@ -192,7 +192,7 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	enter := func(ctx context.Context, method string) (context.Context, error) {
 		ctx = s.pinCredential(ctx)
 		if service.IsDoubtedToken(s.credentialOf(ctx)) { // which it would stay, however long the call tried
-			return ctx, service.ErrDoubtedToken
+			return ctx, api.ErrDoubtedToken
 		}
 		if check := guard(desc.ServiceName, method); check != nil {
 			a := check(ctx, s.backend, s.credentialOf(ctx))

@@ -85,6 +85,9 @@ func (g *generation) offer(name string, m method) h2.Method {
 			if contends {
 				ctx = locks.WithEcho(ctx, s.Echo)
 			}
+			if contends && s.Proxied() {
+				ctx = locks.WithProxy(ctx)
+			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
 	}}

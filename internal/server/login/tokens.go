@@ -25,7 +25,7 @@ func (d *Desk) Resolve(credential []byte) ([]byte, error) {
 	token, isToken := api.ParseToken(credential)
 	switch {
 	case service.IsDoubtedToken(credential):
-		return service.BadToken(), service.ErrDoubtedToken
+		return service.BadToken(), api.ErrDoubtedToken
 	case !isToken, d.jwts == nil && !token.IsJWT():
 		return credential, nil
 	case d.jwts != nil && token.IsJWT():

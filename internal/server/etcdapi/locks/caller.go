@@ -23,7 +23,14 @@ func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context 
 	return context.WithValue(ctx, echoKey{}, echo)
 }
 
+type proxyKey struct{}
+
+// WithProxy says that a call's echo may come only from a proxy, which may not know yet that its own client has left.
+func WithProxy(ctx context.Context) context.Context { return context.WithValue(ctx, proxyKey{}, true) }
+
 func hasEcho(ctx context.Context) bool { return ctx.Value(echoKey{}) != nil }
+
+func hearsCaller(ctx context.Context) bool { return hasEcho(ctx) && ctx.Value(proxyKey{}) == nil }
 
 type hangUpKey struct{}
 

@@ -79,8 +79,9 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 	if leader == nil {
 		return nil, errNoLeaderKey
 	}
+	// A named call's identity depends on these bytes, so they must be the same in every release.
 	return s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev), hasProperty(leader.Key, api.Contending, noTicket)},
+		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev), {Key: leader.Key, Target: pb.Compare_MOD, Result: api.Contending}},
 		Success: []*pb.RequestOp{op},
 	})
 }

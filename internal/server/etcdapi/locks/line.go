@@ -44,7 +44,7 @@ const (
 // errPlaceLost has etcd's code and text.
 var errPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
 
-var errKeyGone = status.Error(codes.Aborted, "steadyhand: the call's key has been deleted, perhaps by another call with its lease; the lease lives, so ask again")
+var errKeyGone = status.Error(codes.Aborted, "steadyhand: the call's key has been deleted, perhaps by another call with its lease; ask again if that lives")
 
 // errPlaceKept is not what etcd's client repeats a call on, since the repetition would stand behind its own first key.
 var errPlaceKept = status.Error(codes.Unavailable, "steadyhand: this replica has stopped serving; the call's key goes when it serves again, or with its lease")
@@ -398,11 +398,13 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, errPlaceLost
 	}
 	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
+	case service.IsDenial(err): // A new join cannot outlast the token, as the wait did.
+		return nil, false, errKeyGone
 	case err != nil:
 		return nil, false, err
 	case lease.GrantedTTL == 0:
 		return nil, false, errPlaceLost
-	case last == nil || !hasEcho(ctx):
+	case last == nil || !hearsCaller(ctx):
 		return nil, false, errKeyGone
 	}
 	head := service.HeadOfLine(p.name)
