@@ -79,7 +79,8 @@ func buildRelease() (string, error) {
 	if err := run(buildDir, "tar", "-xf", source+".tar"); err != nil {
 		return "", err
 	}
-	return filepath.Join(source, "steadyhand"), run(source, "go", "build", "-trimpath", "./cmd/steadyhand")
+	// Beside peers without the detector, a replica with it would be judged slow.
+	return filepath.Join(source, "steadyhand"), run(source, "go", "build", fmt.Sprintf("-race=%t", racing()), "-trimpath", "./cmd/steadyhand")
 }
 
 var errNoHistory = errors.New("the last release is built from the repository's history")
