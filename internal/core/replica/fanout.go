@@ -42,9 +42,10 @@ func (r *Replica) worthCopying(bytes int) bool {
 }
 
 // linkCanSpareCopies reports whether this follower's link should take the burden off the leader's. Copies multiply
-// what it sends, so one that has lately been full takes it only while the leader's has a queue too.
+// what it sends, so one that has lately been full and judged slow takes it only while the leader's has a queue too.
+// Being full is not enough: a burst fills sound links too, and the leader's would then carry everything.
 func (r *Replica) linkCanSpareCopies() bool {
-	if r.gossip.capacity.Link.Full > 0 {
+	if r.gossip.capacity.Link.Full > 0 && r.health.Slow(r.cfg.ID) {
 		r.gossip.narrowUntil = r.now + narrowLasts
 	}
 	return r.now >= r.gossip.narrowUntil || !r.health.Slow(r.cfg.ID) && r.peer(r.leader).report.LinkQueues

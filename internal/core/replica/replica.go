@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/direct"
+	"github.com/quarrystone/steadyhand/internal/core/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
@@ -84,7 +85,7 @@ type Replica struct {
 	gossip      gossip
 	fetcher     fetcher
 	checkpoints *checkpointer.Checkpointer
-	rations     rations
+	rations     disklimit.Rations
 	adopted     adoptedReaders
 	donor       *catchup.Donor
 	archive     *catchup.Archive

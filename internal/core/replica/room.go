@@ -22,8 +22,6 @@ const (
 	leastRationedRoom = 256 << 10
 )
 
-type rations = disklimit.Rations
-
 // logRoom is what this replica reports as such.
 func (r *Replica) logRoom() int64 {
 	if !r.checkpoints.NoRoomForBase() {
