@@ -165,6 +165,8 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
+- [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
+- [admitted-faults](admitted-faults.md): the fate of each fault that was admitted outside the known issues.
 - [fleet-check](fleet-check.md): an attempt to break pooled watches, a fleet's leases, large answers, forwarding and tokens in use.
 - [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories, past pages, catching up from a disk and starts, and a review of five changed checks.
 - [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
@@ -628,3 +630,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1020](bugs/b1020-copy-outruns-record.md): a process that ended just after a copy of state lost the use of its record.
 - [B1021, B1022](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
 - [B1023](bugs/b1023-three-former-voters.md): three former voters forget a call, and pass over flags that name five (open).
+- [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
+- [B955](bugs/b955-contradictions.md): the documents contradicted each other.
+- [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders keep changing when large writes overload every link.

@@ -18,3 +18,6 @@ One that is cut off therefore still gives it the old answer. It sends such clien
 A token that is used only at a minority which is cut off expires at the rest, as before.
 
 **Test.** `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid`, whose last step is expected to fail, and `uses.TestAnExpiryIsCertainOnlyOnceAMajorityHasBeenInTouchSince`.
+
+**An independent attempt to break it** found that Steadyhand's client, with a password, went on repeating a read whose token was in doubt, until its deadline. It now logs in again,
+and `steadyhand.TestANativeClientLogsInAgainWithoutAQuorum` fails otherwise. An older client's first such call still times out.

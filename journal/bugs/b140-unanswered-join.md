@@ -46,3 +46,6 @@ The comparison is negative, `api.LacksTicket`, because an older cluster lets eve
 **Still open.** The key stays if its server is killed or stops without a quorum, or if the answer is lost. For a key that has its turn, the argument above shows that nothing can be done.
 One that was still waiting could be evicted by the next in line, if every turn were claimed by a further write within some time. That costs a commit at each hand-over, evicts waiters whose replica is merely slow, and does nothing when the next is a `concurrency.Mutex`. It was not built.
 `TestAWaiterWhoseReplicaIsKilledLeavesNoKey` is expected to fail.
+
+**An independent attempt to break it** saw no two holders, and no holder lose its key, in 57,000 grants under faults. But the fix had changed the bytes of a Proclaim's and a Resign's transaction, on which a named call's identity depends,
+so one that was repeated across an upgrade ran twice. The bytes are as they were, and `steadyhand.TestANamedProclaimRunsOnceAcrossAnUpgrade` fails otherwise.

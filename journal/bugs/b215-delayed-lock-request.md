@@ -42,3 +42,5 @@ One was built: a failed call offered its key to the other waiters for 0.5 s befo
 
 **An independent attempt to break it** found that an abandoned JSON call joined again after its caller's Unlock, and kept the lock, in 4 runs of 4. Its replica had lost the network, and the caller's close was still in TCP's back-off.
 So a call now joins again only after an answered PING, and over HTTP/1.1 gets `Aborted`. `TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain` fails without that.
+A proxy's answer shows no more, so by reading the same could happen behind one. A connection that may be a proxy's, which is any but that of gRPC for Go, therefore gets `Aborted` too.
+So does a waiter whose JWT has expired behind a relay, which the same attempt saw fail with "invalid auth token".
