@@ -1,7 +1,7 @@
 # Attempts to break the fixes that came with cluster version 3
 
 Four independent tests each read some of the fixes, and tried them on real processes for half an hour, beside `cae2f07e`. The machine was overloaded throughout.
-They found 13 faults that the fixes had brought, and a new wait. Each fault was mended, and its bug's file says how. Those mends have had no such attempt of their own.
+They found 13 faults that the fixes had brought, and a new wait. Each fault was mended, and its bug's file says how. A fifth then read those mends for ten minutes, repeated five cases and checked 175,000 recorded requests. It found what is left of B1053.
 
 | Fixes | What was tried | Found |
 |---|---|---|
@@ -24,6 +24,7 @@ They found 13 faults that the fixes had brought, and a new wait. Each fault was 
 - A new relay before a mixed cluster twice showed an event at or below the revision at which its watch was created.
 - A voter that doubts its disk still votes for a candidate of `cae2f07e`. `init` by another user may not clear the record.
 - Replicas of `cae2f07e` report no room for their logs, so a mixed cluster in a shortage may ration deletes too hard.
+- A leader that resigns for a short disk (B241) does not check that the election can be held, and so might resign repeatedly.
 - A relay keeps a revocation list that a replica has stopped using.
 - `top` at a cut-off replica withholds calls even with authentication off.
 - An export of a salvage whose last command was left out has its history compacted when it is imported.

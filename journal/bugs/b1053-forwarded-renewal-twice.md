@@ -10,6 +10,7 @@
 
 **An independent attempt to break it did.** A renewal that is costly to check is logged as a command, which opened the switch's one session for its user. A second user's leases of 20 and 32 keys were then refused, and expired, with no fault.
 The frontend now lends such a renewal its own identity, as it did before (`steadyhand.TestEachUsersRenewalCanBecomeACommand`). So a renewal of that kind can still count twice, if it is forwarded.
+A second attempt showed that, with 87 of 100 leases up to 4 s late. It is open, and `sim.TestAForwardedRenewalOfALeaseWithManyKeysCountsOnce` is expected to fail.
 
 **Cost.** Up to 16 more bytes of log for each renewal from etcd's API. Those that are taken back are forwarded one call at a time, and not in sets.
 

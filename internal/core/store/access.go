@@ -198,7 +198,7 @@ func (p *permissionCheck) request(op api.Op, r *request.Request) bool {
 }
 
 func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
-	allowed, lookups := p.auth.Allows(p.user, access, key, end, (p.limit-p.meter.spent)/lookupCost)
+	allowed, lookups := p.auth.Allows(p.user, access, key, end, (p.limit-p.spent)/lookupCost)
 	return p.charge(lookups*p.lookupCost(len(key)+len(end))) && allowed
 }
 

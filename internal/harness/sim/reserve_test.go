@@ -106,8 +106,7 @@ func TestNoFloodTakesTheRoomOfADeleteOnDisksThatHaveShrunk(t *testing.T) {
 		floodDisks(c, seed, time.Minute)
 		c.Run(10 * time.Second)
 		deleteAllAndWriteAgain(t, c, put)
-		// The smallest disk limits nothing, so its replica may have to wait for the flood's sessions to end.
-		within(t, c, 6*time.Minute, "the return", c.Whole)
+		within(t, c, 5*time.Second, "the return", c.Whole)
 	})
 }
 
