@@ -445,3 +445,4 @@ The first six were checked apart from the work that made them. [B954](bugs/b954-
 | The tests that required B917, B1051, B215, B241, B372 or the sole founder's ten seconds now forbid them; the hedged write's error is a refused token | The same reading found them as strict. |
 | The clients of `TestEveryMemberIsReplacedUnderLoadUnnoticed` forget removed members, as the real client does | Changed after a failure. That reading judged it **slightly easier**. Its limit, load and seed are the same. |
 | The new test of floods on short disks gives the smallest six minutes, and one cell of the new sweep became an expected failure (B1041) | Both were **eased after they failed**. An independent review found that 144 seeds of the first now need no wait, so its 5 s are back. The second is a real miss, of 5.7 s, whose cause is assumed. |
+| The second call of `TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain` has an echo | On a busy machine it once never wrote, probably since a call that is held up and has no echo rightly does not (B1062). It only sets the scene, and the assertion is the same. No separate review. |

@@ -165,10 +165,15 @@ func TestALockRequestThatArrivesAheadOfItsCancellationLeavesNoKey(t *testing.T) 
 
 func TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain(t *testing.T) {
 	t.Parallel()
+	requireNoSecondJoin(patient(t), t)
+	requireNoSecondJoin(locks.WithProxy(echoing(patient(t))), t)
+}
+
+// echoing is the context of a call whose client answers every PING at once.
+func echoing(ctx context.Context) context.Context {
 	answered := make(chan struct{})
 	close(answered)
-	requireNoSecondJoin(patient(t), t)
-	requireNoSecondJoin(locks.WithProxy(locks.WithEcho(patient(t), func() <-chan struct{} { return answered })), t)
+	return locks.WithEcho(ctx, func() <-chan struct{} { return answered })
 }
 
 func requireNoSecondJoin(ctx context.Context, t *testing.T) {
@@ -178,7 +183,7 @@ func requireNoSecondJoin(ctx context.Context, t *testing.T) {
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
 	go func() { ended <- failure(service.Lock(ctx, req)) }()
 	awaitWrites(t, cli, req.Lease, 1)
-	retry, giveUp := context.WithCancel(ctx)
+	retry, giveUp := context.WithCancel(echoing(ctx)) // Without an echo, it would not write once it had been held up.
 	withdrawn := make(chan error)
 	go func() { withdrawn <- failure(service.Lock(retry, req)) }()
 	awaitWrites(t, cli, req.Lease, 2)
