@@ -239,6 +239,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	st := store.New()
 	defer st.Close()
 	st.LimitMemory(n.cfg.Budget.Limits.Memory)
+	defer n.overflowToDisk(st)()
 	defer populateAhead(st, &n.loading)()
 	n.supplyResponses(st, &others)
 	culprit := newCulpritTracker(n.cfg, os.Stderr)

@@ -63,13 +63,21 @@ func (s *spool) Write(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *spool) begin() error {
-	file, err := os.CreateTemp(s.dir, "backup-")
+func namelessFile(dir, prefix string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, prefix)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.Remove(file.Name()); err != nil {
-		return errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (s *spool) begin() error {
+	file, err := namelessFile(s.dir, "backup-")
+	if err != nil {
+		return err
 	}
 	s.file, s.grown, s.drained = file, make(chan struct{}, 1), make(chan struct{})
 	go func() {

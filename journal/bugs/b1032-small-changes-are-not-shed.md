@@ -1,13 +1,32 @@
-# B1032: a history of small changes does not fit a start with less memory
+# B1032: a history of small changes did not fit a start with less memory
 
-**Found by** trying the start with a smaller budget under a real limit. It is **still open**.
+**Found by** trying the start with a smaller budget under a real limit.
 
-**How it showed.** With a budget of 6 GiB, 6.4 million puts of 8 bytes were still in the history. In a cgroup of 512 MiB, both of two starts were killed.
+**How it showed.** With a budget of 6 GiB, 6.4 million puts of 8 bytes were still in the history. In a cgroup of 512 MiB, every start was killed.
 
-**Cause.** A start sheds old values, but keeps about 100 bytes for each change. The log trims the history by those records' revisions and costs, so a replay without them would reach another state.
+**Cause.** Only the log may shrink the state, so a replica has to hold all of it until it runs. A start sheds old values, but keeps about 100 bytes and the key for each change.
+The same killed a start whose present keys did not fit, and a follower whose leader had more memory (K41).
 
-**Fix.** None. A packed list of revisions and costs could stand in for the records. Trimming, the search by revision, exports and their format would all have to read it. That was not built.
+**Options.**
 
-Nothing is lost. Start once with the earlier memory and the smaller `--memory-budget`, and let the cluster trim, as the manual says to do beforehand.
+- A packed list of revisions and costs in place of the records. Trimming could read it. But a deleted key has to keep its marker for any peer or increment whose cursor lies before it, so a history of locks would hardly shrink. It does nothing for present keys. Not built.
+- **Chosen:** what does not fit goes to the disk (`arena/overflow.go`, `node/overflow_linux.go`). Once the store has more than its own budget could ever give it, and all that the machine can spare, each further page is mapped to a nameless file.
+  The kernel can reclaim those. A page keeps its address, so nothing else in the store knows, and no format or rule changes. When all fits again the pages are copied back, and the file is closed.
+- With the kernel's usual reading ahead, the second start below was not done after 100 s. It is turned off.
 
-**Test.** `store.TestAHistoryOfSmallChangesIsShedToo` is expected to fail.
+Each of these ran once, in cgroups of 512 MiB, on a busy machine with one shared disk. Each replica's `HashKV` was as before.
+
+| What was written with 6 GiB | Resident then | Served after |
+|---|---|---|
+| 6.4 million overwrites | 980 MiB | 11 s |
+| 3 million keys, nearly all deleted again | 1,130 MiB | 31 s |
+| 500,000 present keys of 1 KB | 840 MiB | 4 s, and took their deletion |
+| 4.5 million overwrites, on three replicas that all shrank | 780 MiB | 10 s |
+
+A follower in 512 MiB also followed a leader with 6 GiB through 450,000 keys of 1 KB. It was judged slow meanwhile.
+
+**Cost.** Nothing for a state that fits. One that does not is as slow as its disk, and in these runs stayed partly there for 45 s or more after the trim. The file takes up to half of the disk's free room.
+Like swap, it has no checksums. Where the disk has no room, or is itself memory, the replica can still be killed: the state then fits nowhere. Off Linux this is left to the system's swap.
+
+**Tests.** `steadyhand.TestAStartOutlivesAHistoryThatIsLargerThanItsMemory` is killed without the fix. It replaces `store.TestAHistoryOfSmallChangesIsShedToo`, which asked for the first option's mechanism.
+`node.TestAHistoryBeyondTheMemoryWaitsOnTheDiskUntilItIsTrimmed` needs no control group, and compares every byte.

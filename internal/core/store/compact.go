@@ -179,7 +179,7 @@ func (s *Store) tidy(budget int, enough int64) (more bool) {
 	}
 	s.turnover.Forget(s.tidiedSeq)
 	more = s.forgetMarkers(budget) || more
-	return s.defragment(budget) || more
+	return s.defragment(budget) || s.arena.Recall() || more
 }
 
 // settleUpTo settles at most so many records, as far as a revision, and reports whether there are more.

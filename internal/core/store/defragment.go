@@ -39,6 +39,11 @@ func (s *Store) LimitMemory(l MemoryLimits) {
 	s.arena.LimitRegions(int(l.SlackBytes / 4))
 }
 
+// OverflowTo keeps what the store has beyond so many bytes elsewhere. Tidy brings it back when all fits.
+func (s *Store) OverflowTo(to arena.Overflow, beyondBytes int64) {
+	s.arena.OverflowTo(to, int(beyondBytes))
+}
+
 // ResidentBytes is the most memory that the store can have resident outside the Go heap.
 func (s *Store) ResidentBytes() int64 {
 	return int64(s.arena.Resident() + s.arena.Ahead())

@@ -1,14 +1,11 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
-
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
@@ -108,18 +105,4 @@ func TestACopyOfAShedStoreKnowsWhatItLacks(t *testing.T) {
 	if !misreads(shed.hollowUntil - 1) {
 		t.Error("an entry read a hollow value unnoticed")
 	}
-}
-
-func TestAHistoryOfSmallChangesIsShedToo(t *testing.T) {
-	const memoryBytes = 1 << 20
-	s := newStore(t)
-	for range 50_000 {
-		must[proto.Message](t, s, putOf(keyName(0), 8))
-		s.Shedder().Shed(memoryBytes/4, memoryBytes)
-	}
-	var excess error
-	if used := s.arena.Used(); used > 2*memoryBytes {
-		excess = fmt.Errorf("the history takes %d bytes", used)
-	}
-	knownbug.Expect(t, "B1032", "the history takes", excess)
 }

@@ -187,12 +187,17 @@ func (p Plan) pastBytes() int64 {
 }
 
 // RuntimeLimit is the memory limit for the Go runtime, given what the store has resident outside its heap.
-// The store can pass its share by a tenth, since Footprint underestimates the rounding of large values.
-// Beyond that, as under a leader with a larger budget, the limit falls no further: collecting all the
+// Beyond MostStoreBytes, as under a leader with a larger budget, the limit falls no further: collecting all the
 // time would only stop the replica.
 func (p Plan) RuntimeLimit(storeBytes int64) int64 {
+	return p.Total - programBytes - min(storeBytes, p.MostStoreBytes())
+}
+
+// MostStoreBytes is the most that the store has resident under this budget's own limits.
+// It can pass its share by a tenth, since Footprint underestimates the rounding of large values.
+func (p Plan) MostStoreBytes() int64 {
 	m := p.Limits.Memory
-	return p.Total - programBytes - min(storeBytes, m.ArenaBytes+m.SlackBytes+min(p.Limits.StateBytes/10, p.Total/16))
+	return m.ArenaBytes + m.SlackBytes + min(p.Limits.StateBytes/10, p.Total/16)
 }
 
 // HeapBytes is what the heap may have however much the store grows.

@@ -65,12 +65,15 @@ type Arena struct {
 
 	ahead   func(region []byte) // see MapAhead
 	reserve []byte              // the region last given to ahead
+
+	overflow overflow
 }
 
 // A span is what it takes to find a page's slots.
 type span struct {
-	memory    []byte
-	slotBytes uint32
+	memory     []byte
+	slotBytes  uint32
+	overflowed bool
 }
 
 type page struct {
@@ -153,6 +156,7 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 	}
 	if a.open[class] == 0 {
 		number := a.emptyPage(a.pageFor(slotBytes))
+		a.place(number)
 		a.spans.At(number).slotBytes = slotBytes
 		*a.pages.At(number) = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages.At(number).resident}
 		a.openPage(number)
@@ -165,7 +169,9 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 		p.freed = binary.LittleEndian.Uint32(a.spans.At(number).memory[offset:])
 	} else {
 		p.fresh += slotBytes
-		a.setResident(p, max(p.resident, p.fresh))
+		if p.fresh > p.resident {
+			a.setResident(number, p.fresh)
+		}
 	}
 	a.used += int(slotBytes)
 	p.used++
@@ -258,7 +264,7 @@ func (a *Arena) emptyPage(pageBytes int) uint32 {
 	a.spans.Append(span{memory: pool.spare[:pageBytes:pageBytes]})
 	pool.spare = pool.spare[pageBytes:]
 	if pageBytes == smallPageBytes { // its region may have been populated ahead, or have huge pages
-		a.setResident(a.pages.At(number), smallPageBytes)
+		a.setResident(number, smallPageBytes)
 	}
 	return number
 }
@@ -313,8 +319,13 @@ func (a *Arena) Close() {
 	*a = Arena{ahead: a.ahead, regionLimit: a.regionLimit}
 }
 
-func (a *Arena) setResident(p *page, bytes uint32) {
-	a.resident += int(bytes) - int(p.resident)
+func (a *Arena) setResident(number, bytes uint32) {
+	p := a.pages.At(number)
+	growth := int(bytes) - int(p.resident)
+	a.resident += growth
+	if a.spans.At(number).overflowed {
+		a.overflow.bytes += growth
+	}
 	p.resident = bytes
 }
 
@@ -382,7 +393,7 @@ func (a *Arena) ReleaseTail(number uint32) bool {
 		}
 	}
 	_ = unix.Madvise(memory[keep:], unix.MADV_DONTNEED) // if it fails, the memory merely stays
-	a.setResident(p, keep)
+	a.setResident(number, keep)
 	return true
 }
 

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+const smallMemoryBytes = 4 << 20
+
+// twinStores take the same entries. One has little memory.
+type twinStores struct {
+	small, large *store.Store
+	overflow     *overflowFile
+}
+
+func newTwinStores(t *testing.T, dir string) twinStores {
+	t.Helper()
+	w := twinStores{small: store.New(), large: store.New(), overflow: &overflowFile{dir: dir, log: slog.New(slog.DiscardHandler)}}
+	t.Cleanup(w.small.Close)
+	t.Cleanup(w.large.Close)
+	w.small.LimitMemory(store.MemoryLimits{ArenaBytes: smallMemoryBytes / 2, SlackBytes: smallMemoryBytes / 4})
+	w.small.OverflowTo(w.overflow, smallMemoryBytes)
+	return w
+}
+
+func (w twinStores) apply(e *wire.Entry) {
+	for _, s := range []*store.Store{w.small, w.large} {
+		index, _ := s.Applied()
+		s.Apply(index+1, 1, e, nil)
+		for more := true; more; {
+			more = s.Tidy(1000)
+		}
+	}
+}
+
+func (w twinStores) put(t *testing.T, count, valueBytes int) {
+	t.Helper()
+	for i := range count {
+		body, err := proto.Marshal(&pb.PutRequest{Key: fmt.Append(nil, i%(count/50)), Value: bytes.Repeat([]byte{byte(i)}, valueBytes)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.apply(&wire.Entry{Batches: []*wire.Batch{{Boot: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
+	}
+}
+
+func (w twinStores) requireSame(t *testing.T) {
+	t.Helper()
+	for want := (store.Chunk{}); !want.Final; {
+		got, err := w.small.Export(want.Next, nil)
+		if err == nil {
+			want, err = w.large.Export(want.Next, nil)
+		}
+		if err != nil || !bytes.Equal(got.Data, want.Data) {
+			t.Fatalf("the exports differ: %v", err)
+		}
+	}
+}
+
+// B1032.
+func TestAHistoryBeyondTheMemoryWaitsOnTheDiskUntilItIsTrimmed(t *testing.T) {
+	dir := t.TempDir()
+	w := newTwinStores(t, dir)
+	for _, load := range []struct{ puts, valueBytes int }{{150_000, 8}, {500, 40_000}, {20_000, 1000}} {
+		w.put(t, load.puts, load.valueBytes)
+		if all := w.small.ResidentBytes(); all < 3*smallMemoryBytes || all-w.overflow.length > smallMemoryBytes*5/4+200*int64(load.valueBytes) {
+			t.Errorf("of %d bytes, %d are on the disk", all, w.overflow.length)
+		}
+		if names, err := os.ReadDir(dir); err != nil || len(names) != 0 {
+			t.Errorf("a crash would leave %v (%v)", names, err)
+		}
+		w.requireSame(t)
+		w.apply(&wire.Entry{Tick: &wire.Tick{TrimTo: w.small.Revision()}})
+		if w.overflow.file != nil {
+			t.Errorf("after the trim, %d bytes are on the disk", w.overflow.length)
+		}
+		w.requireSame(t)
+	}
+}
+
+func TestAStoreThatCannotOverflowStaysInMemory(t *testing.T) {
+	w := newTwinStores(t, filepath.Join(t.TempDir(), "missing"))
+	w.put(t, 20_000, 1000)
+	if !w.overflow.failing || w.overflow.length != 0 {
+		t.Errorf("the file has %d bytes, and failing is %v", w.overflow.length, w.overflow.failing)
+	}
+	w.requireSame(t)
+}
