@@ -423,7 +423,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B238](bugs/b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
 - [B239](bugs/b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
 - [B240](bugs/b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
-- [B241](bugs/b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes (partly open).
+- [B241](bugs/b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes.
 - [B242](bugs/b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
 - [B243](bugs/b243-empty-token.md): a call with an empty token ran with its certificate's rights.
 - [B244](bugs/b244-offer-two-holders.md): a fix let two clients hold one lock, and was undone.

@@ -40,4 +40,26 @@ Both earlier looks asked how the short replica could follow. It need not: it onl
 
 **Test.** `sim.TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete` was expected to fail. It now passes, and also restarts the leader, with and without a record.
 
-**Still open.** If the other replica's disk hangs, or the short one's is too full to store a vote, two disks of three are out. A new shortage also still has to last 15 s before anything is done about it (`sim.TestARestartBesideANewlyShortDiskStopsNoDeleteForLong`).
+## A new shortage
+
+A shortage had to last 15 s before it was reported, so that a disk that was full for a moment failed no put. But the short replica stops its log at once.
+So deletes and renewals waited for 15 s too, beside a restart, and also with no other fault when a quorum's disks fell short together.
+
+**Fix** (`Checkpointer.Short`, `Limiter.allowed`). The 15 s guarded two things, of which only one cannot be undone. A replica now reports its log's room after 2 s.
+If commits are waiting for it, the leader refuses puts, by the rule that it had for a hung disk. History and checkpoints are still given up only after 15 s, and no put is refused sooner while the log goes on.
+No message changes. A replica of `cae2f07e` reports no room, so it is still noticed after 15 s, and limits no ration.
+
+A first version kept the leader's second of patience where no voter was out. Failed checkpoints then changed the leader each second, and puts were never refused in 3 timings of 16.
+
+| Real processes, 25 MiB left, 15 MB of writes a second; one run each | Longest time without a delete, before | Now |
+|---|---|---|
+| On one follower, and the other reboots 5 s later | 13.4 s | 3.1 s |
+| On all three | 15.6 s | 2.1 s |
+
+**Cost.** A shortage of 2 to 15 s that stops a quorum's logs now fails puts, which used to wait.
+
+**Tests.** `sim.TestARestartBesideANewlyShortDiskStopsNoDeleteForLong`, `sim.TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile` and `sim.TestOneElectionAdmitsARestartBesideANewlyShortDiskThatNeedsACopy` fail without the fix.
+The last also answers a reviewer's doubt: the leader resigns once, and not again and again.
+
+**What no rule can mend.** If the short disk can store nothing, and a second is hung or gone, a write could be on only one disk of three. To confirm it would break the first promise.
+A disk that cannot store a vote is as a member that is down: another that restarts resumes by its record (2.5 s in one run), and one that has rebooted waits, since its disk may have gone back.

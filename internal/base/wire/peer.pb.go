@@ -1294,7 +1294,7 @@ type Report struct {
 	DiskHolds     int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
 	MemoryHolds   int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
 	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
-	LogRoom       int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // with no_room_for_base: what its log could still take
+	LogRoom       int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // if no base has fitted for more than a moment: what its log could still take
 	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
 	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog

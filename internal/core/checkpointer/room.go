@@ -9,7 +9,9 @@ import (
 // beside the last one, so a state that has outgrown half of a disk could never be shrunk again.
 
 const (
-	// ShortageLasts is how long a loss of room must last to be acted on. Until then calls wait, as for a disk that hangs.
+	// shortageNoticed is how long calls may wait for a loss of room to pass, as for a disk that hangs.
+	shortageNoticed = 2 * time.Second
+	// ShortageLasts is how long it must last before anything is given up for it, or a put is refused that could be logged.
 	ShortageLasts    = 15 * time.Second
 	shortageMeasures = int(ShortageLasts / measureEvery)
 	measureEvery     = 100 * time.Millisecond
@@ -168,6 +170,9 @@ func (c *Checkpointer) logCrowdsCheckpoint() bool {
 	long := c.logBytes > c.minLogBytes() || c.atReserve()
 	return long && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
 }
+
+// Short reports whether no base has fitted for more than a moment.
+func (c *Checkpointer) Short() bool { return c.disk.tight > int(shortageNoticed/measureEvery) }
 
 // NoRoomForBase reports whether the state has outgrown the disk all the same, as when another program has taken its space.
 func (c *Checkpointer) NoRoomForBase() bool { return c.disk.tight > shortageMeasures }

@@ -28,7 +28,7 @@ const (
 type Voter struct {
 	Holds         int64 // the largest base, or zero if the state is far from it
 	NoRoomForBase bool
-	LogRoom       int64 // with NoRoomForBase
+	LogRoom       int64 // from soon after no base fits, which is before NoRoomForBase; an older program does not say
 	SyncDelay     time.Duration
 	Unfit         bool
 	Present       bool
@@ -64,14 +64,7 @@ func (l *Limiter) Limit() Limit { return l.limit }
 // Decide is patient when a small disk matters only because another voter is out.
 // Puts are refused soon, since renewals may be waiting for that disk. History cannot be had back, so it goes last.
 func (l *Limiter) Decide(v View, now time.Duration) {
-	working := v.survey(false)
-	limit := v.allowedBy(working)
-	if working.holds > 0 && working.anyShort && l.commitsAwaitShortDisk(v) {
-		// The history stays, since a disk that seems hung may only be very slow.
-		limit.NoGrowth = true
-		limit.NoPuts = true
-	}
-	withEveryone := v.allowedBy(v.survey(true))
+	limit, withEveryone := l.allowed(v, false), l.allowed(v, true)
 	l.limit = limit
 	if limit == withEveryone || limit == (Limit{HistoryBytes: v.MostHistory}) {
 		l.tighterSince = 0
@@ -86,16 +79,28 @@ func (l *Limiter) Decide(v View, now time.Duration) {
 	}
 }
 
+// allowed takes everyone as survey does.
+func (l *Limiter) allowed(v View, everyone bool) Limit {
+	s := v.survey(everyone)
+	limit := v.allowedBy(s)
+	if s.holds > 0 && l.commitsAwaitShortDisk(v, everyone) {
+		// The history stays, since a disk that seems hung may only be very slow, and a new shortage may pass.
+		limit.NoGrowth = true
+		limit.NoPuts = true
+	}
+	return limit
+}
+
 // commitsAwaitShortDisk reports whether, with the hung disks left out, a quorum needs a voter that takes no
 // entries for want of room. Such a voter takes them once puts are refused, and would stop again if they were not.
-func (l *Limiter) commitsAwaitShortDisk(v View) bool {
+func (l *Limiter) commitsAwaitShortDisk(v View, everyone bool) bool {
 	logging, holdingBack := 0, 0
 	for _, voter := range v.Voters {
 		switch {
-		case !voter.Present || !voter.Acknowledges:
-		case voter.NoRoomForBase && (voter.Unfit || l.limit.NoPuts):
+		case !everyone && (!voter.Present || !voter.Acknowledges):
+		case (voter.NoRoomForBase || voter.LogRoom > 0) && (voter.Unfit || l.limit.NoPuts):
 			holdingBack++ // whatever its delay, which may be that of a sync long ago
-		case voter.SyncDelay < hangLasts:
+		case everyone || voter.SyncDelay < hangLasts:
 			logging++
 		}
 	}

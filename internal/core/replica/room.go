@@ -24,7 +24,7 @@ const (
 
 // logRoom is what this replica reports as such.
 func (r *Replica) logRoom() int64 {
-	if !r.checkpoints.NoRoomForBase() {
+	if !r.checkpoints.Short() {
 		return 0
 	}
 	return max(r.checkpoints.LogRoom(), 1)
@@ -149,7 +149,7 @@ func (r *Replica) copyBlocksQuorum() bool {
 			acknowledging++
 		}
 	}
-	count(r.recovery.level, r.fetcher.importing() && r.checkpoints.NoRoomForBase())
+	count(r.recovery.level, r.fetcher.importing() && r.checkpoints.Short())
 	for _, p := range r.peers {
 		if p.Learner {
 			continue
@@ -157,7 +157,7 @@ func (r *Replica) copyBlocksQuorum() bool {
 		if !p.attends(r.now) || !p.report.Whole || time.Duration(p.report.DiskDelay) > leaderTimeout {
 			return false
 		}
-		count(p.report.Standing, p.report.Importing && p.report.NoRoomForBase)
+		count(p.report.Standing, p.report.Importing && (p.report.NoRoomForBase || p.report.LogRoom > 0))
 	}
 	return stuck > 0 && acknowledging < r.quorum && acknowledging+restarted >= r.quorum
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
@@ -140,11 +142,54 @@ func TestARestartBesideANewlyShortDiskStopsNoDeleteForLong(t *testing.T) {
 	roomy.PowerOff()
 	roomy.Start()
 	deletion := command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})
-	late := answerWithin(c, 5*time.Second, deletion)
-	if err := answerWithin(c, 15*time.Second, deletion); err != nil {
+	if err := answerWithin(c, 5*time.Second, deletion); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "B241", "no answer", late)
+}
+
+func TestOneElectionAdmitsARestartBesideANewlyShortDiskThatNeedsACopy(t *testing.T) {
+	t.Parallel()
+	c, short, roomy := besideANewlyShortDisk(t)
+	putUntilBehind(t, c, short, 100)
+	roomy.PowerOff()
+	roomy.Start()
+	if err := answerWithin(c, 5*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})); err != nil {
+		t.Fatal(err)
+	}
+	term := c.Leader().Status().Term
+	requirePuts(t, c, 20, nil)
+	if now := c.Leader().Status().Term; now != term {
+		t.Errorf("the term went on from %d to %d", term, now)
+	}
+}
+
+func TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, _, _ := besideANewlyShortDisk(t)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(m.Disk.Used() + 1<<20)
+	}
+	history := c.Leader().store.HistoryLimit()
+	var err error
+	for key := 0; err == nil && key < 200; key++ {
+		err = answerWithin(c, 5*time.Second, putOf(key, 10<<10))
+	}
+	if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		t.Fatalf("the last put gave %v%s", err, c.describe())
+	}
+	for range 10 {
+		c.Run(500 * ms)
+		if err := answerWithin(c, 500*ms, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if limit := c.Leader().store.HistoryLimit(); limit < history {
+		t.Errorf("the history's limit fell from %d to %d", history, limit)
+	}
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(0)
+	}
+	requirePuts(t, c, 2, nil)
 }
 
 func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
