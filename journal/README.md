@@ -632,4 +632,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1023](bugs/b1023-three-former-voters.md): three former voters forget a call, and pass over flags that name five (open).
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
-- [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders keep changing when large writes overload every link.
+- [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders kept changing when the load overloaded every link.

@@ -48,8 +48,8 @@ const (
 	// Until then the budget keeps none for longer than sickTenure after its verdict.
 	mostSick   = 2
 	sickTenure = time.Second
-	// A leader that goes for wellFor without a verdict ends the row.
-	wellFor = 5 * time.Second
+	// A leader that goes for WellFor without a verdict ends the row.
+	WellFor = 5 * time.Second
 	// Some loads draw a mild verdict on every leader, which must not hide those that are sick. So one whose replies
 	// take grossSilence is not in a row with those whose replies are under that, and this many times as quick.
 	likeFactor = 4
@@ -175,17 +175,21 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	return reason
 }
 
+// FarWorse reports whether one leader's replies are too late to have the same cause as another's.
+func FarWorse(reply, than time.Duration) bool {
+	return reply >= grossSilence && reply > likeFactor*than
+}
+
 // followRow ends the row of slow leaders if this one is not slow in the same way.
 func (p *Policy) followRow(e Evidence, now time.Duration) {
-	farWorse := func(a, b time.Duration) bool { return a >= grossSilence && a > likeFactor*b }
-	if e.SlowFor > 0 && !farWorse(p.rowReply, e.Reply) {
+	if e.SlowFor > 0 && !FarWorse(p.rowReply, e.Reply) {
 		p.verdictAt = now
 	}
-	if now >= max(p.verdictAt, p.changedAt)+wellFor {
+	if now >= max(p.verdictAt, p.changedAt)+WellFor {
 		p.slowInARow, p.rowReply, p.worstReply = 0, 0, 0
 	}
 	relieved := e.LongWrite && e.SlowFor > 0 && now-e.SlowFor >= p.changedAt+reviewAfter
-	if relieved || e.Slow && p.rowReply < grossSilence && farWorse(e.Reply, p.rowReply) {
+	if relieved || e.Slow && p.rowReply < grossSilence && FarWorse(e.Reply, p.rowReply) {
 		p.slowInARow = 0
 	}
 	p.worstReply = max(p.worstReply, e.Reply)

@@ -656,6 +656,9 @@ func (d *Detector) SyncsPromptly(id uint64, now time.Duration) bool {
 	return d.member(id).testimony.DiskDelay <= diskRule.margin+2*d.UsualDisk(now)
 }
 
+// Charged reports whether a majority accuses id right now, even if there is no room for one more verdict.
+func (d *Detector) Charged(id uint64) bool { return d.member(id).sentence.accused }
+
 // Accused reports whether id is slow right now, rather than on probation.
 func (d *Detector) Accused(id uint64) bool {
 	s := &d.member(id).sentence

@@ -30,12 +30,29 @@ const (
 // That is so if it is full, sending about as much as any link here ever has, and another was full at that rate.
 func (d *Detector) AtSharedLimit(id uint64) bool {
 	m := d.member(id)
-	// Late replies are put down to the processor wherever machines pause.
-	if r := m.sentence.Resource; r != Network && r != CPU || d.Gross(id, d.updated) || d.Starved(id) {
+	if r := m.sentence.Resource; r == Narrowed || r == Behind || !d.FullLinkMayExplain(id) || d.Gross(id, d.updated) {
 		return false
 	}
 	limit, equal := d.sharedLimit(m)
-	return limit > 0 && m.testimony.Link.Recent >= equal && d.updated < m.fullUntil
+	return limit > 0 && m.testimony.Link.Recent >= equal
+}
+
+// FullLinkMayExplain reports whether id's link has lately been full, and it has a verdict that this can draw.
+// Late replies are put down to the processor wherever machines pause.
+func (d *Detector) FullLinkMayExplain(id uint64) bool {
+	r := d.member(id).sentence.Resource
+	return (r == Network || r == Narrowed || r == Behind || r == CPU) && d.LatelyFull(id) && !d.Starved(id)
+}
+
+// LatelyFull reports whether id's link has been full in the last second.
+func (d *Detector) LatelyFull(id uint64) bool { return d.updated < d.member(id).fullUntil }
+
+// Outrun reports whether id's link has lately been full, while another has carried far more without that.
+func (d *Detector) Outrun(id uint64) bool {
+	toBeat := d.RoughRateToBeat(id)
+	return d.LatelyFull(id) && slices.ContainsFunc(d.members, func(m *member) bool {
+		return m.fresh(d.updated) && !d.LatelyFull(m.id) && m.testimony.Link.Recent >= toBeat
+	})
 }
 
 // Untried reports whether id's link has never been full, so that nobody knows what it can carry.
@@ -67,7 +84,7 @@ func (d *Detector) RoughRateToBeat(id uint64) int64 {
 // MayAllBeNarrow reports whether id's link has just been full at a slow rate, and no link here has ever done clearly better.
 func (d *Detector) MayAllBeNarrow(id uint64) bool {
 	toBeat := d.RoughRateToBeat(id)
-	return d.updated < d.member(id).fullUntil && toBeat < roughFactor*slowLink &&
+	return d.LatelyFull(id) && toBeat < roughFactor*slowLink &&
 		!slices.ContainsFunc(d.members, func(m *member) bool { return m.testimony.Link.Best >= toBeat })
 }
 

@@ -14,6 +14,7 @@ func (r *Replacer) judgeLeader() failover.Reason {
 	if v.Leader == raft.None {
 		return failover.None
 	}
+	r.followOverload()
 	evidence := r.evidence()
 	r.reason = r.policy.Decide(evidence, v.Now)
 	r.silence = evidence.Silence
@@ -48,7 +49,7 @@ func (r *Replacer) evidence() failover.Evidence {
 	if !e.NoLongWrite {
 		e.LongWritePause = h.Noise(now)
 	}
-	if h.AtSharedLimit(leader) {
+	if h.AtSharedLimit(leader) || r.excusedByOverload() {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		e.Slow = false
 	}

@@ -98,8 +98,9 @@ type Replacer struct {
 	silence  time.Duration
 	deposed  uint64 // the leader whose replacement was last counted
 
-	fence fence // the latest
-	row   hemmedInRow
+	fence    fence // the latest
+	row      hemmedInRow
+	overload overloadRow
 }
 
 type fence struct {

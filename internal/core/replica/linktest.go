@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replacement"
 )
 
 const (
@@ -22,9 +23,9 @@ const (
 // When a leader is kept because its link is as full as a former one's was, one follower sends the others
 // padding at a higher rate. Its meter and its reports do the rest: if the link carries that, the limit
 // is no longer a shared one, and the leader is replaced. A long write has links tested in the same way,
-// until one proves wider or a quorum's are known to be narrow.
+// until one proves wider or a quorum's are known to be narrow. While all are overloaded, the tests are repeated.
 type linkTest struct {
-	term    uint64 // a replica makes at most one in each
+	term    uint64
 	began   time.Duration
 	toBeat  int64 // in bytes a second
 	sent    int   // paddings
@@ -33,7 +34,7 @@ type linkTest struct {
 
 func (r *Replica) stepLinkTest() {
 	t := &r.gossip.linkTest
-	if toBeat := r.rateInDoubt(); toBeat > 0 && t.term != r.term && r.isNextToTestLink() {
+	if toBeat := r.rateToTest(); toBeat > 0 {
 		*t = linkTest{term: r.term, began: r.now, toBeat: toBeat}
 		t.padding = &wire.Padding{Data: make([]byte, paddingBytes)}
 		r.log.Info("testing whether this link is wider than the leader's", "leader", r.name(r.leader))
@@ -59,10 +60,15 @@ func (r *Replica) stepLinkTest() {
 	r.due(r.now + assessEvery)
 }
 
-// rateInDoubt returns the rate that a follower's link must beat, if the leader's place depends on whether one can.
-func (r *Replica) rateInDoubt() int64 {
+// rateToTest returns the rate that this follower's link must beat, if the leader's place depends on whether it can.
+// One follower tests at a time, so that a quorum's links stay free.
+func (r *Replica) rateToTest() int64 {
+	last := &r.gossip.linkTest
 	switch {
 	case r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader):
+	case r.replacement.TurnToTestLink() && r.now >= last.began+replacement.LinkTestTurn:
+		return r.health.RoughRateToBeat(r.leader)
+	case last.term == r.term || !r.replacement.FirstUntried():
 	case r.health.AtSharedLimit(r.leader):
 		return r.health.RateToBeat(r.leader)
 	case r.longWriteMayExplain() && r.health.MayAllBeNarrow(r.leader) && !r.health.AllNarrow(r.leader):
@@ -70,6 +76,3 @@ func (r *Replica) rateInDoubt() int64 {
 	}
 	return 0
 }
-
-// isNextToTestLink picks one follower at a time, so that a quorum's links stay free.
-func (r *Replica) isNextToTestLink() bool { return r.replacement.FirstUntried() }
