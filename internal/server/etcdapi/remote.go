@@ -191,7 +191,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	case err != nil:
 		s.Finish(err)
 	case op == api.Op_OP_AUTHENTICATE && s.EtcdClient() && g.usersMayBeOld() && s.EveryOther(): // see alternating
-		c.bounce()
+		s.Finish(errTryElsewhere)
 	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
 		c.enter()
 	default:
@@ -200,7 +200,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	}
 }
 
-func (c *remoteCommand) bounce() { c.stream.Finish(errTryElsewhere) }
+func (c *remoteCommand) bounce() { c.stream.Bounce(errTryElsewhere) }
 
 // abort ends a command whose handler has panicked.
 func (c *remoteCommand) abort(err error) {

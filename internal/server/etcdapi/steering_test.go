@@ -84,24 +84,57 @@ func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 	}
 }
 
-func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
-	t.Parallel()
-	const crowd = 220
+// startCrowded returns a healthy server that tries its clients.
+func startCrowded(t *testing.T) *fixture {
 	f := start(t)
+	f.server.crowd = 1
 	f.answerAll(t, service.Answer{})
 	f.keepAdopting(t, Welcoming)
-	for range crowd {
-		f.dial(t).Connect()
+	return f
+}
+
+// putOnceSettled has each client make enough puts to be tried, and returns the errors of those that failed.
+func putOnceSettled(t *testing.T, clients []*clientv3.Client) (failures []error) {
+	const settled, puts = 4500 * time.Millisecond, 4
+	for _, cli := range clients {
+		cli.ActiveConnection().Connect()
 	}
-	cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, f)
-	var err error
-	for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		_, err = cli.Put(t.Context(), "k", "v")
+	time.Sleep(settled)
+	for _, cli := range clients {
+		for n := range puts {
+			if _, err := cli.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
+				failures = append(failures, err)
+			}
+		}
 	}
-	if err != nil && status.Code(err) != codes.Unavailable {
-		t.Fatal(err)
+	return failures
+}
+
+// Of so many clients, few may meet the rare bounce that gRPC leaves to them.
+const loneClients, fewOfThem = 40, 10
+
+func TestATrialAsARuleCostsALoneClientNoAttempt(t *testing.T) {
+	t.Parallel()
+	f := startCrowded(t)
+	var clients []*clientv3.Client
+	for range loneClients {
+		clients = append(clients, configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, f))
 	}
-	knownbug.Expect(t, "B126", "no connection available", err)
+	if failures := putOnceSettled(t, clients); len(failures) > fewOfThem {
+		t.Errorf("%d puts failed: %v", len(failures), failures[0])
+	}
+}
+
+func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
+	t.Parallel()
+	first, second := startCrowded(t), startCrowded(t)
+	var clients []*clientv3.Client
+	for range fewOfThem {
+		cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, first)
+		cli.SetEndpoints(first.address, second.address)
+		clients = append(clients, cli)
+	}
+	knownbug.Expect(t, "B126", "no connection available", errors.Join(putOnceSettled(t, clients)...))
 }
 
 func configuredClient(t *testing.T, cfg clientv3.Config, f *fixture) *clientv3.Client {
@@ -193,8 +226,8 @@ func TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes(t *testing.T) {
 }
 
 // stranded puts a key, and reports if its client is left in the lobby meanwhile.
-func (f *fixture) stranded(t *testing.T, cli *clientv3.Client) error {
-	done := async(func() (any, error) { return cli.Put(t.Context(), "k", "v") })
+func (f *fixture) stranded(t *testing.T, cli *clientv3.Client, value string) error {
+	done := async(func() (any, error) { return cli.Put(t.Context(), "k", value) })
 	for f.inLobby() == 0 {
 		select {
 		case err := <-done:
@@ -205,12 +238,30 @@ func (f *fixture) stranded(t *testing.T, cli *clientv3.Client) error {
 	return errors.New("the client's only connection waits in the lobby")
 }
 
-func TestAClientThatIsSlowToRepeatACallIsNotSentAway(t *testing.T) {
-	t.Parallel()
+// strandsALazyClient reports whether a slow server sends away a client that has no other, and is slow to repeat a put of this value.
+func strandsALazyClient(t *testing.T, value string) error {
 	f := start(t)
 	f.answerAll(t, service.Answer{})
-	f.keepAdopting(t, Slow)
-	knownbug.Expect(t, "B124", "waits in the lobby", f.stranded(t, configuredClient(t, clientv3.Config{BackoffWaitBetween: 30 * time.Second}, f)))
+	defer f.keepAdopting(t, Slow)()
+	return f.stranded(t, configuredClient(t, clientv3.Config{BackoffWaitBetween: 30 * time.Second}, f), value)
+}
+
+func TestAClientThatIsSlowToRepeatACallIsAsARuleNotSentAway(t *testing.T) {
+	t.Parallel()
+	stranded := 0
+	for range loneClients {
+		if strandsALazyClient(t, "v") != nil {
+			stranded++
+		}
+	}
+	if stranded > fewOfThem {
+		t.Errorf("%d of %d were", stranded, loneClients)
+	}
+}
+
+func TestAClientThatIsSlowToRepeatALargeCallIsNotSentAway(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "B124", "waits in the lobby", strandsALazyClient(t, string(make([]byte, 300_000))))
 }
 
 func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
@@ -218,7 +269,7 @@ func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
 	f.answerAll(t, service.Answer{})
 	f.server.Adopt(Slow)
 	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
-	knownbug.Expect(t, "B66", "waits in the lobby", f.stranded(t, stockClient(t, f)))
+	knownbug.Expect(t, "B66", "waits in the lobby", f.stranded(t, stockClient(t, f), "v"))
 }
 
 func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) {

@@ -16,7 +16,8 @@ const (
 	// held, for stuckHold at most.
 	stuckAfter = 50 * time.Millisecond
 	stuckHold  = time.Second
-	// A Deflecting server bounces the same call this often. It takes one that still comes back.
+	// A Deflecting server bounces the same call this often. It takes one that still comes back. But until a client is known
+	// to have other endpoints, its unary calls are bounced only once, which as a rule costs them no attempt: see h2.Stream.Bounce.
 	deflections = 2
 	// A CutOff server holds a call that has come back, for firstHold and then twice as long each
 	// time. So etcd's client, which makes 100 attempts, waits out an outage.
@@ -196,7 +197,7 @@ func (u *usher) triesBeforehand(t *ticket) bool {
 		return false
 	}
 	b := u.bouncesOf(t, t.since)
-	if b.count >= deflections {
+	if b.count > 0 {
 		t.stream.CameBack(b.hash)
 		return false
 	}
@@ -214,7 +215,7 @@ func (t *ticket) mayBounce(b *bounces) bool {
 		return b.count < deflections
 	case !t.unary:
 		return b.count < deflections && !t.stream.Stranded()
-	case b.count < deflections:
+	case b.count == 0 || b.count < deflections && t.stream.Mobile():
 		return t.stream.MayBounce(b.hash)
 	}
 	t.stream.CameBack(b.hash)

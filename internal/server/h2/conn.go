@@ -65,7 +65,6 @@ type conn struct {
 	passedOn       bool      // the latest call that Method.PassOn applied to
 	odd            bool      // see Stream.EveryOther
 	freeBytesUsed  int       // see freeCallBytes
-	sentLargeAt    time.Time // when a request beyond repeatedBytes last began
 	waiters        int       // open calls whose method Waits
 
 	control      []byte      // frames that go ahead of the streams'

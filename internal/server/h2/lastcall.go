@@ -6,12 +6,8 @@ import (
 )
 
 // Where packets are lost, a call may wait in its client's kernel for many seconds, since each retransmission waits twice as long as
-// the last. Only this side's wait can be capped. So a client that was sent away, and has not hung up, gets a second GOAWAY, which
-// names the last call that was read. gRPC takes the later ones to another endpoint.
-//
-// Invariants:
-//   - No call that has started is disturbed.
-//   - gRPC cannot repeat a large request. So a client that sends those is left alone, and so is one that may not have the first GOAWAY.
+// the last. Only this side's wait can be capped. So a client that was sent away, and has not hung up, has its next calls bounced
+// unread, and takes them to another endpoint. No call that has started is disturbed.
 
 // lastCallEvery is how long calls that crossed the first GOAWAY have to arrive, and how often a connection is looked at after that.
 const lastCallEvery = 500 * time.Millisecond
@@ -22,20 +18,17 @@ func awaitLastCalls(dismissed []*conn, err error) {
 		return
 	}
 	time.AfterFunc(lastCallEvery, func() {
-		left := slices.DeleteFunc(dismissed, func(c *conn) bool { return c.nameLastCall(err) })
+		left := slices.DeleteFunc(dismissed, func(c *conn) bool { return c.bounceLastCalls(err) })
 		awaitLastCalls(left, err)
 	})
 }
 
-// nameLastCall reports false if it is too soon.
-func (c *conn) nameLastCall(err error) (done bool) {
-	if c.sendsLarge() {
-		return true
-	}
+// bounceLastCalls reports false if it is too soon.
+func (c *conn) bounceLastCalls(err error) (done bool) {
 	if c.isDelivering() {
 		return false
 	}
-	c.abandon()
+	c.bounceUnread(newBlindBounce(err))
 	c.endUnstarted(err)
 	return true
 }

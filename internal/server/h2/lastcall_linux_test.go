@@ -9,25 +9,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
-
-var errElsewhere = status.Error(codes.Unavailable, "elsewhere")
-
-func (s script) openAsEtcd(stream uint32, path string) script {
-	return s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, stream, appendField(headersFor(path), "client-api-version", "3.6"))
-}
-
-// findAllMobile takes every client for one that has been served elsewhere.
-func (f *fixture) findAllMobile() {
-	for _, c := range f.list(false) {
-		c.mu.Lock()
-		c.trial.mobile = true
-		c.mu.Unlock()
-	}
-	f.anyMobile.Store(true)
-}
 
 func (f *fixture) dismissAll() {
 	f.findAllMobile()
@@ -41,12 +23,17 @@ func TestADismissedClientIsToldWhichOfItsCallsNeverArrived(t *testing.T) {
 	running := <-f.held
 	next[*http2.PingFrame](t, client)
 	f.dismissAll()
-	for _, want := range []uint32{maxStreamID, 3} {
-		if got := next[*http2.GoAwayFrame](t, client).LastStreamID; got != want {
-			t.Fatalf("a GOAWAY names stream %d, want %d", got, want)
-		}
+	if got := next[*http2.GoAwayFrame](t, client).LastStreamID; got != maxStreamID {
+		t.Fatalf("the GOAWAY names stream %d", got)
 	}
-	if ended := next[*http2.HeadersFrame](t, client); ended.StreamID != 3 || !ended.StreamEnded() {
+	for i := range uint32(leastUnreadCalls) {
+		expectBounce(t, client, 5+2*i)
+	}
+	ended := next[*http2.HeadersFrame](t, client)
+	for ended.StreamID > 3 {
+		ended = next[*http2.HeadersFrame](t, client)
+	}
+	if ended.StreamID != 3 || !ended.StreamEnded() {
 		t.Fatalf("got %v, and not the end of the call whose request is missing", ended)
 	}
 	running.Reply([]byte("done"))

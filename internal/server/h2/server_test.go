@@ -6,10 +6,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,7 +22,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -266,7 +263,7 @@ func next[F http2.Frame](t *testing.T, c rawClient) F {
 	}
 }
 
-func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
+func TestAbandoningLeavesTheCallsThatWereRead(t *testing.T) {
 	f := start(t, testLimits, true)
 	c := f.play(t, opening().call(1, "/t/Hold", nil).call(3, "/t/Hold", nil))
 	taken, bounced := <-f.held, <-f.held
@@ -280,57 +277,15 @@ func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
 	}
 	_, _ = c.Write(script{}.ping("are you?"))
 	next[*http2.PingFrame](t, c)
-	f.AbandonMobile(func(net.Addr, bool) {}, nil)
+	f.AbandonMobile(func(net.Addr, bool) {}, errElsewhere)
 	_, _ = c.Write(script{}.call(5, "/t/Hold", nil).ping("are you?"))
-	if last := next[*http2.GoAwayFrame](t, c).LastStreamID; last != 3 {
-		t.Errorf("the last stream is %d", last)
-	}
+	next[*http2.GoAwayFrame](t, c)
+	expectBounce(t, c, 5)
 	next[*http2.PingFrame](t, c)
 	taken.Reply([]byte("late"))
 	if data := next[*http2.DataFrame](t, c); data.StreamID != 1 || len(f.held) > 0 {
 		t.Errorf("got %v, and %d more calls began", data, len(f.held))
 	}
-}
-
-// abandonLargeSenders has so many clients begin a request that gRPC would not repeat, and returns those whose further calls are still read.
-func (f *fixture) abandonLargeSenders(t *testing.T, n int) (spared []rawClient) {
-	var clients []rawClient
-	for range n {
-		c := f.play(t, opening().open(1, "/t/Hold").frame(http2.FrameData, 0, 1, binary.BigEndian.AppendUint32([]byte{0}, 300_000)).ping("are you?"))
-		next[*http2.PingFrame](t, c)
-		clients = append(clients, c)
-	}
-	for _, c := range f.list(false) {
-		c.mu.Lock()
-		c.trial.mobile = true
-		c.mu.Unlock()
-	}
-	f.AbandonMobile(func(net.Addr, bool) {}, nil)
-	return slices.DeleteFunc(clients, func(c rawClient) bool { return next[*http2.GoAwayFrame](t, c).LastStreamID != maxStreamID })
-}
-
-func TestTheCallsOfAClientWithLargeRequestsAreNotAbandoned(t *testing.T) {
-	f := start(t, testLimits, true)
-	spared := f.abandonLargeSenders(t, 1)
-	if len(spared) == 0 {
-		t.Fatal("its further calls are dropped, which gRPC would not repeat")
-	}
-	_, _ = spared[0].Write(script{}.call(3, "/t/Hold", nil))
-	<-f.held
-}
-
-func TestACrowdWithLargeRequestsDoesNotHoldUpTheGoodbyes(t *testing.T) {
-	if spared := start(t, testLimits, true).abandonLargeSenders(t, 100); len(spared) != 64 {
-		t.Errorf("%d are still read", len(spared))
-	}
-}
-
-func TestNoneOfACrowdWithLargeRequestsIsAbandoned(t *testing.T) {
-	var err error
-	if spared := start(t, testLimits, true).abandonLargeSenders(t, 100); len(spared) < 100 {
-		err = fmt.Errorf("the calls of %d are dropped", 100-len(spared))
-	}
-	knownbug.Expect(t, "B275", "are dropped", err)
 }
 
 func TestAbandonedConnectionsAreClosedAFewAtATime(t *testing.T) {

@@ -75,6 +75,7 @@ type Stream struct {
 	unsentBytes int
 	window      int
 	trailers    []byte // not nil once the call has an outcome
+	bounced     bool   // see Bounce
 	headersSent bool
 	scheduled   bool // it is in conn.brief, conn.ready or conn.ending
 	closed      bool // nothing more is sent or received

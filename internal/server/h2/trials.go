@@ -29,7 +29,7 @@ const (
 	longestUpload = time.Second
 	// A call may come back by chance, so a client is tried again: after firstRest, and then four times as long each time.
 	firstRest, longestRest = 250 * time.Millisecond, time.Minute
-	// mostDoubts is how many further trials a client must pass, at most, for the calls that have come back.
+	// mostDoubts is how many further trials a client must pass, at most, for the pairs of calls that have come back.
 	mostDoubts = 2
 	// A trial is given up after trialLasts.
 	trialLasts = 10 * time.Second
@@ -40,17 +40,12 @@ const (
 	// With a twentieth of a core, closing unmutedAtOnce connections takes about unmuteEvery.
 	unmutedAtOnce = 64
 	unmuteEvery   = 50 * time.Millisecond
-
-	// gRPC keeps a call for repeating only if it is under 256 KiB. One that comes near may be followed by one that is over.
-	repeatedBytes = 128 << 10
-	// A client is taken to send such requests for largeLasts after its last. Only mostSpared are, since each costs a starved server more.
-	largeLasts = time.Minute
-	mostSpared = 64
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
 type trial struct {
 	mobile   bool // it has been served elsewhere
+	returned bool // the latest call came back, which is a doubt if the next does too
 	doubts   int
 	rest     time.Duration
 	restEnds time.Time
@@ -65,7 +60,7 @@ type trial struct {
 }
 
 // MayBounce reports whether a call is worth bouncing, and if so expects that it will be. The name must be the same when it
-// comes back. Once a call of a client has come back, its others are left alone, but for one now and then.
+// comes back. Once two calls of a client have come back in a row, its others are left alone, but for one now and then.
 func (s *Stream) MayBounce(name uint64) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
@@ -120,6 +115,13 @@ func (s *Stream) CameBack(name uint64) {
 	s.conn.cameBack(name, time.Now())
 }
 
+// Mobile reports whether the client has been served elsewhere.
+func (s *Stream) Mobile() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.conn.trial.mobile
+}
+
 // Stranded reports whether the client seems to have no other endpoint.
 func (s *Stream) Stranded() bool { return s.conn.isStranded() }
 
@@ -131,12 +133,17 @@ func (c *conn) isStranded() bool {
 
 // cameBack needs c.mu.
 func (c *conn) cameBack(name uint64, now time.Time) {
-	if t := &c.trial; t.stream != 0 && t.call == name {
-		t.stream, t.doubts, t.rest = 0, min(t.doubts+1, mostDoubts), min(max(4*t.rest, firstRest), longestRest)
-		t.restEnds = now.Add(t.rest)
-		if t.doubts == mostDoubts {
-			c.tried.Store(true)
-		}
+	t := &c.trial
+	if t.stream == 0 || t.call != name {
+		return
+	}
+	if t.stream, t.returned = 0, !t.returned; t.returned {
+		return
+	}
+	t.doubts, t.rest = min(t.doubts+1, mostDoubts), min(max(4*t.rest, firstRest), longestRest)
+	t.restEnds = now.Add(t.rest)
+	if t.doubts == mostDoubts {
+		c.tried.Store(true)
 	}
 }
 
@@ -169,7 +176,7 @@ func (c *conn) pingAnswered(payload uint64) {
 	case t.round != c.server.trialRound.Load():
 		t.stream = 0
 	case t.doubts > 0:
-		t.stream, t.doubts = 0, t.doubts-1
+		t.stream, t.doubts, t.returned = 0, t.doubts-1, false
 	default:
 		t.stream, t.mobile = 0, true
 		c.tried.Store(true)
@@ -218,28 +225,24 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 	awaitLastCalls(dismissed, err)
 }
 
-// AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with
-// one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
-// A few clients whose requests are too large to repeat are only told to go, so that all their calls are still read.
+// AbandonMobile is DismissMobile for a process that has no CPU to spare. With one cheap system call for each client it also bounces
+// the calls that it has not read. It returns when every socket has been offered its goodbye.
 // Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
 // while thousands of connections are closed. No call may wait for that: one that has only partly arrived ends with err.
 func (s *Server) AbandonMobile(before Farewell, err error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	var leaving []*conn
-	spared := 0
+	blind := newBlindBounce(err)
 	for _, c := range s.list(false) {
 		if !c.isMobile() {
 			continue
 		}
-		if c.farewell(before); spared < mostSpared && c.sendsLarge() {
-			spared++
-			c.goAway()
-		} else {
-			leaving = append(leaving, c)
-			c.abandon()
-			c.endUnstarted(err)
-		}
+		leaving = append(leaving, c)
+		c.farewell(before)
+		c.goAway()
+		c.bounceUnread(blind)
+		c.endUnstarted(err)
 		c.recall(err, false)
 	}
 	s.shards.AwaitFlushed()
@@ -277,12 +280,6 @@ func (c *conn) hasUnsent() bool {
 		}
 	}
 	return false
-}
-
-func (c *conn) sendsLarge() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.sentLargeAt) < largeLasts
 }
 
 // DismissClient is GoAway for the call's connection.

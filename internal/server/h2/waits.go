@@ -183,9 +183,6 @@ func (s *Stream) expectNext() {
 		return
 	}
 	s.expecting, s.uploadBegan = true, time.Now()
-	if n > repeatedBytes {
-		s.conn.sentLargeAt = s.uploadBegan
-	}
 	s.conn.fitProxyWindow()
 	request := s.requests
 	room := s.conn.server.limits.Room

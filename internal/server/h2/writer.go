@@ -170,7 +170,9 @@ func (s *Stream) takeTurn(b []byte) []byte {
 	} else {
 		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, headers, s.trailers)
 	}
-	if !s.halfClosed {
+	if s.bounced && s.halfClosed {
+		b = appendRefusal(b, s.id)
+	} else if !s.halfClosed {
 		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
 		c.lastReset = max(c.lastReset, s.id)
 	}
