@@ -36,6 +36,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		status, _ := n.Status()
 		server.ReadLessWhenSlow(!status.Lesser)
 		if n.cfg.KeepStockClients {
+			server.KeepClients()
 			n.readiness.observe(status, etcdapi.Welcoming)
 			continue
 		}

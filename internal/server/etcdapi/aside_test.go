@@ -23,7 +23,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -66,6 +65,9 @@ func TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere(t *tes
 				f.server.Adopt(stance) // and not again, so that the lobby keeps whoever comes
 				cli := stockClient(t, f)
 				ctx, cancel := context.WithCancel(asEtcdClient(t, "confirmed"))
+				passedOn, giveUp := context.WithTimeout(ctx, time.Second)
+				defer giveUp()
+				_, _ = cli.Authenticate(passedOn, "u", "p")
 				opened := async(func() (any, error) {
 					open(ctx, cli)
 					return nil, nil
@@ -114,7 +116,7 @@ func TestAReplicaThatCannotServeTakesNoTwoLoginsInARow(t *testing.T) {
 				if last = err == nil; last {
 					taken++
 					// A stream in between takes no login's turn. Once it has a context, gRPC does not repeat it.
-					if stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx); err == nil {
+					if stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(asEtcdClient(t, "old"+service.Unconfirmed)); err == nil {
 						_ = stream.Context()
 					}
 				}
@@ -184,10 +186,40 @@ func TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff(t *test
 			}
 		}
 	}()
-	knownbug.Expect(t, "B201", "went to the member that is cut off", renewalsGetPast(t, cutOff, healthy.address, cutOff.address))
+	if err := renewalsGetPast(t, cutOff, healthy.address, cutOff.address); err != nil {
+		t.Error(err)
+	}
 }
 
-// A login that is refused for want of a leader costs the client half a second, and its streams then seem to be going round.
+func TestRenewalsWithAPasswordGetPastACutOffMemberThatHasSeenNoLogin(t *testing.T) {
+	t.Parallel()
+	healthy, cutOff := start(t), start(t)
+	healthy.answerAll(t, tokenAnswer("confirmed"))
+	cutOff.answerAll(t, tokenAnswer("old"))
+	if err := renewalsGetPast(t, cutOff, healthy.address, cutOff.address); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWatchOutlastsALoginThatFindsNoRoom(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	go func() { (<-f.calls).Done(tokenAnswer("first")) }()
+	cli := configuredClient(t, clientv3.Config{Username: "u", Password: "p"}, f)
+	ended := async(func() (any, error) {
+		last := <-cli.Watch(t.Context(), "k")
+		return nil, last.Err()
+	})
+	(<-f.calls).Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: time.Millisecond})
+	f.answerAll(t, tokenAnswer("second"))
+	select {
+	case <-f.watches:
+	case err := <-ended:
+		t.Errorf("the watch ended with %v", err)
+	}
+}
+
+// A login that is refused for want of a leader costs the client half a second.
 func TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused(t *testing.T) {
 	t.Parallel()
 	f := start(t)
@@ -246,7 +278,9 @@ func TestAClientWithNowhereElseIsNeverSentAwayInAnOutage(t *testing.T) {
 			waits = errors.New("the client's only connection waits in the lobby")
 		}
 	}
-	knownbug.Expect(t, "B229", "waits in the lobby", waits)
+	if waits != nil {
+		t.Error(waits)
+	}
 }
 
 func TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked(t *testing.T) {

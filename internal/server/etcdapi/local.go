@@ -54,6 +54,9 @@ func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 		if slices.Contains(alternating, name) {
 			remote = g.outOfStep(remote)
 		}
+		if remote.Streaming {
+			remote = noteStreams(remote)
+		}
 		g.methods[name], g.remote[name] = m, g.heedGlimpses(remote)
 	}
 	for _, m := range desc.Methods {

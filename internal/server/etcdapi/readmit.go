@@ -107,18 +107,6 @@ func (p *places) leave(kind streamKind, mayReturn bool, now time.Time) {
 	p.find(kind, now)
 }
 
-func (p *places) has(token string, now time.Time) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.find(streamKind{token, false}, now) != nil || p.find(streamKind{token, true}, now) != nil
-}
-
-// holdsPlace reports whether a new stream's connection is the only one on which its client's watches or renewals can go on.
-// To send that client away would close it.
-func (g *generation) holdsPlace(s *h2.Stream) bool {
-	return visitOf(s).places.has(g.expiredToken(s.Values()), time.Now())
-}
-
 // pinStream is pinCredential for a stream of watches or renewals.
 func (g *generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
 	ctx = g.pinCredential(ctx)

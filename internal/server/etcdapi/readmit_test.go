@@ -190,7 +190,7 @@ func TestAPlaceIsForOneKindOfStreamAndLapses(t *testing.T) {
 	if p.take(streamKind{token: "token", renews: true}, false, now) {
 		t.Error("renewals took the place of a watch")
 	}
-	if !p.has("token", now.Add(readmitFor-time.Second)) {
+	if p.find(watches, now.Add(readmitFor-time.Second)) == nil {
 		t.Error("the place lapsed early")
 	}
 	if p.take(watches, false, now.Add(readmitFor+time.Second)) || len(p.kinds) != 0 {

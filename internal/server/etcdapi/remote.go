@@ -159,11 +159,9 @@ func (g *generation) startCommand(op api.Op, s *h2.Stream) {
 		s.Finish(err)
 		return
 	}
-	if op == api.Op_OP_AUTHENTICATE && g.passesLoginOn(s) {
-		s.Finish(errTryElsewhere)
-		return
+	if op != api.Op_OP_AUTHENTICATE || !g.passesLoginOn(s) {
+		g.submitRequest(remoteRequest{op: op, body: body}, s)
 	}
-	g.submitRequest(remoteRequest{op: op, body: body}, s)
 }
 
 // submitRequest makes one attempt at a command. It does not block.
@@ -276,15 +274,12 @@ func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close(len(a.Body))
-	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) {
+	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) || c.bouncesLoginLater(a) {
 		return
 	}
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {
 		c.stream.Finish(a.Err)
 		return
-	}
-	if c.command.Op == api.Op_OP_AUTHENTICATE {
-		visitOf(c.stream).gaveToken()
 	}
 	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)
 	if size := len(a.Body) + framingBytes; onlyRead && !c.stream.Hold(size) {

@@ -63,10 +63,7 @@ func (g *generation) startRenewals(s *h2.Stream) {
 	s.Handle(r)
 }
 
-func (r *renewals) Close() {
-	r.release()
-	visitOf(r.stream).sawStream(true)
-}
+func (r *renewals) Close() { r.release() }
 
 // Step sends the answers that are due, and submits the requests that have come.
 func (r *renewals) Step() {

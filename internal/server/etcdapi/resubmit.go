@@ -1,9 +1,13 @@
 package etcdapi
 
 import (
+	"errors"
 	"math"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -57,6 +61,20 @@ func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 			stream.Finish(a.Err) // the client has gone
 		}
 	})
+	return true
+}
+
+// bouncesLoginLater reports whether a login that found no room is to be repeated after a rest. etcd's Go client logs in before each
+// stream, and a refusal would end its watches for good. A login that is in a hurry is for some other call, and is refused at once.
+func (c *remoteCommand) bouncesLoginLater(a service.Answer) bool {
+	if c.command.Op != api.Op_OP_AUTHENTICATE || !c.stream.EtcdClient() || !errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		return false
+	}
+	if deadline := c.stream.Deadline(); !deadline.IsZero() && time.Until(deadline) < callStall/waitingPart {
+		return false
+	}
+	stream := c.stream // and not the request, which nobody is charged for
+	time.AfterFunc(longestHold, func() { stream.Finish(errTryElsewhere) })
 	return true
 }
 

@@ -65,7 +65,8 @@ type Server struct {
 
 	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 
-	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
+	keepsClients atomic.Bool // see KeepClients
+	cannotServe  atomic.Bool // it was cut off or out of service at the latest Adopt
 
 	mu        sync.Mutex
 	limits    h2.Limits
@@ -76,9 +77,6 @@ type Server struct {
 	goodbyes  chan struct{}
 	starvedAt time.Time
 	toldAt    time.Time // when the goodbyes ended
-	asideAt   time.Time // when a client was last sent away for asideFor
-	briefly   int       // how many have been due to go for brieflyAside,
-	brieflyAt time.Time // since then
 }
 
 // NewServer returns a server whose stance is Welcoming. It must be closed.
@@ -127,7 +125,7 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 func (s *Server) Probes() *http.ServeMux { return &s.probes }
 
 func (s *Server) serve(socket h2.Socket, isNew bool) {
-	socket.Note = &visit{host: hostOf(socket.RemoteAddr()), fromLobby: !isNew}
+	socket.Note = &visit{host: hostOf(socket.RemoteAddr())}
 	s.mu.Lock()
 	g := s.open()
 	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()

@@ -94,7 +94,7 @@ func (s *Server) Adopt(stance Stance) {
 			g.giveGlimpses()
 		}
 	case cannotServe && couldNotServe:
-		admitted = s.lobby.admitOverdue(s.asidePatience())
+		admitted = s.lobby.admitOverdue(asideFor)
 	default:
 		admitted = s.lobby.admit()
 		s.glimpses.hosts = nil
@@ -119,6 +119,9 @@ func (s *Server) Adopt(stance Stance) {
 		g.transport.DismissMobile(s.expectBack, errTryElsewhere)
 	}
 }
+
+// KeepClients says that no stance will be adopted, so that nothing need be learnt of clients.
+func (s *Server) KeepClients() { s.keepsClients.Store(true) }
 
 // Settled reports whether the server is Welcoming and keeps nobody waiting, so that Adopt has nothing to do until the stance changes.
 func (s *Server) Settled() bool {

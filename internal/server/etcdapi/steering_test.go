@@ -48,6 +48,14 @@ func (f *fixture) inLobby() int {
 	return len(f.server.lobby.waiting)
 }
 
+func (f *fixture) inLobbyAfterAnyGlimpse() int {
+	for deadline := time.Now().Add(time.Second); ; time.Sleep(time.Millisecond) {
+		if guests := f.inLobby(); guests > 0 || time.Now().After(deadline) {
+			return guests
+		}
+	}
+}
+
 func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 	healthy, slow := start(t), start(t)
 	healthy.answerAll(t, service.Answer{})
@@ -74,7 +82,7 @@ func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 	for slow.inLobby() == 0 || slow.server.Clients() > 2 {
 		putEverywhere()
 	}
-	if _, err := stockClient(t, slow).Put(ctx, "k", "from a newcomer"); err != nil || slow.inLobby() != 1 {
+	if _, err := stockClient(t, slow).Put(ctx, "k", "from a newcomer"); err != nil || slow.inLobbyAfterAnyGlimpse() != 1 {
 		t.Errorf("%v, with %d in the lobby", err, slow.inLobby())
 	}
 	stop()

@@ -58,7 +58,6 @@ func (g *generation) startWatches(s *h2.Stream) {
 
 func (w *watches) Close() {
 	defer w.contain(w.stream.Finish)
-	visitOf(w.stream).sawStream(false)
 	if w.timer != nil {
 		w.timer.Stop()
 	}

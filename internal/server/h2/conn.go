@@ -61,11 +61,11 @@ type conn struct {
 	unacknowledged int // of our SETTINGS
 	trial          trial
 	echoes         echoes
-	greetedAt      time.Time // when the client first acknowledged our settings
-	passedOn       bool      // the latest call that Method.PassOn applied to
-	odd            bool      // see Stream.EveryOther
-	freeBytesUsed  int       // see freeCallBytes
-	waiters        int       // open calls whose method Waits
+	greeted        bool // the client has acknowledged our settings
+	passedOn       bool // the latest call that Method.PassOn applied to
+	odd            bool // see Stream.EveryOther
+	freeBytesUsed  int  // see freeCallBytes
+	waiters        int  // open calls whose method Waits
 
 	control      []byte      // frames that go ahead of the streams'
 	ending       streamQueue // those with only trailers to send, which need no window
@@ -177,7 +177,7 @@ func (c *conn) recall(err error, others bool) {
 
 // endHandshake comes before the connection is marked as greeted or closed. It needs c.mu.
 func (c *conn) endHandshake() {
-	if c.greetedAt.IsZero() && !c.closed {
+	if !c.greeted && !c.closed {
 		c.flusher.EndHandshake(c.servedAt)
 	}
 }

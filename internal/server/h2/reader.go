@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -302,9 +301,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 	case len(f.payload)%6 != 0 || ack && len(f.payload) > 0:
 		return http2.ErrCodeFrameSize
 	case ack:
-		if c.unacknowledged--; c.greetedAt.IsZero() {
+		if c.unacknowledged--; !c.greeted {
 			c.endHandshake()
-			c.greetedAt = time.Now()
+			c.greeted = true
 		}
 		if c.tableDropped && c.unacknowledged == 0 {
 			c.decoder.SetAllowedMaxDynamicTableSize(0)

@@ -94,16 +94,6 @@ func (s *Stream) Proxied() bool { return s.conn.proxied.Load() }
 // Note returns that of the call's Socket.
 func (s *Stream) Note() any { return s.conn.socket.Note }
 
-// Handshake returns when the client acknowledged the connection's settings, or now if it has yet to, and how long that took.
-func (s *Stream) Handshake() (ended time.Time, took time.Duration) {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	if ended = s.conn.greetedAt; ended.IsZero() {
-		ended = time.Now()
-	}
-	return ended, ended.Sub(s.conn.servedAt)
-}
-
 // Caller returns what Limits.Identify said of the call.
 func (s *Stream) Caller() share.Holder { return s.caller }
 

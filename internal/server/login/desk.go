@@ -184,31 +184,45 @@ func fail(call *service.Call, err error, current bool) {
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
 // replica knows them, since an operator must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
-func (d *Desk) state(ctx context.Context, holder share.Holder) (s *auth.State, current bool, err error) {
-	if known, _ := d.replica.Status(); known.Serving && known.Leader != 0 {
-		answer := make(chan service.Answer, 1)
-		d.replica.Pass(&service.Call{
-			Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
-			Timeout: catchUpWait,
-			Done:    func(a service.Answer) { answer <- a },
-		})
-		select {
-		case a := <-answer:
-			if a.Err == rpctypes.ErrGRPCRequestTooManyRequests {
-				return nil, false, a.Err // An overload is no reason to trust an old state.
-			}
-			current = a.Err == nil
-		case <-ctx.Done():
-			return nil, false, ctx.Err()
-		}
+func (d *Desk) state(ctx context.Context, holder share.Holder, patience time.Duration) (s *auth.State, current bool, err error) {
+	if current, err = d.catchUp(ctx, holder, patience); err != nil {
+		return nil, false, err
 	}
 	s, err = d.replica.CurrentAuth(ctx)
 	return s, current, err
 }
 
+// catchUp reports whether a quorum confirms the local state within patience. After catchUpWait it waits only while the replica seems well.
+func (d *Desk) catchUp(ctx context.Context, holder share.Holder, patience time.Duration) (current bool, err error) {
+	if known, _ := d.replica.Status(); !known.Serving || known.Leader == 0 {
+		return false, nil
+	}
+	answer := make(chan service.Answer, 1)
+	d.replica.Pass(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
+		Timeout: patience,
+		Done:    func(a service.Answer) { answer <- a },
+	})
+	for {
+		select {
+		case a := <-answer:
+			if a.Err == rpctypes.ErrGRPCRequestTooManyRequests {
+				return false, a.Err // An overload is no reason to trust an old state.
+			}
+			return a.Err == nil, nil
+		case <-time.After(catchUpWait):
+			if known, _ := d.replica.Status(); !known.Serving || known.Leader == 0 || known.CutOff || known.Lagging {
+				return false, nil
+			}
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
 // identify checks that the caller is a user, and if root is set, one with that role.
 func (d *Desk) identify(ctx context.Context, call *service.Call, root bool) (current bool, err error) {
-	state, current, err := d.state(ctx, call.Holder())
+	state, current, err := d.state(ctx, call.Holder(), catchUpWait)
 	if err != nil {
 		return false, err
 	}
@@ -242,7 +256,11 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 		fail(call, api.ErrNotServing, false)
 		return
 	}
-	state, current, err := d.state(ctx, call.Holder())
+	patience := catchUpWait
+	if !d.replica.RecentAuth().Enabled() {
+		patience = callTimeout // No client is told that on an old state, so to give up would only make it start again.
+	}
+	state, current, err := d.state(ctx, call.Holder(), patience)
 	user := state.User(request.Name)
 	switch {
 	case err != nil:

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/protobuf/proto"
 
@@ -90,5 +93,33 @@ func TestWithoutAQuorumOnlyAnExpiryIsFinal(t *testing.T) {
 		if a := <-answer; !service.IsDenial(a.Err) || a.Outcome != want {
 			t.Errorf("a token that expires at %d got %+v, want the outcome %v", expires, a, want)
 		}
+	}
+}
+
+// A slowQuorum is a replica whose reads take slowRead.
+type slowQuorum struct{ oldDisk }
+
+const slowRead = 3 * catchUpWait
+
+func (*slowQuorum) Pass(c *service.Call) {
+	var a service.Answer
+	if c.Timeout < slowRead {
+		a.Err = rpctypes.ErrGRPCTimeout
+	}
+	time.AfterFunc(min(c.Timeout, slowRead), func() { c.Done(a) })
+}
+
+func TestALoginWaitsForASlowQuorumToSayThatUsersAreOff(t *testing.T) {
+	for cutOff, want := range map[bool]service.Outcome{false: service.Final, true: service.Refused} {
+		synctest.Test(t, func(t *testing.T) {
+			known := service.Status{Serving: true, Leader: 2, CutOff: cutOff}
+			desk := NewDesk(&slowQuorum{oldDisk{known, auth.Import(false, 1, nil, nil)}}, Config{})
+			defer desk.Close()
+			answer := make(chan service.Answer, 1)
+			desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE}, Done: func(a service.Answer) { answer <- a }})
+			if a := <-answer; !errors.Is(a.Err, rpctypes.ErrGRPCAuthNotEnabled) || a.Outcome != want {
+				t.Errorf("got %+v, want the outcome %v", a, want)
+			}
+		})
 	}
 }

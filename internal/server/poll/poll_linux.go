@@ -100,7 +100,7 @@ func (p *Poller[C]) Remove(s *Socket) {
 	delete(p.entries, s.fd)
 }
 
-// Mute says whether to leave a socket unread until it fails. It does nothing to one that the poller does not have.
+// Mute says whether to leave a socket unread, even if it fails. It does nothing to one that the poller does not have.
 func (p *Poller[C]) Mute(s *Socket, muted bool) {
 	if p != nil && s != nil {
 		p.update(s, func(e *entry[C]) {
@@ -128,10 +128,8 @@ func (p *Poller[C]) update(s *Socket, change func(*entry[C])) {
 	p.entries[s.fd] = e
 	switch {
 	case e.edgeTriggered:
-	case e.deferred:
+	case e.deferred, e.muted:
 		p.sockets.Change(s.fd, unix.EPOLLONESHOT) // A failure is always reported, but then only once.
-	case e.muted:
-		p.sockets.Change(s.fd, 0)
 	default:
 		p.sockets.Change(s.fd, readable)
 	}
@@ -177,7 +175,7 @@ func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
 			p.makeLevelTriggered(e)
 		}
 		switch {
-		case e.socket == nil || e.deferred:
+		case e.socket == nil || e.deferred || e.muted:
 		case !e.hungUp && e.socket.isEstablished(now):
 			established++
 			p.read(e, r, now)
