@@ -216,20 +216,12 @@ func TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes(t *testing.T) {
 	if _, err := stays.Put(t.Context(), new(pb.PutRequest)); err != nil {
 		t.Fatal(err)
 	}
-	starved.server.Adopt(Deflecting) // which tries clients, and leaves the goodbyes to the test
 	var unread error
-	for n, said := 0, false; !said; n++ {
-		if _, err := both.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(50 * time.Millisecond)
-		starved.server.current.transport.AbandonMobile(func(net.Addr, bool) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			defer cancel()
-			_, unread = stays.Put(ctx, new(pb.PutRequest))
-			said = true
-		}, errTryElsewhere)
-	}
+	starved.abandonOnceTried(t, both, func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, unread = stays.Put(ctx, new(pb.PutRequest))
+	})
 	knownbug.Expect(t, "B230", "DeadlineExceeded", unread)
 }
 
