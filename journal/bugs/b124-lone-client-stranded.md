@@ -23,3 +23,13 @@ were stranded as before (746 of 1,596 failed), and a client with default setting
 A client with `MaxUnaryRetries` of 1 never repeats a call, and is stranded likewise.
 
 **Narrowed by [B941](b941-relapse.md).** Such a client is still sent away. But by reading, its calls are then served at each glimpse, about once a second, and are not bounced there.
+
+**Narrowed by [a bounce that is also a refusal](../fewer-guesses.md#a-bounce-that-is-also-a-refusal),** which gRPC repeats with no back-off. A replica was 20 ms late each way for 12 s, and was the only endpoint of 40 clients of each kind.
+
+| | Failed calls before | After | Lost leases before | After |
+|---|---|---|---|---|
+| A back-off of 500 ms | 244 | 0 | 8 | 0 |
+| One attempt | 337 | 1 | 5 | 0 |
+
+`etcdapi.TestAClientThatIsSlowToRepeatACallIsAsARuleNotSentAway` fails without it. **Still open:** gRPC repeats no call of over 256 KiB, and misses up to one refusal in a hundred.
+`TestAClientThatIsSlowToRepeatALargeCallIsNotSentAway` is expected to fail. To try no large call would keep a client that makes only those on a slow replica.

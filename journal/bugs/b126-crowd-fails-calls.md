@@ -17,3 +17,15 @@ fail calls of every client in a crowd.
 **Test.** `etcdapi.TestAHealthyReplicaFailsNoCallOfACrowd` is expected to fail. `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` holds what the trials are for.
 
 **What was tried since.** `REFUSED_STREAM` was built into the trials, and run on three replicas with 220 clients. With one endpoint and one attempt, none of 1,011 puts failed. But with three endpoints and default settings, 197 of 986 did, where none does now. It was left out.
+
+**Narrowed by [a bounce that is also a refusal](../fewer-guesses.md#a-bounce-that-is-also-a-refusal).** Three healthy replicas had 110 clients of each kind.
+
+| Client | Failed calls before | After |
+|---|---|---|
+| One endpoint, one attempt | 110 | 1 |
+| Three endpoints, two attempts | 75 | 0 |
+| Three endpoints, one attempt | 330 | 96 |
+| Default settings | 0 | 0 |
+
+`etcdapi.TestATrialAsARuleCostsALoneClientNoAttempt` fails without it. **Still open:** two replicas that try the same call use up an attempt, which is what `TestAHealthyReplicaFailsNoCallOfACrowd` now stages.
+Replicas could take turns by the clock. But each trial would then need five times as many calls, so more of a quiet crowd would be untried when a fault came. That was not built.

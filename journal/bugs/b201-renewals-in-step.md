@@ -20,8 +20,8 @@ Now there are two more signs (`etcdapi/aside.go`):
 Beside two such members that still lost leases. The login for a stream of renewals requires a leader, and its refusal made the client rest for half a second more. It is now bounced first, and refused if it comes back.
 No lease then expired in any of those cases, nor through a relay, with `KeepAliveOnce`, with leases of 5 s, or with 600 clients.
 
-**Still open.** While users are off, the second sign is missed if the healthy member takes over half a second for each login. Beside a cut-off member, 14 of 48 leases expired with logins of 600 ms, and 9 with 900 ms.
-None did with 300 ms, with users on, or beside a removed member. `TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff` is expected to fail. So is a test of clients [behind proxies](b233-proxy-in-lobby.md).
+**Left open at first.** While users are off, the second sign is missed if the healthy member takes over half a second for each login. Beside a cut-off member, 14 of 48 leases expired with logins of 600 ms, and 9 with 900 ms.
+None did with 300 ms, with users on, or beside a removed member. `TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff` showed it. Clients [behind proxies](b233-proxy-in-lobby.md) are still affected.
 
 Taking a stream within 2 s for the sign, and keeping its client out for 3 s, was tried, and lost no lease at 900 ms. But a client with three endpoints and no password also comes back every 1.5 s when none has a quorum. Each of ten such clients
 then had a serializable read wait, for up to 3 s, where none had waited over 90 ms. That would bring [B229](b229-sent-away-in-outage.md) to the commonest client, and only move the boundary for a rare one, so it was left out.
@@ -35,3 +35,9 @@ Every login at a cut-off replica is now bounced twice, and not only the first in
 
 The second of those failed in up to a tenth of its runs on a busy machine. It opened six streams within a millisecond, before the member had read the first, which etcd's client never does.
 It now waits for each to end. It passed 1,500 runs in a row, and both forms fail 100 of 100 without the fix.
+
+**Closed** by [passing a login on](../fewer-guesses.md#passing-a-login-on), in place of all those signs. With a round trip of 0.4 s between the healthy members, 6 of 48 leases expired before, and none after.
+None of 5 s was lost beside two cut-off members, with `KeepAliveOnce`, or with a relay as the healthy endpoint, nor any of 3 s with two endpoints. The test above now passes, and fails without the change. Logins of over a second were [B1161](b1161-slow-login-users-off.md).
+
+That costs a healthy cluster an occasional bounced login. The healthy endpoint must run this program too, so during a rolling upgrade such a client can stay in step, as on etcd.
+`TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere` now shows the replica a login first. `TestRenewalsWithAPasswordGetPastACutOffMemberThatHasSeenNoLogin` has the whole exchange, with the real client.

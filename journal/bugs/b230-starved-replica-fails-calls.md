@@ -32,3 +32,5 @@ A follower had 3% of a core, 2,500 clients with a lease and a watch each, and 20
 | Muting first as well | 20, 20 | 455, 66 | 15, 1 |
 
 It was left out. With 5% of a core, in one run of each at a load average of 120, the 20 lost one lease at `cae2f07e` and none with glimpses. The 2,500 lost none and 11.
+
+**After [unread calls were bounced](../fewer-guesses.md#bouncing-unread-calls)** the same case at 3% lost 3 of the 20 leases, and 20 just before, in one run each. That is within what runs differ by, and the cause is unchanged.

@@ -1,4 +1,4 @@
-# B275: a starved replica's goodbye failed writes of over 256 KiB (partly open)
+# B275: a starved replica's goodbye failed writes of over 256 KiB
 
 **Found by** an independent test of the fix for [B230](b230-starved-replica-fails-calls.md). The bug is older than that fix.
 
@@ -10,6 +10,9 @@
 
 **Cost.** Those clients' calls that are under way wait for the starved replica: up to 2.2 s in those rounds.
 
-**Still open.** At most 64 connections are spared so, since thousands [made small calls time out](b288-spared-crowd.md). And a replica cannot know of a request that it has not begun to read, so a connection's first large write in a minute can still fail, unapplied, if it crosses the goodbye.
+**Left open at first.** At most 64 connections are spared so, since thousands [made small calls time out](b288-spared-crowd.md). And a replica cannot know of a request that it has not begun to read, so a connection's first large write in a minute can still fail, unapplied, if it crosses the goodbye.
 
-**Test.** `transport.TestTheCallsOfAClientWithLargeRequestsAreNotAbandoned` fails without the fix. `TestNoneOfACrowdWithLargeRequestsIsAbandoned` is expected to fail.
+**Closed** by [bouncing the unread calls](../fewer-guesses.md#bouncing-unread-calls) with the error on which etcd's client repeats a write of any size. Nobody is spared any more, so [B288](b288-spared-crowd.md) cannot arise, and its test went too.
+With two of five replicas at 5% of a core, 6 puts of 300 KB failed before, and none after.
+
+**Test.** `h2.TestNoneOfACrowdWithLargeRequestsIsAbandoned`, now with gRPC's own client, fails without the change.

@@ -1,0 +1,42 @@
+# Steering etcd's clients with fewer guesses
+
+**Problem.** [Steering](stock-clients.md) had eight open bugs, most of them harm done by its own remedies. Each remedy guessed something about a client: whether it logs in, from its token and the pace of its streams;
+whether its next request is large, from its last; whether it has left, from a silence.
+
+**Options.** The first three were rejected by reasoning or by earlier figures, and not built again.
+
+| | Verdict |
+|---|---|
+| Never try or hold a client: serve or forward | A replica with 5% of a core cannot forward for thousands, so etcd's clients would lose the five seconds. |
+| No trials beforehand | [About 16,000 calls failed](bugs/b126-crowd-fails-calls.md) in each run. |
+| While users are off, answer a login with a token that tells the next replica of it | A program that checks passwords with `Authenticate` would accept any. Nothing marks the client's own logins. |
+| Let the replica that gets the logins pass one on | Chosen. The other then sees for itself that the client logs in. |
+| Bounce with an error and `REFUSED_STREAM` together | Chosen. |
+| Bounce the calls that were never read, by their numbers | Chosen. |
+
+## Passing a login on
+
+A replica that has had logins from a connection, and no stream, bounces the next, at most one in 0.4 s. That goes to the very endpoint that the streams go to. One that cannot serve steps aside only for a connection that has brought a login.
+Gone are the short absence and its limit, the timing of streams, the test for a stranded client, and the exception for expired tokens. That closed [B201](bugs/b201-renewals-in-step.md) and [B229](bugs/b229-sent-away-in-outage.md), which had been thought to exclude each other.
+An earlier attempt also bounced logins at healthy replicas, but needed the cut-off one to answer them.
+
+## A bounce that is also a refusal
+
+gRPC repeats a refused call at once and at no cost in attempts, but only once, so `REFUSED_STREAM` alone had failed writes. gRPC for Go keeps the first status that a stream gets, and reads the mark of a refusal only when the call's goroutine wakes.
+So trailers followed by the refusal give both: gRPC repeats the call if it can, and otherwise etcd's client does. That is a race in the client, and losing it gives the old behaviour.
+
+| Concurrent callers | Lost races of 32,000, with 1, 4 and 8 threads |
+|---|---|
+| 1 | 0, 9, 16 |
+| 4 | 0, 63, 47 |
+| 32 | 0, 288, 394 |
+
+Under the race detector up to 5% were lost. We found no order of frames that always wins. A call on trial is now bounced once, and two in a row that come back count as one did that came back twice.
+That narrowed [B124](bugs/b124-lone-client-stranded.md) and [B126](bugs/b126-crowd-fails-calls.md).
+
+## Bouncing unread calls
+
+A client numbers its streams in order, so a starved replica can bounce the next 48, and as many as that client makes in 5 s, without reading them. With HPACK each takes 26 bytes, in the same write as the GOAWAY.
+Any call beyond those is read later. Gone are the mark on connections with large requests, its lifetime, and the limit on those spared. That closed [B275](bugs/b275-goodbye-fails-large-puts.md) and [B1160](bugs/b1160-two-goodbyes.md).
+
+Both kinds of bounce send frames on streams that are closed or not yet open, which HTTP/2 forbids and gRPC for Go ignores. So they go only to etcd's Go client, and never through a proxy.
