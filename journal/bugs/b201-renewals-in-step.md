@@ -37,7 +37,7 @@ The second of those failed in up to a tenth of its runs on a busy machine. It op
 It now waits for each to end. It passed 1,500 runs in a row, and both forms fail 100 of 100 without the fix.
 
 **Closed** by [passing a login on](../fewer-guesses.md#passing-a-login-on), in place of all those signs. With a round trip of 0.4 s between the healthy members, 6 of 48 leases expired before, and none after.
-None of 5 s was lost beside two cut-off members, with `KeepAliveOnce`, or with a relay as the healthy endpoint, nor any of 3 s with two endpoints. The test above now passes, and fails without the change. Logins of over a second were [B1161](b1161-slow-login-users-off.md).
+None of 5 s was lost beside two cut-off members, with `KeepAliveOnce`, or with a relay as the healthy endpoint, nor any of 3 s with two endpoints. The test above now passes, and fails without the change. Logins of over a second were [B1161](b1161-logins-at-a-slow-quorum.md).
 
 That costs a healthy cluster an occasional bounced login. The healthy endpoint must run this program too, so during a rolling upgrade such a client can stay in step, as on etcd.
 `TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere` now shows the replica a login first. `TestRenewalsWithAPasswordGetPastACutOffMemberThatHasSeenNoLogin` has the whole exchange, with the real client.

@@ -256,11 +256,9 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 		fail(call, api.ErrNotServing, false)
 		return
 	}
-	patience := catchUpWait
-	if !d.replica.RecentAuth().Enabled() {
-		patience = callTimeout // No client is told that on an old state, so to give up would only make it start again.
-	}
-	state, current, err := d.state(ctx, call.Holder(), patience)
+	// etcd's clients get past a replica that is cut off only by a login that a quorum has confirmed.
+	deadline, _ := ctx.Deadline()
+	state, current, err := d.state(ctx, call.Holder(), max(catchUpWait, time.Until(deadline)/2))
 	user := state.User(request.Name)
 	switch {
 	case err != nil:

@@ -109,7 +109,7 @@ func (*slowQuorum) Pass(c *service.Call) {
 	time.AfterFunc(min(c.Timeout, slowRead), func() { c.Done(a) })
 }
 
-func TestALoginWaitsForASlowQuorumToSayThatUsersAreOff(t *testing.T) {
+func TestALoginWaitsForASlowQuorumUnlessItsReplicaIsCutOff(t *testing.T) {
 	for cutOff, want := range map[bool]service.Outcome{false: service.Final, true: service.Refused} {
 		synctest.Test(t, func(t *testing.T) {
 			known := service.Status{Serving: true, Leader: 2, CutOff: cutOff}
