@@ -2,7 +2,6 @@ package h2
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -40,7 +39,7 @@ func appendRefusal(b []byte, stream uint32) []byte {
 // A blindBounce is the fields with which calls are bounced unread. The first block fills the client's table, and later ones refer to that.
 type blindBounce struct{ first, later []byte }
 
-func newBlindBounce(err error) blindBounce {
+func newBlindBounce(err error) *blindBounce {
 	const tableBytes = 1 << 10
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
@@ -56,27 +55,37 @@ func newBlindBounce(err error) blindBounce {
 		}
 		return bytes.Clone(block.Bytes())
 	}
-	return blindBounce{first: encode(), later: encode()}
+	return &blindBounce{first: encode(), later: encode()}
 }
 
 // bounceUnread is for a client of gRPC for Go that has been sent GOAWAY. It bounces the streams that the client would open next, and
 // ignores them if they come. The client ignores those that it has not opened, and opens no more. Any beyond them are read as usual.
-func (c *conn) bounceUnread(b blindBounce) {
+func (c *conn) bounceUnread(b *blindBounce) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.final {
+	if c.final || c.unreadCount > 0 {
 		return
 	}
 	usual := float64(c.lastStream/2) * min(unreadFor.Seconds()/time.Since(c.servedAt).Seconds(), 1)
 	count := min(leastUnreadCalls+int(usual), mostUnreadCalls, int(maxStreamID-c.lastStream)/2)
-	c.control = slices.Grow(c.control, len(b.first)+count*(2*frameHeadBytes+len(b.later)+4))
-	fields := b.first
-	for range count {
-		c.lastStream = (c.lastStream + 1) | 1
-		c.control = appendFrame(c.control, http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.lastStream, fields)
-		c.control = appendRefusal(c.control, c.lastStream)
-		fields = b.later
+	if count > 0 {
+		c.unreadFrom, c.blind = (c.lastStream+1)|1, b
+		c.lastStream = c.unreadFrom + 2*uint32(count-1)
+		c.lastReset, c.unreadCount = c.lastStream, uint32(count)
+		c.wakeLocked()
 	}
-	c.lastReset = c.lastStream
-	c.wakeLocked()
+}
+
+// appendBlindBounces makes their frames only as they are written, since a starved process has no time to allocate. It needs c.mu.
+func (c *conn) appendBlindBounces(b []byte) []byte {
+	for i := range c.unreadCount {
+		stream, fields := c.unreadFrom+2*i, c.blind.later
+		if i == 0 {
+			fields = c.blind.first
+		}
+		b = appendFrame(b, http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, stream, fields)
+		b = appendRefusal(b, stream)
+	}
+	c.unreadCount = 0
+	return b
 }

@@ -78,6 +78,9 @@ type conn struct {
 	listed       poll.Listing
 	steps        steps
 	sentHeaders  bool
+
+	unreadFrom, unreadCount uint32 // the calls whose blind bounces are yet to be written
+	blind                   *blindBounce
 }
 
 func newConn(s *Server, socket Socket) *conn {

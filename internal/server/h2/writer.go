@@ -101,7 +101,7 @@ func (c *conn) writeAll(data []byte) (more bool) {
 // wrote follows each write, and reports whether the writer has more to do.
 func (c *conn) wrote() (more bool) {
 	c.mu.Lock()
-	more = !c.closed && (len(c.control) > 0 || !c.ending.empty() || c.maySendData())
+	more = !c.closed && (len(c.control) > 0 || c.unreadCount > 0 || !c.ending.empty() || c.maySendData())
 	closing := c.closing && len(c.control) == 0
 	c.writing = more
 	c.mu.Unlock()
@@ -117,7 +117,7 @@ func (c *conn) maySendData() bool { return c.window > 0 && (!c.brief.empty() || 
 // fill returns the next bytes for the socket.
 func (c *conn) fill(b *batch) []byte {
 	c.mu.Lock()
-	frames := append(b.frames[:0], c.control...)
+	frames := c.appendBlindBounces(append(b.frames[:0], c.control...))
 	if c.control = c.control[:0]; cap(c.control) > smallMessageBytes {
 		c.control = nil
 	}
