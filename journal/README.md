@@ -67,6 +67,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.
 - [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest; since replaced by [routing](routing.md).
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
+- [fewer-guesses](fewer-guesses.md): logins are passed on, and a bounce is also a refusal, so that steering guesses less about a client.
 - [admission](admission.md): one window, steered by the round trip; refusals only for a growing queue; expiry waits for late renewals.
 - [congestion](congestion.md): a long queue in a replica lowers goodput, so marked answers keep an overload in the clients.
 - [background](background.md): one budget for copies and huge reads; a checkpoint adds 0.3 ms to the median.
@@ -383,7 +384,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B195](bugs/b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
 - [B199](bugs/b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
 - [B200](bugs/b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
-- [B201](bugs/b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
+- [B201](bugs/b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member.
 - [B202](bugs/b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
 - [B203](bugs/b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
 - [B204](bugs/b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
@@ -411,7 +412,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B226](bugs/b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](bugs/b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
 - [B228](bugs/b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
-- [B229](bugs/b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
+- [B229](bugs/b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum.
 - [B230](bugs/b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (partly open).
 - [B231](bugs/b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
 - [B232](bugs/b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
@@ -527,7 +528,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B272](bugs/b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
 - [B273](bugs/b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
 - [B274](bugs/b274-inherited-list-admits.md): a list that left the file stopped revoking what the CA's earlier key had issued.
-- [B275](bugs/b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB (partly open).
+- [B275](bugs/b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB.
 - [B276](bugs/b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
 - [B277](bugs/b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
 - [B278](bugs/b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
@@ -613,6 +614,11 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1084](bugs/b1084-hedge-shares-session.md): an unnamed put failed because its identity was another user's.
 - [B1085](bugs/b1085-laggard-denies-new-root.md): a forwarding replica denied a new administrator.
 - [B1086](bugs/b1086-native-watch-is-no-use.md): a native watch did not keep its token alive.
+- [B1160 and B1165](bugs/b1160-two-goodbyes.md), the latter open: two starved replicas failed small writes of etcd's Go client.
+- [B1161](bugs/b1161-logins-at-a-slow-quorum.md): while reads took a second, no login was confirmed, and leases expired.
+- [B1162](bugs/b1162-refused-login-ends-watch.md): a login that found no room ended the watches of etcd's Go client.
+- [B1163](bugs/b1163-poller-stays.md): a client that keeps making one request never leaves a slow replica (open).
+- [B1164](bugs/b1164-expired-jwt-sent-away.md): a slow replica sends away a client whose only credential is an expired JWT (open).
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.

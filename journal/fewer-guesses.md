@@ -39,4 +39,11 @@ That narrowed [B124](bugs/b124-lone-client-stranded.md) and [B126](bugs/b126-cro
 A client numbers its streams in order, so a starved replica can bounce the next 48, and as many as that client makes in 5 s, without reading them. With HPACK each takes 26 bytes, in the same write as the GOAWAY.
 Any call beyond those is read later. Gone are the mark on connections with large requests, its lifetime, and the limit on those spared. That closed [B275](bugs/b275-goodbye-fails-large-puts.md) and [B1160](bugs/b1160-two-goodbyes.md).
 
+A follower of three had 5% of a core and 2,500 clients, in alternate runs on a crowded machine. The table has the p99 of puts in the fault's first second, in ms.
+
+| | Before | After |
+|---|---|---|
+| The frames are queued on each connection | 1,693, 1,491, 1,313 | 1,577, 2,052, 1,922 |
+| They are made as they are written (kept) | 2,142, 1,819, 2,009, 2,173 | 1,400, 1,148, 1,555, 1,444 |
+
 Both kinds of bounce send frames on streams that are closed or not yet open, which HTTP/2 forbids and gRPC for Go ignores. So they go only to etcd's Go client, and never through a proxy.
