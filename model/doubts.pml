@@ -1,14 +1,17 @@
 /* Whether voters that have all rebooted may go on by the word of their disks: internal/core/replica's doubts.go.
  * A cluster writes, grows and shrinks, while its operator brings the flags up to date, or does not, and copies the disks.
- * Then either its voters reboot, or those of the copy get their disks back and are cut off. Sets of members are bit masks. */
+ * Then either its voters reboot, or those of the copy reboot and are cut off. Some of the latter get their disks back, and the
+ * rest have been down since the copy, or since they logged the next promotion. Sets of members are bit masks. */
 
 #define MACHINES 7
 #define ENTRIES 6
 
 typedef Disk { byte voters, removed, last, ranWith /* the flags at its latest start */ }
 Disk now, old;
-byte founders, flags, added, member;
+byte founders, flags, added, member, promoted /* first, after the copy */;
 bool recorded; /* one of those with old disks has its machine's record */
+bool called;   /* one of them was told of the present voters, before it restarted again */
+bool logged;   /* they are an even number, and one has the next promotion in its log, so that a disk fewer need go back */
 
 /* The properties. */
 bool wentOnAlone, trueVotersWait;
@@ -23,10 +26,27 @@ bool wentOnAlone, trueVotersWait;
 #endif
 #define strangers(d) count(flags & ~d.voters & ~founders)
 
-#ifdef BUG_FLAGS_IGNORED
-#define flagsDoubt(d) false
+#define outnumbered(d) (strangers(d) >= count(flags & d.voters))
+
+#if defined(BUG_FLAGS_IGNORED)
+#define enoughStrangers(d) false
+#elif defined(BUG_STRANGERS_MUST_OUTNUMBER)
+#define enoughStrangers(d) outnumbered(d)
 #else
-#define flagsDoubt(d) (flags != d.ranWith && strangers(d) > nameless(d) && strangers(d) >= count(flags & d.voters))
+#define enoughStrangers(d) (outnumbered(d) || strangers(d) >= 2)
+#endif
+#define flagsDoubt(d) (flags != d.ranWith && strangers(d) > nameless(d) && enoughStrangers(d))
+
+/* The voters that an election waits for. */
+#ifdef BUG_THREE_FORGET_A_CALL
+#define heardOf(d) (called && count(d.voters) < 3 -> now.voters : d.voters)
+#else
+#define heardOf(d) (called -> now.voters : d.voters)
+#endif
+#ifdef BUG_LOGGED_PROMOTION_IGNORED
+#define awaited(d) heardOf(d)
+#else
+#define awaited(d) (heardOf(d) | (logged -> promoted : 0))
 #endif
 
 #ifdef BUG_ONLY_SOLE_VOTERS_DOUBT
@@ -35,18 +55,24 @@ bool wentOnAlone, trueVotersWait;
 #define recordDoubts(d) (recorded && now.last > d.last)
 #endif
 
-#define doubts(d) (flagsDoubt(d) || recordDoubts(d))
+#define doubts(d) (flagsDoubt(d) || recordDoubts(d) || awaited(d) != d.voters)
 
 /* Current flags tell an old disk from a shrunken cluster's, unless it remembers former members whose names it has forgotten. */
-#define evidence (recorded || flags == now.voters && (old.removed & ~founders) == 0)
-#define oldAreAMinority (old.voters != 0 && (old.voters & ~now.voters) == 0 && 2 * count(old.voters) < count(now.voters))
+#define evidence (recorded || called || logged || flags == now.voters && (old.removed & ~founders) == 0)
+/* A quorum logged the next change. */
+#define goneBack (count(old.voters) / 2 + 1 - logged)
+#define oldAreAMinority (old.voters != 0 && (old.voters & ~now.voters) == 0 && now.voters != old.voters && 2 * goneBack < count(now.voters))
 
 active proctype cluster() {
 	if :: added = 1 :: added = 3 fi;
 	founders = (1 << added) - 1; flags = founders; now.voters = founders; now.ranWith = founders;
 	do
 	:: d_step { now.last < ENTRIES -> now.last++ }
-	:: d_step { now.last < ENTRIES && added < MACHINES -> now.last++; now.voters = now.voters | 1 << added; added++ }
+	:: d_step {
+		now.last < ENTRIES && added < MACHINES ->
+		promoted = (old.voters != 0 && promoted == 0 -> 1 << added : promoted);
+		now.last++; now.voters = now.voters | 1 << added; added++
+	}
 	:: atomic {
 		now.last < ENTRIES && count(now.voters) > 1 ->
 		select(member : 0 .. 6);
@@ -57,9 +83,8 @@ active proctype cluster() {
 	:: d_step { old.voters == 0 -> old.voters = now.voters; old.removed = now.removed; old.last = now.last; old.ranWith = now.ranWith }
 	:: atomic { recorded = true; trueVotersWait = doubts(now); assert(!trueVotersWait); break }
 	:: atomic {
-		oldAreAMinority ->
-		if :: recorded = true :: skip fi;
-		wentOnAlone = evidence && !doubts(old); assert(!wentOnAlone); break
+		if :: recorded = true :: called = true :: logged = count(old.voters) % 2 == 0 :: skip fi;
+		wentOnAlone = oldAreAMinority && evidence && !doubts(old); assert(!wentOnAlone); break
 	}
 	od
 }

@@ -7,6 +7,7 @@ func TestNobodyGoesOnAgainstTheEvidence(t *testing.T) {
 	search{file: "doubts.pml"}.mustFindNothing(t)
 	for bug, property := range map[string]string{
 		"BUG_FLAGS_IGNORED": "wentOnAlone", "BUG_ONLY_SOLE_VOTERS_DOUBT": "wentOnAlone", "BUG_FORMER_MEMBERS_ARE_STRANGERS": "trueVotersWait",
+		"BUG_STRANGERS_MUST_OUTNUMBER": "wentOnAlone", "BUG_THREE_FORGET_A_CALL": "wentOnAlone", "BUG_LOGGED_PROMOTION_IGNORED": "wentOnAlone",
 	} {
 		search{file: "doubts.pml", defines: bug}.mustFind(t, property)
 	}

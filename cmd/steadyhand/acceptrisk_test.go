@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -39,11 +39,12 @@ func waitingForAStartingMember(t *testing.T, emptied ...int) *local.Cluster {
 
 func TestEmptiedMembersDoNotGoOnWithoutOneThatIsStarting(t *testing.T) {
 	c := waitingForAStartingMember(t, 0, 1)
-	var err error
-	if client.AcceptRisk(patient(t), c.Endpoints()[0], nil) == nil {
-		err = errors.New("the risk was accepted")
+	time.Sleep(time.Second) // for its notice
+	says(t, "the client", client.AcceptRisk(patient(t), c.Endpoints()[0], nil), "r3 is running, but has not joined the others yet")
+	c.Kill(2)
+	if _, stderr, code := steadyhand(t, "accept-risk", "--yes", "--endpoints="+c.Endpoints()[0]); code != 0 {
+		t.Errorf("with that member stopped: %s", stderr)
 	}
-	knownbug.Expect(t, "B1024", "was accepted", err)
 }
 
 func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -114,6 +115,9 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error 
 	if err := n.checkFolderProof(secret); err != nil {
 		return err
 	}
+	if err := n.checkNoVoterIsStarting(); err != nil {
+		return err
+	}
 	credential = n.resolved(credential)
 	result := make(chan error, 1)
 	accept := func(now time.Duration) {
@@ -130,6 +134,16 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (n *node) checkNoVoterIsStarting() error {
+	for _, m := range n.transport.Roster().GetMembers() {
+		if !m.Learner && n.transport.IsStarting(m.Id) {
+			return fmt.Errorf("%s is running, but has not joined the others yet, since it is reading its data folder: "+
+				"wait for it, or stop it to go on without its writes", m.Name)
+		}
+	}
+	return nil
 }
 
 func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {

@@ -44,6 +44,9 @@ func Init(cfg Config) (uint64, error) {
 		return 0, fmt.Errorf("data folder %s already belongs to a member of cluster %x, and was left as it is: "+
 			"init is needed only before the very first start", cfg.DataDir, owner.ClusterID)
 	}
+	if err := datadir.ForgetRoster(folder); err != nil { // An earlier cluster may have called.
+		return 0, fmt.Errorf("data folder %s: %w", cfg.DataDir, err)
+	}
 	empty := store.New()
 	defer empty.Close()
 	identity := founders.identity(cfg.Name)

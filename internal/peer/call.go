@@ -157,7 +157,14 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 	if t.cfg.Greet != nil {
 		t.cfg.Greet(hello)
 	}
-	l, answer, err := t.exchange(ctx, socket, address, hello)
+	l, answer, err := t.exchange(ctx, socket, address, hello, func(notice *wire.Hello) {
+		if notice.ClusterId == t.cfg.ClusterID && notice.From == to.id {
+			to.startingUntil.Store(new(began.Add(patience + helloTimeout))) // by when the next call has had one
+		}
+	})
+	if !errors.Is(err, os.ErrDeadlineExceeded) { // It has started, or stopped.
+		to.startingUntil.Store(nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +179,9 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 }
 
 // exchange secures a new connection, sends a greeting on it, and returns the answer.
-func (t *Transport) exchange(ctx context.Context, conn net.Conn, address string, hello *wire.Hello) (l *link, answer *wire.Hello, err error) {
+func (t *Transport) exchange(
+	ctx context.Context, conn net.Conn, address string, hello *wire.Hello, noticed func(*wire.Hello),
+) (l *link, answer *wire.Hello, err error) {
 	if t.cfg.Secure != nil {
 		if conn, err = t.cfg.Secure(ctx, conn, address); err != nil {
 			return nil, nil, err
@@ -182,6 +191,6 @@ func (t *Transport) exchange(ctx context.Context, conn net.Conn, address string,
 	if err := writeHello(l, hello); err != nil {
 		return nil, nil, err
 	}
-	answer, err = readHello(l.reader)
+	answer, err = readAnswer(l, noticed)
 	return l, answer, err
 }

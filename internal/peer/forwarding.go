@@ -23,7 +23,7 @@ func (t *Transport) GreetForwarding(ctx context.Context, socket net.Conn, addres
 			hello.To = id
 		}
 	}
-	l, answer, err := t.exchange(ctx, socket, address, hello)
+	l, answer, err := t.exchange(ctx, socket, address, hello, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func (t *Transport) Inquire(ctx context.Context, addresses []string) (*wire.Hell
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	_, answer, err := t.exchange(ctx, socket, address, &wire.Hello{Inquiry: true})
+	_, answer, err := t.exchange(ctx, socket, address, &wire.Hello{Inquiry: true}, nil)
 	return answer, err
 }
 

@@ -32,6 +32,8 @@ type route struct {
 	traffic   traffic
 	ended     atomic.Bool
 
+	startingUntil atomic.Pointer[time.Time] // when the peer's latest notice lapses; see IsStarting
+
 	// The connections in use that this replica made, and the latest that the peer did.
 	dialled, accepted [wire.Lanes]atomic.Pointer[link]
 }

@@ -71,37 +71,6 @@ func WentOnWithout(theirs, own *wire.Roster, id uint64) bool {
 	return (slices.Contains(voters, id) || replaced) && slices.ContainsFunc(voters, isNew) && !mayBeAncient
 }
 
-// Outnumbering is given the other members that the flags of the voter self name. It returns the names of those that r
-// knows nothing of, if they are so many that its voters need not be a majority. The roster first may be any earlier one, or nil.
-//
-// Flags that the member has run with in r tell nothing new. And r remembers only the IDs of former members, so each of
-// those that is not in first may be any one of the strangers.
-func Outnumbering(named []*wire.Member, r, first *wire.Roster, self *wire.Member) (strangers []string) {
-	voters, nameless := 1, 0
-	for _, n := range named {
-		same := func(m *wire.Member) bool {
-			return m.Id != self.Id && (m.Name == n.Name || slices.ContainsFunc(m.PeerUrls, func(u string) bool { return slices.Contains(n.PeerUrls, u) }))
-		}
-		switch i := slices.IndexFunc(r.Members, same); {
-		case n.Flags != 0 && n.Flags == self.Flags:
-			return nil
-		case i >= 0 && !r.Members[i].Learner:
-			voters++
-		case i < 0 && !slices.ContainsFunc(first.GetMembers(), same):
-			strangers = append(strangers, n.Name)
-		}
-	}
-	for _, id := range r.Removed {
-		if Find(first, id) == nil {
-			nameless++
-		}
-	}
-	if len(strangers) <= nameless || len(strangers) < voters {
-		return nil
-	}
-	return strangers
-}
-
 // Next returns a copy of r to make a change in.
 func Next(r *wire.Roster) *wire.Roster {
 	next := proto.CloneOf(r)

@@ -30,6 +30,10 @@ type Config struct {
 	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,
 	// or any that a peer sends, replaces it if newer.
 	Roster *wire.Roster
+	// HeardRoster is the last that KeepRoster stored in this data folder, if any.
+	HeardRoster []byte
+	// KeepRoster, if not nil, has an encoded roster stored in the data folder soon. It must not block.
+	KeepRoster func([]byte)
 	// Named is the other members that the flags name, as the founders' roster would have them.
 	Named []*wire.Member
 	// ListenFirst is how long a sole voter waits before it elects itself. Its disk may be from

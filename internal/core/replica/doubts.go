@@ -2,7 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
@@ -16,6 +19,9 @@ import (
 
 // doubt returns this run's evidence, in an operator's words, or "" if it has none.
 func (r *Replica) doubt() string {
+	if p := r.absentNewVoter(); p != nil {
+		return "the log has the promotion of " + p.Name + ", which cannot be reached, and may have acknowledged writes since"
+	}
 	switch {
 	case r.recovery.admitted() || !r.votes():
 		return ""
@@ -29,19 +35,55 @@ func (r *Replica) doubt() string {
 	case r.recordIsAhead(), r.record.wentBack && len(r.voters) == 1:
 		return wentBackReason + ", and no voter that it knows of has what it lacks; put the newer one back"
 	}
-	if strangers := r.strangers(); strangers != nil {
-		return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so one of the two is out of date; "+
-			"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(strangers, ", "))
-	}
-	return ""
+	return r.doubtByFlags()
 }
 
-// strangers returns the members by which the flags show a larger cluster than the roster, or nil.
-func (r *Replica) strangers() []string {
+// telltaleGrowth is how many more voters it takes for a quorum of the former ones to be a minority.
+const telltaleGrowth = 2
+
+// doubtByFlags is doubt's part for flags that show a larger cluster than the roster.
+func (r *Replica) doubtByFlags() string {
+	named := r.named()
+	var absent []string // A learner that is present would tell of its promotion.
+	for _, id := range named.Learners {
+		if p := r.peer(id); !p.present(r.now) {
+			absent = append(absent, p.Name)
+		}
+	}
+	switch {
+	case !named.Outnumbered() && len(named.Strangers)+len(absent) < telltaleGrowth:
+		return ""
+	case named.Strangers == nil:
+		return "--initial-cluster names the learners " + strings.Join(absent, ", ") + ", which cannot be reached, and may be voters by now"
+	}
+	return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so one of the two is out of date; "+
+		"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(named.Strangers, ", "))
+}
+
+// named returns whom a voter's flags name. Those of any other member count for nothing.
+func (r *Replica) named() members.Named {
 	if !r.votes() {
+		return members.Named{Voters: 1}
+	}
+	return members.SortNamed(r.cfg.Named, r.roster, r.cfg.Roster, r.self)
+}
+
+// absentNewVoter returns a learner that is not present, and whose promotion is logged here, while there is no leader
+// to say what came of that. It may have been committed. Where it left the quorum as small as it was, the
+// learner and a minority of old disks may then be all that have held a write.
+func (r *Replica) absentNewVoter() *peer {
+	if r.leader != raft.None || !r.votes() || len(r.voters)%2 != 0 {
 		return nil
 	}
-	return members.Outnumbering(r.cfg.Named, r.roster, r.cfg.Roster, r.self)
+	for _, p := range r.peers {
+		promotes := func(c *wire.Change) bool {
+			return c.GetRoster().GetVersion() > r.roster.Version && slices.Contains(members.Voters(c.Roster), p.ID)
+		}
+		if p.Learner && !p.present(r.now) && r.anyUnappliedChange(promotes) {
+			return p
+		}
+	}
+	return nil
 }
 
 // recordIsAhead reports whether the machine's record knows of a committed entry that no voter present holds.

@@ -42,10 +42,9 @@ type membership struct {
 
 func (r *Replica) startMembership() {
 	r.membership = membership{roster: new(wire.Roster), quorum: 1, leavingUntil: longAgo}
-	if stored := r.summary.Roster; stored.GetVersion() > r.cfg.Roster.GetVersion() {
-		r.adoptRoster(stored)
-	} else {
-		r.adoptRoster(r.cfg.Roster)
+	first, unstored := r.firstRoster()
+	if r.adoptRoster(first); unstored {
+		r.keepRoster(nil)
 	}
 }
 
@@ -92,7 +91,9 @@ func (r *Replica) receiveRoster(next *wire.Roster) {
 		r.doubtElection(next)
 		r.noteMissedChange()
 	}
+	before := r.roster
 	r.adoptRoster(next)
+	r.keepRoster(before)
 }
 
 // adoptRoster moves to a committed roster, if it is newer. The version of one from another history, which
@@ -211,9 +212,13 @@ func (r *Replica) rosterIsRecent() bool { return !r.hasUnappliedChange(r.roster.
 
 // hasUnappliedChange reports whether the log holds an unapplied change to the roster of that version, or a later one.
 func (r *Replica) hasUnappliedChange(version uint64) bool {
+	return r.anyUnappliedChange(func(c *wire.Change) bool { return c.GetFrom() >= version })
+}
+
+func (r *Replica) anyUnappliedChange(matches func(*wire.Change) bool) bool {
 	for i := max(r.applied(), r.memLog.base.Index) + 1; i <= r.memLog.last().Index; i++ {
 		e := r.memLog.at(i)
-		if bytes.HasPrefix(e.Data, changeTag) && decodeEntry(e).GetChange().GetFrom() >= version {
+		if bytes.HasPrefix(e.Data, changeTag) && matches(decodeEntry(e).GetChange()) {
 			return true
 		}
 	}

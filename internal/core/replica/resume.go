@@ -121,7 +121,7 @@ func (r *Replica) claim() *wire.Mark {
 
 // vouches reports whether this run can be one of a quorum that resumes: it has forgotten no floor that it should know.
 func (r *Replica) vouches() bool {
-	remembers := r.recovery.confirmed() || r.claim() != nil && r.strangers() == nil
+	remembers := r.recovery.confirmed() || r.claim() != nil && !r.named().Outnumbered()
 	return remembers && (r.clusterVersion() >= version.Third || r.sawVotersChosen()) && r.rosterIsRecent()
 }
 
@@ -149,7 +149,7 @@ func (r *Replica) sawVotersChosen() bool {
 
 // mayResume reports whether a quorum agrees that this run's record is current.
 func (r *Replica) mayResume() bool {
-	if r.claim() == nil || !r.votes() || r.quorum == 1 || r.strangers() != nil {
+	if r.claim() == nil || !r.votes() || r.quorum == 1 || r.named().Outnumbered() {
 		return false
 	}
 	witnesses := 1

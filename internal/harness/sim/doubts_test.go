@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -74,8 +74,9 @@ func TestASoleVoterHeedsALearnerThatIsAhead(t *testing.T) {
 	requireWaiting(t, voter, "a learner has writes")
 }
 
-func TestThreeFormerVotersRememberThatTheyWereCalled(t *testing.T) {
-	s := &forkStory{Cluster: founded(t, Config{Replicas: 3, Spares: 2})}
+// formerVoters grows three to five while the third is down. It returns with the three down, and old disks in the first two.
+func formerVoters(t *testing.T) (s *forkStory, former []*Machine) {
+	s = &forkStory{Cluster: founded(t, Config{Replicas: 3, Spares: 2})}
 	s.Run(time.Second)
 	old, former := cloneDisks(s.Cluster), s.Machines[:3]
 	former[2].Kill()
@@ -85,21 +86,94 @@ func TestThreeFormerVotersRememberThatTheyWereCalled(t *testing.T) {
 		m.Start()
 		s.await("a promotion", func() bool { return !m.Member().Learner })
 	}
+	s.written = s.write(former[0], trueKey, 1)
 	s.Run(time.Second)
 	killAll(former[0], former[1], s.Machines[4])
 	s.stopChecking()
 	for i, m := range former[:2] {
 		m.Replace(old[i])
-		m.Start()
-		s.Run(2 * time.Second)
-		requireWaiting(t, m, "r5")
-		m.Kill()
 	}
+	return s, former
+}
+
+func nameInFlags(m *Machine, named ...*Machine) {
+	for _, other := range named {
+		if other != m {
+			m.named = append(m.named, &wire.Member{Name: other.name})
+		}
+	}
+}
+
+func TestThreeFormerVotersRememberThatTheyWereCalled(t *testing.T) {
+	for name, called := range map[string][]int{"both old disks": {0, 1}, "one old disk": {0}, "the one that was away": {2}} {
+		t.Run(name, func(t *testing.T) {
+			s, former := formerVoters(t)
+			for _, i := range called {
+				former[i].Start()
+				s.Run(2 * time.Second)
+				requireWaiting(t, former[i], "r5")
+				former[i].PowerOff()
+			}
+			killAll(s.Machines...)
+			startAll(former...)
+			s.Run(3 * time.Second)
+			for _, m := range former {
+				requireWaiting(t, m, "r4, r5")
+			}
+			startAll(s.Machines...)
+			s.requireTrueHistory(s.Machines)
+		})
+	}
+}
+
+func TestThreeFormerVotersHeedFlagsThatNameFive(t *testing.T) {
+	s, former := formerVoters(t)
+	nameInFlags(former[0], s.Machines...)
 	killAll(s.Machines...)
 	startAll(former...)
-	var err error
-	if s.RunUntil(3*time.Second, serve(former...)) {
-		err = errors.New("the former voters serve")
+	s.Run(3 * time.Second)
+	requireWaiting(t, former[2], "names r4, r5")
+	startAll(s.Machines...)
+	s.requireTrueHistory(s.Machines)
+}
+
+func TestFlagsEditedAheadOfAGrowthStopNoRestart(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Spares: 2, Records: true})
+	voters := c.Machines[:3]
+	c.Run(time.Second)
+	for _, m := range voters {
+		nameInFlags(m, c.Machines[:4]...)
 	}
-	knownbug.Expect(t, "B1023", "former voters serve", err)
+	powerCycle(voters)
+	within(t, c, 3*time.Second, "a reboot with a fourth in the flags", serve(voters...))
+	c.Run(time.Second)
+	for _, m := range voters {
+		nameInFlags(m, c.Machines[4])
+	}
+	killAll(voters...)
+	startAll(voters[:2]...)
+	within(t, c, 3*time.Second, "a restart with a fifth in the flags", serve(voters[:2]...))
+}
+
+func TestALoggedPromotionSpeaksAgainstAnOldDisk(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2})}
+	s.grow()
+	s.Run(time.Second)
+	leader, follower, newcomer := s.Machines[0], s.Machines[1], s.Machines[2]
+	follower.Fsync *= 3
+	add(t, s.Cluster, newcomer, false)
+	s.Run(time.Second)
+	old := cloneDisks(s.Cluster)[0]
+	newcomer.Start()
+	s.await("the promotion", func() bool { return len(members.Voters(follower.process.roster)) == 3 })
+	follower.PowerOff() // before it hears that the promotion is committed
+	s.written = s.write(leader, trueKey, 1)
+	newcomer.Kill()
+	s.stopChecking()
+	leader.Replace(old)
+	startAll(leader, follower)
+	s.Run(3 * time.Second)
+	requireWaiting(t, leader, "the promotion of r3")
+	newcomer.Start()
+	s.requireTrueHistory(s.Machines)
 }

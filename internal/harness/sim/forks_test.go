@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 var rareForks = []string{
@@ -34,6 +35,13 @@ func TestAnOldDiskRemembersThatItWasCalled(t *testing.T) {
 	founder.process.replica.Receive(s.intact[0].id, &wire.Message{Roster: s.ledger.roster()}, founder.process.clock())
 	s.Run(100 * ms)
 	powerCycle(s.Machines[:1])
+	s.Run(2 * time.Second)
+	requireWaiting(t, founder, "waiting for a majority: r2, r3")
+	if err := datadir.ForgetRoster(founder.Disk); err != nil {
+		t.Fatal(err)
+	}
+	founder.Kill()
+	founder.Start()
 	s.Run(2 * time.Second)
 	requireWaiting(t, founder, "found to be old")
 	s.cut(false, founder)

@@ -111,7 +111,7 @@ func (m *Machine) start(trustDisk bool) {
 	m.store.Reset()
 	m.store.LimitVersion(m.program)
 	m.newestRun = max(m.newestRun, m.program)
-	files, recovered, err := datadir.Open(m.Disk, datadir.Identity{ClusterID: 1, MemberID: m.id, Name: m.name},
+	files, recovered, err := datadir.Open(m.Disk, m.identity(),
 		datadir.Options{SegmentBytes: c.cfg.SegmentBytes, TailBytes: c.cfg.Limits.TailBytes / 4}, replica.Machine(m.store))
 	if err != nil {
 		c.Reached["recovery interrupted"]++
@@ -128,6 +128,7 @@ func (m *Machine) start(trustDisk bool) {
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
 		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
+		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
@@ -137,6 +138,19 @@ func (m *Machine) start(trustDisk bool) {
 	}
 	p.wake(c.now)
 	p.prepareSegments()
+}
+
+func (m *Machine) identity() datadir.Identity {
+	return datadir.Identity{ClusterID: 1, MemberID: m.id, Name: m.name}
+}
+
+// keepRoster takes two syncs. A write that fails is as if the peer's call had been lost.
+func (p *process) keepRoster(roster []byte) {
+	p.onDisk(2*p.Fsync, &p.filesHungUntil, func() {
+		if datadir.KeepRoster(p.Disk, p.identity(), roster) != nil && p.Disk.Crashed() {
+			p.exit(vfs.ErrCrashed)
+		}
+	})
 }
 
 func (m *Machine) keepRecord(record []byte) (failed bool) {

@@ -96,7 +96,7 @@ func Owner(folder vfs.FS) (Identity, error) {
 // Disown makes a closed folder that holds no entries and no state as good as new. The identity
 // goes last, so that the log is never left without one.
 func Disown(folder vfs.FS) error {
-	if err := wal.Erase(folder); err != nil {
+	if err := errors.Join(wal.Erase(folder), ForgetRoster(folder)); err != nil {
 		return err
 	}
 	if err := folder.Remove(identityName); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -142,19 +142,24 @@ func checkIdentity(folder vfs.FS, id Identity) (labelState, error) {
 }
 
 func writeIdentity(folder vfs.FS, id Identity) error {
-	const unfinished = identityName + "-unfinished"
+	return replaceFile(folder, identityName, encodeLabel(label{folderFormat, id}))
+}
+
+// replaceFile leaves either the old contents or the new ones, whenever the power fails.
+func replaceFile(folder vfs.FS, name string, contents []byte) error {
+	unfinished := name + "-unfinished"
 	file, err := folder.Create(unfinished)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.WriteAt(encodeLabel(label{folderFormat, id}), 0); err != nil {
+	if _, err := file.WriteAt(contents, 0); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	if err := folder.Rename(unfinished, identityName); err != nil {
+	if err := folder.Rename(unfinished, name); err != nil {
 		return err
 	}
 	return folder.SyncDir()

@@ -39,7 +39,10 @@ func TestFlagsShowALargerCluster(t *testing.T) {
 		if c.ranWithThem {
 			flags = 1
 		}
-		got := Outnumbering(list(c.named, flags), roster, &wire.Roster{Members: list(c.founders, 0)}, roster.Members[0])
+		var got []string
+		if named := SortNamed(list(c.named, flags), roster, &wire.Roster{Members: list(c.founders, 0)}, roster.Members[0]); named.Outnumbered() {
+			got = named.Strangers
+		}
 		if strings.Join(got, "") != c.want {
 			t.Errorf("%s: the strangers are %q, want %q", c.name, got, c.want)
 		}

@@ -1,0 +1,51 @@
+package members
+
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// Named sorts the members that a voter's flags name by what its roster knows of them.
+type Named struct {
+	// Strangers are the names that the roster cannot account for.
+	Strangers []string
+	Learners  []uint64
+	// Voters counts the one whose flags these are too.
+	Voters int
+}
+
+// SortNamed is given the other members that the flags of the voter self name. The roster first may be any before r, or nil.
+//
+// Flags that the member has run with in r tell nothing new, so they count as naming nobody. And r remembers only the IDs
+// of former members, so each of those that is not in first may be any one of the strangers.
+func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) Named {
+	sorted, nameless := Named{Voters: 1}, 0
+	for _, n := range named {
+		same := func(m *wire.Member) bool {
+			return m.Id != self.Id && (m.Name == n.Name || slices.ContainsFunc(m.PeerUrls, func(u string) bool { return slices.Contains(n.PeerUrls, u) }))
+		}
+		switch i := slices.IndexFunc(r.Members, same); {
+		case n.Flags != 0 && n.Flags == self.Flags:
+			return Named{Voters: 1}
+		case i >= 0 && r.Members[i].Learner:
+			sorted.Learners = append(sorted.Learners, r.Members[i].Id)
+		case i >= 0:
+			sorted.Voters++
+		case !slices.ContainsFunc(first.GetMembers(), same):
+			sorted.Strangers = append(sorted.Strangers, n.Name)
+		}
+	}
+	for _, id := range r.Removed {
+		if Find(first, id) == nil {
+			nameless++
+		}
+	}
+	if len(sorted.Strangers) <= nameless {
+		sorted.Strangers = nil
+	}
+	return sorted
+}
+
+// Outnumbered reports whether the voters need not be a majority of the cluster that the flags show.
+func (n Named) Outnumbered() bool { return len(n.Strangers) >= n.Voters }
