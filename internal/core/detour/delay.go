@@ -22,6 +22,8 @@ const (
 	// at one part in forgiveness, and it stays slow until none is left.
 	patience    = time.Second
 	forgiveness = 5
+	// A link has stalled if its probes go unanswered for leastStall more than twice its latest round trip.
+	leastStall = 100 * time.Millisecond
 )
 
 // A timer follows the round trips of one direct link. An unanswered probe counts by its age.
@@ -47,12 +49,19 @@ func (m *timer) advance(elapsed, now time.Duration) {
 	}
 }
 
+func (m *timer) stalled(now time.Duration) bool {
+	return m.awaitedSince != 0 && now-m.awaitedSince > leastStall+2*m.latest
+}
+
 // lateness is what is held against one direct link.
 type lateness struct {
 	level time.Duration
 	late  bool          // at the moment
 	slow  bool          // as this end sees it
 	cost  time.Duration // its round trip when either end found it slow, which a detour must beat
+
+	// While it is slow, it counts as one with outages until then.
+	stallsUntil time.Duration
 }
 
 // Timings are what a replica tells the others of its direct links.
@@ -136,6 +145,9 @@ func (t *Table) weigh(to *peer, excused bool, elapsed, now time.Duration) {
 		l.level = max(l.level-elapsed/forgiveness, 0)
 	}
 	l.slow = l.level == patience || l.slow && l.level > 0
+	if l.late && !excused && to.timer.stalled(now) {
+		to.failedAt, l.stallsUntil = now, now+holdFactor*t.timeout
+	}
 }
 
 func farSlowerThan(cost time.Duration) time.Duration { return lateMargin + cost + cost/2 }

@@ -115,6 +115,7 @@ func (t *Table) Unheard(now time.Duration) []uint64 {
 }
 
 // Unreliable lists the peers whose links are bypassed for silence, or would be if their recent outages had come in one.
+// Outages that are too short to be silence count once they have made the link slow.
 func (t *Table) Unreliable(now time.Duration) (ids []uint64) {
 	for _, p := range t.peers {
 		if t.unreliable(p, now) {
@@ -125,7 +126,8 @@ func (t *Table) Unreliable(now time.Duration) (ids []uint64) {
 }
 
 func (t *Table) unreliable(p *peer, now time.Duration) bool {
-	return p.down || p.brokenFor >= t.timeout && now-p.brokenAt < holdFactor*t.timeout
+	stalls := p.lateness.slow && now < p.lateness.stallsUntil
+	return p.down || stalls || p.brokenFor >= t.timeout && now-p.brokenAt < holdFactor*t.timeout
 }
 
 // Mending reports whether a link that still counts as unreliable has worked ever since the given time.

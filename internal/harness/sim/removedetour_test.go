@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
@@ -86,6 +85,16 @@ func TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved(t *testing.T) {
 }
 
 func TestNoRemovalLeavesAQuorumOnALinkWithShortOutages(t *testing.T) {
+	testRemovalBesideOutages(t, 450*ms, 750*ms)
+}
+
+func TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages(t *testing.T) {
+	testRemovalBesideOutages(t, 250*ms, 500*ms)
+	testRemovalBesideOutages(t, 250*ms, 1500*ms)
+	testRemovalBesideOutages(t, 160*ms, 400*ms)
+}
+
+func testRemovalBesideOutages(t *testing.T, outage, period time.Duration) {
 	for _, leaves := range []string{"a follower", "the leader"} {
 		t.Run(leaves, func(t *testing.T) {
 			t.Parallel()
@@ -96,11 +105,11 @@ func TestNoRemovalLeavesAQuorumOnALinkWithShortOutages(t *testing.T) {
 			}
 			remove := func() error { return answer(t, c, func(done func(error)) { c.Remove(third, done) }) }
 			cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
-			const outages, period = 20, 750 * ms
+			outages := 15 * time.Second / period
 			mendedAt := c.Now() + outages*period
 			for i := range time.Duration(outages) {
 				c.After(i*period, func() { cut(true) })
-				c.After(i*period+450*ms, func() { cut(false) })
+				c.After(i*period+outage, func() { cut(false) })
 			}
 			c.Run(6 * time.Second)
 			if err := remove(); !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
@@ -114,21 +123,23 @@ func TestNoRemovalLeavesAQuorumOnALinkWithShortOutages(t *testing.T) {
 	}
 }
 
-func TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages(t *testing.T) {
-	c := founded(t, Config{Replicas: 3})
-	one, other, third := c.Leader(), followers(c)[0], followers(c)[1]
-	cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
-	const outages, period = 30, 500 * ms
-	for i := range time.Duration(outages) {
-		c.After(i*period, func() { cut(true) })
-		c.After(i*period+250*ms, func() { cut(false) })
+func TestNeitherASteadyDelayNorAPausingMemberBarsARemoval(t *testing.T) {
+	for name, fault := range map[string]func(c *Cluster, m *Machine){
+		"delay": func(c *Cluster, m *Machine) { c.Link(c.Leader(), m).Delay = 150 * ms },
+		"pauses": func(c *Cluster, m *Machine) {
+			for i := range time.Duration(30) {
+				c.After(i*500*ms, func() { m.Pause(250 * ms) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, Config{Replicas: 3})
+			stays, leaves := followers(c)[0], followers(c)[1]
+			fault(c, stays)
+			c.Run(6 * time.Second)
+			if err := answer(t, c, func(done func(error)) { c.Remove(leaves, done) }); err != nil {
+				t.Fatalf("the removal gave %v%s", err, c.describe())
+			}
+		})
 	}
-	c.Run(6 * time.Second)
-	var accepted error
-	if err := answer(t, c, func(done func(error)) { c.Remove(third, done) }); err == nil {
-		accepted = errors.New("the removal was accepted")
-	} else if !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
-		t.Fatalf("the removal gave %v%s", err, c.describe())
-	}
-	knownbug.Expect(t, "B224", "was accepted", accepted)
 }
