@@ -80,3 +80,27 @@ func TestTheMarkOfInitDoesNotOutliveTheLog(t *testing.T) {
 	must(t, c.Restart(0))
 	awaitRefusal(t, c, 0, "accept-risk")
 }
+
+func TestInitEndsTheWaitForAnEarlierClusterWhereverItRuns(t *testing.T) {
+	c, justMade := growToThree(t, reachableFounder(t)), t.TempDir()
+	for i := range 3 {
+		c.Kill(i)
+	}
+	must(t, os.RemoveAll(c.DataDir(0)))
+	if _, stderr, code := steadyhand(t, append(initArgs(c), "--runtime-dir", t.TempDir())...); code != 0 {
+		t.Fatal(stderr)
+	}
+	must(t, os.CopyFS(justMade, os.DirFS(c.DataDir(0))))
+	must(t, c.Restart(0))
+	must(t, c.WaitServing(patient(t), 0))
+
+	// A copy of that folder is no second init.
+	growToThree(t, c)
+	for _, i := range []int{0, 3, 4} {
+		c.Kill(i)
+	}
+	must(t, os.RemoveAll(c.DataDir(0)))
+	must(t, os.CopyFS(c.DataDir(0), os.DirFS(justMade)))
+	must(t, c.Restart(0))
+	awaitRefusal(t, c, 0, "whose writes no voter present has")
+}

@@ -7,10 +7,10 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
-	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -50,13 +50,10 @@ func Init(cfg Config) (uint64, error) {
 	empty := store.New()
 	defer empty.Close()
 	identity := founders.identity(cfg.Name)
-	identity.Founder = true
+	identity.Founder, identity.MadeAt = true, time.Now().UnixNano()
 	files, _, err := datadir.Open(folder, identity, datadir.Options{}, replica.Machine(empty))
 	if err != nil {
 		return 0, fmt.Errorf("data folder %s: %w", cfg.DataDir, err)
-	}
-	if cfg.RuntimeDir != "" { // A record of an earlier cluster's members would keep this one from being founded.
-		runrecord.Forget(cfg.RuntimeDir, cfg.DataDir)
 	}
 	return founders.id, files.Close()
 }

@@ -235,6 +235,8 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	defer n.backlog.close()
 	others.Go(func() { n.notifySystemd(running) })
 	others.Go(func() { n.serveClients(running, clientListeners) })
+	started := make(chan struct{})
+	others.Go(func() { n.acceptPeers(running, peerListeners, started) })
 
 	st := store.New()
 	defer st.Close()
@@ -257,12 +259,15 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	oldLog := newLogReader(files.Log, n.inbox)
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running, n.cfg.Idle) })
+	n.forgetEarlierCluster(folder, recovered)
 	keeper, record := n.openRecord()
 	defer keeper.close()
+	rosters, heard := n.openHeardRoster(folder)
 	n.stateRunner = newStateRunner(n.now)
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, Named: n.named, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
+		HeardRoster: heard, KeepRoster: rosters.keep,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
@@ -284,7 +289,8 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
 	others.Go(func() { n.keepEndorsements(running) })
 	others.Go(func() { n.runBackups(running) })
-	others.Go(func() { n.acceptPeers(running, peerListeners) })
+	others.Go(func() { rosters.run(running) })
+	close(started)
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
 	// A replica that is stopping takes no writes, so those who wait for locks leave first.
 	serving, stopServing := context.WithCancel(context.Background())
@@ -299,9 +305,9 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	return keeper.afterLoop(n.loop(serving))
 }
 
-func (n *node) acceptPeers(ctx context.Context, listeners []net.Listener) {
+func (n *node) acceptPeers(ctx context.Context, listeners []net.Listener, started <-chan struct{}) {
 	ports.Accept(ctx, listeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {
-		if conn := ports.Handshake(ctx, l, socket); conn != nil {
+		if conn := ports.Handshake(ctx, l, socket); conn != nil && n.transport.HoldUntil(ctx, conn, started) {
 			n.servePeer(ctx, conn)
 		}
 	})

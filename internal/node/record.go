@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/node/runrecord"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 const noRecord = "--runtime-dir cannot hold this replica's record, so a restart will count as a reboot: " +
@@ -34,6 +37,17 @@ func (n *node) openRecord() (k *recordKeeper, found []byte) {
 		found = k.open()
 	}
 	return k, found
+}
+
+// forgetEarlierCluster removes a record from before `init`, whose members would keep the new cluster from being founded.
+// Init itself may not see that record, as when only the service's unit names the runtime folder.
+func (n *node) forgetEarlierCluster(folder vfs.FS, found datadir.Recovered) {
+	if found.State != (wal.State{}) || n.cfg.RuntimeDir == "" {
+		return
+	}
+	if owner, err := datadir.Owner(folder); err == nil && owner.Founder {
+		runrecord.ForgetBefore(n.cfg.RuntimeDir, n.cfg.DataDir, time.Unix(0, owner.MadeAt))
+	}
 }
 
 func (k *recordKeeper) open() (found []byte) {

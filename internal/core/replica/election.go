@@ -385,6 +385,9 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	if !r.mayVoteIn(m.Term) {
 		return
 	}
+	if m.Unanimous && r.doubt() != "" && r.riskDeadline() == 0 {
+		return // The candidate has yet to hear of the doubt, or cannot read it.
+	}
 	r.noteTerm(m.Term)
 	if unanimous && m.Index == 0 && r.memLog.last() == (wal.Position{}) {
 		r.markWhole(true)

@@ -179,11 +179,18 @@ func removeIfAbandoned(path string) {
 }
 
 // Forget removes from dir the records that stopped processes left for a data folder, as a reboot would.
-func Forget(dir, dataDir string) {
+func Forget(dir, dataDir string) { forget(dir, dataDir, func(time.Time) bool { return true }) }
+
+// ForgetBefore is Forget for the records that were last written before a time.
+func ForgetBefore(dir, dataDir string, limit time.Time) { forget(dir, dataDir, limit.After) }
+
+func forget(dir, dataDir string, outdated func(written time.Time) bool) {
 	dataDir, _ = filepath.Abs(dataDir)
 	paths, _ := filepath.Glob(filepath.Join(dir, namePrefix+"*"))
 	for _, path := range paths {
-		removeIf(path, func(recorded string) bool { return recorded == dataDir })
+		if info, err := os.Lstat(path); err == nil && outdated(info.ModTime()) {
+			removeIf(path, func(recorded string) bool { return recorded == dataDir })
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type Identity struct {
 	Name                string
 	// Founder says that an operator made the folder for a new cluster.
 	Founder bool `json:",omitempty"`
+	// MadeAt is when that was, in nanoseconds since 1970, if it is known.
+	MadeAt int64 `json:",omitempty"`
 	// InitialCluster and Token are a founder's settings of those names. Until its state has a roster, nothing else names the members.
 	InitialCluster, Token string `json:",omitempty"`
 }
