@@ -15,10 +15,11 @@ A voter that has evidence of a larger or later cluster says so in its reports, a
 | The record knows of a committed entry | no voter present has a log that reaches it | Yes, if it also shows other voters: the disk is marked as old |
 | The folder is empty or another history's, and the record shows other members | no voter present has that entry, or has begun another history | No |
 | A learner has applied more than any voter holds | that is so | While the learner is heard |
-| The flags name members that the roster never had | those are at least as many as the voters that they name | With the flags |
+| The flags name members that the roster never had | those are two, or as many as the voters that they name | With the flags |
+| One of an even number of voters has logged a promotion | that learner is absent | Yes |
 | A peer has shown a later roster to one of one or two voters, whose log lacks the change | it has not caught up | Yes: the disk is marked as old |
 
-A mark on one disk of three is a minority, so it stops nothing by itself.
+A mark on one disk of three is a minority, so it stops nothing by itself. But any replica [stores the roster that it has heard of](bugs/b1023-three-former-voters.md), and its elections wait for those voters.
 
 ## Options
 
@@ -26,13 +27,13 @@ A mark on one disk of three is a minority, so it stops nothing by itself.
 |---|---|
 | Count a folder that has gone back as emptied | One record among three old disks would then stop nothing. And a member that comes back to a machine with a newer disk can seem to have gone back. |
 | Any change of the flags is evidence | kubeadm rewrites them to name the member alone. |
-| Any stranger in the flags is evidence | Three members whose flags were edited ahead of a growth to five could not recover from a power cut. That leaves [B1023](bugs/b1023-three-former-voters.md). |
+| Any stranger in the flags is evidence | Three members whose flags were edited ahead of a replacement could not recover from a power cut. [Two are evidence](bugs/b1023-three-former-voters.md). |
 | Believe the flags only with `existing` | B903's flags say `new`. |
 | Keep former members' addresses in the roster | Addresses are used again, so the commonest case would stay as unclear. The rule counts former members instead. |
 | Listen for longer | It was 10 s for an emptied sole founder whose record showed peers. A cut can last longer. That wait is gone: the founder now waits until it is called, or for `init` or `accept-risk`. |
 | A second record, on another disk | Not built. A container or a hardened unit has no such disk, and a restored machine takes it back too. |
 
-`model/doubts.pml` checks that no minority goes on against its record or current flags, and that the true voters never wait. Each of its three planted bugs is caught.
+`model/doubts.pml` checks that no minority goes on against its record or current flags, and that the true voters never wait. Each of its six planted bugs is caught.
 `sim.TestSeedsWithEvidenceOfALaterCluster` does the first to the real code.
 
 ## What no rule can do

@@ -283,12 +283,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { oldLog.run(running) })
-	others.Go(func() { n.shareFigures(running) })
-	others.Go(func() { n.followTokenUses(running) })
-	others.Go(func() { n.transport.Run(running) })
-	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
-	others.Go(func() { n.keepEndorsements(running) })
-	others.Go(func() { n.runBackups(running) })
+	n.startServices(running, &others)
 	others.Go(func() { rosters.run(running) })
 	close(started)
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
@@ -303,6 +298,16 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	})()
 	go n.stateRunner.run(n.replica.StateLoop(), culprit) // The loop stops it.
 	return keeper.afterLoop(n.loop(serving))
+}
+
+// startServices starts the goroutines that work beside a replica, until running ends.
+func (n *node) startServices(running context.Context, others *sync.WaitGroup) {
+	others.Go(func() { n.shareFigures(running) })
+	others.Go(func() { n.followTokenUses(running) })
+	others.Go(func() { n.transport.Run(running) })
+	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
+	others.Go(func() { n.keepEndorsements(running) })
+	others.Go(func() { n.runBackups(running) })
 }
 
 func (n *node) acceptPeers(ctx context.Context, listeners []net.Listener, started <-chan struct{}) {

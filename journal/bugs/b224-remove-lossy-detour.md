@@ -1,4 +1,4 @@
-# B224: the member that carried a detour round a lossy link could be removed (partly open)
+# B224: the member that carried a detour round a lossy link could be removed
 
 **Found by** an independent test of the fix for [B157](b157-remove-detour.md).
 
@@ -30,7 +30,15 @@ On real processes, with outages of 0.45 and 0.5 s, `a21ef85` accepted the first 
 **Cost.** The wait of up to 4.8 s also follows such outages. A leader that is to be removed does not know of them, and may hand over before its successor refuses.
 The lead is then at one end of the bad link, which slows the clients of the other end until it is moved.
 
-**Limits.** Silence of under 300 ms is no evidence against a link, here or anywhere else. Beside outages of 0.25 s the removal is accepted: puts then fell by half, and waited 0.55 s at most.
-That is open, and `sim.TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages` is expected to fail. A lower threshold was not tried: a busy machine's pauses would look the same, and could keep a sound removal from ever being accepted.
-
 **Test.** `sim.TestNoRemovalLeavesAQuorumOnALinkWithShortOutages` and `detour.TestShortOutagesAddUpOnlyIfTheyComeTogether`.
+
+## Outages that are too short to be silence
+
+Beside outages of 0.25 s the removal was still accepted: puts then fell by half, and waited 0.55 s at most. A lower limit on silence would not do, since a busy machine's pauses look the same.
+
+**Fix.** Links have since been timed, and compared with the way through a third replica, which tells a link's fault from a machine's. A link that is slow by that measure also counts as broken for a removal,
+for 4.8 s after its probes have gone unanswered for 100 ms more than twice its latest round trip. A steady delay does not count, nor does a member that pauses.
+
+**Cost.** The same wait after a repair. Outages of under about 0.1 s, or too rare to make the link slow, still bar nothing.
+
+**Test.** `sim.TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages`, and `sim.TestNeitherASteadyDelayNorAPausingMemberBarsARemoval` for the cost. This part was checked only in the simulator.

@@ -13,7 +13,7 @@ an old sole voter forgot a peer's call at its next start, and an emptied founder
 
 **Tests.** `sim.TestSeedsWithEvidenceOfALaterCluster`, `sim.TestAnOldDiskRemembersThatItWasCalled` and `sim.TestAnEmptiedSoleFounderWhoseRecordShowsPeersWaitsForThem`. Each fails without the fix.
 
-**An independent attempt to break it** found five more ways past the rule. One is open: [B1023](b1023-three-former-voters.md). The rest are fixed, and each test fails without its fix.
+**An independent attempt to break it** found five more ways past the rule. One became [B1023](b1023-three-former-voters.md). The rest are fixed, and each test fails without its fix.
 
 | What went on alone | Test |
 |---|---|
