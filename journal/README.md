@@ -407,7 +407,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B221](bugs/b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
 - [B222](bugs/b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
 - [B223](bugs/b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
-- [B224](bugs/b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed (partly open).
+- [B224](bugs/b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed.
 - [B225](bugs/b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
 - [B226](bugs/b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](bugs/b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
@@ -634,8 +634,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B924](bugs/b924-record-removed.md): a record that was removed under a running member stayed lost.
 - [B925, B926](bugs/b925-risk-that-came-to-nothing.md): a failed `accept-risk` spoiled the records, or stopped a working majority.
 - [B1020](bugs/b1020-copy-outruns-record.md): a process that ended just after a copy of state lost the use of its record.
-- [B1021, B1022](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
-- [B1023](bugs/b1023-three-former-voters.md): three former voters forget a call, and pass over flags that name five (open).
+- [B1021, B1022, B1024](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
+- [B1023, B1110, B1111](bugs/b1023-three-former-voters.md): former voters forgot a call, and passed over flags, a logged promotion or a doubt.
+- [B1112](bugs/b1112-init-missed-the-record.md): `init` did not end the wait that it was advised for.
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
 - [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders kept changing when the load overloaded every link.
