@@ -53,8 +53,11 @@ func (n *node) newForwarder() *forward.Switch {
 		Replica: n, Log: n.log, WatchRequestBytes: 2 * n.cfg.Budget.InboxBytes,
 		Peers: func() []string { return n.transport.Addresses() },
 		NewRelay: func(peers []string) (forward.Relay, error) {
+			limits := &n.cfg.Budget.Limits // It does the replica's work, so it has those shares.
 			return relay.New(relay.Config{
 				Endpoints: peers, Greet: n.transport.GreetForwarding, RequestBytes: n.cfg.Budget.Requests.Bytes,
+				UnreadBytes: limits.Watches.EventBytes, WatchBytes: n.cfg.Budget.HeapBytes() / 3,
+				AnswerBytes: limits.LargestResponseBytes, AwaitHeap: n.awaitHeapFor,
 				Log: slog.New(slog.DiscardHandler), // The transport reports on the same addresses.
 			})
 		},

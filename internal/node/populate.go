@@ -124,10 +124,14 @@ func (n *node) deliver(order *store.Order, buffer []byte) {
 // awaitHeapFor reports whether an oversized response can borrow what the queues are not using. The heap itself is measured,
 // so earlier responses count wherever they wait to be read. There must be room to turn this one into JSON, and some to spare.
 func (n *node) awaitHeapFor(responseBytes int) bool {
-	const copies, patience = 3, 2 * time.Second
+	const copies = 3
 	plan := n.cfg.Budget
-	needed := min(copies*responseBytes, plan.Limits.LargestResponseBytes)
-	return heap.AwaitBelow(plan.HeapBytes()/8*7-needed, patience)
+	return awaitHeap(min(copies*responseBytes, plan.Limits.LargestResponseBytes), plan.HeapBytes())
+}
+
+func awaitHeap(neededBytes, heapBytes int) bool {
+	const patience = 2 * time.Second
+	return heap.AwaitBelow(heapBytes/8*7-neededBytes, patience)
 }
 
 // unclearedBuffer uses a Builder, since nothing else allocates without clearing, which for a large

@@ -33,6 +33,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	upstream.ClientTLS = keys.clients
 	memory := budget.ShareForRelay(upstream.RequestBytes)
 	upstream.UnreadBytes, upstream.WatchBytes, upstream.AnswerBytes = memory.UnreadBytes, memory.WatchBytes, memory.AnswerBytes
+	upstream.AwaitHeap = func(bytes int) bool { return awaitHeap(bytes, memory.HeapBytes) }
 	r, err := relay.New(upstream)
 	if err != nil {
 		return err

@@ -75,6 +75,7 @@ type link struct {
 	socket   atomic.Pointer[syscall.RawConn]
 	written  atomic.Int64  // bytes
 	arriving atomic.Uint64 // the ID of the large answer that is being read, or was the last frame
+	unread   atomic.Bool   // that answer waits for memory, so the silence is not the voter's
 	meter    meter
 
 	// The loop's.
@@ -199,7 +200,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 			arriving, began = frames.NextAnswerID(), time.Now()
 		}
 		l.arriving.Store(arriving)
-		kind, message, err := r.nextThatFits(frames, size, arriving)
+		kind, message, err := r.nextThatFits(l, frames, size)
 		if err == nil && kind == api.Kind_KIND_REVOCATIONS {
 			err = r.adoptRevocations(l, message)
 		}
@@ -209,7 +210,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		if arriving != 0 {
 			l.meter.carried(size, time.Since(began))
 		}
-		if !r.inbox.Put(event{link: l, kind: kind, message: frames.Keep(message)}, len(message)+overheadBytes) {
+		if !r.inbox.Put(event{link: l, kind: kind, message: message}, len(message)+overheadBytes) {
 			return nil
 		}
 	}

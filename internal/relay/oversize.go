@@ -7,17 +7,50 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
+// An answer of over one part in hugePart of the largest must find room in the heap.
+const hugePart = 32
+
 var errAnswerTooLarge = status.Error(codes.Aborted,
 	"steadyhand: the command ran, but its response does not fit this relay's memory; read in pages, or ask a replica")
 
-// nextThatFits reads a frame of the given size. In place of an answer that would take too much memory, it returns one that says so.
-func (r *Relay) nextThatFits(frames *api.FrameReader, size int, answerID uint64) (api.Kind, []byte, error) {
-	if answerID == 0 || r.cfg.AnswerBytes == 0 || size <= r.cfg.AnswerBytes {
-		return frames.Next()
+// nextThatFits reads a frame of the given size, into memory that the caller may keep. In place of an answer
+// that would take too much memory, it returns one that says so.
+func (r *Relay) nextThatFits(l *link, frames *api.FrameReader, size int) (api.Kind, []byte, error) {
+	id := l.arriving.Load()
+	switch {
+	case id == 0 || r.cfg.AnswerBytes == 0:
+	case size > r.cfg.AnswerBytes:
+		return replaceNext(frames, &api.Answer{Id: id, Failure: api.NewFailure(errAnswerTooLarge)})
+	case size > r.cfg.AnswerBytes/hugePart && l.main != nil: // Only other large reads wait behind it.
+		buffer := r.awaitBuffer(l, size)
+		if buffer == nil {
+			return replaceNext(frames, &api.Answer{Id: id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrNoRoom)})
+		}
+		return frames.NextInto(buffer)
 	}
+	kind, message, err := frames.Next()
+	return kind, frames.Keep(message), err
+}
+
+// awaitBuffer returns nil if the heap stays too full. Links take turns, so that each finds the last one's buffer counted.
+func (r *Relay) awaitBuffer(l *link, size int) []byte {
+	l.unread.Store(true)
+	r.allocating.Lock()
+	defer func() {
+		r.allocating.Unlock()
+		l.heard.Store(int64(r.clock()))
+		l.unread.Store(false)
+	}()
+	if !r.cfg.AwaitHeap(size) {
+		return nil
+	}
+	return make([]byte, size)
+}
+
+func replaceNext(frames *api.FrameReader, with *api.Answer) (api.Kind, []byte, error) {
 	if err := frames.Skip(); err != nil {
 		return 0, nil, err
 	}
-	message, err := (&api.Answer{Id: answerID, Failure: api.NewFailure(errAnswerTooLarge)}).MarshalVT()
+	message, err := with.MarshalVT()
 	return api.Kind_KIND_ANSWER, message, err
 }

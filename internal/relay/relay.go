@@ -10,6 +10,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -63,8 +64,10 @@ type Config struct {
 	RequestBytes int
 	// UnreadBytes and WatchBytes, unless zero, lower the limits on events that clients leave unread, and on their watches.
 	UnreadBytes, WatchBytes int
-	// AnswerBytes, unless zero, is the largest answer that is passed on.
+	// AnswerBytes, unless zero, is the largest answer that is passed on. AwaitHeap must then report, after a short wait
+	// at most, whether the heap has room for a large one.
 	AnswerBytes int
+	AwaitHeap   func(answerBytes int) bool
 	// Greet, unless nil, prepares each new connection in place of TLS. The endpoints are then not client URLs, so the
 	// relay does not follow the members; see SetEndpoints.
 	Greet func(ctx context.Context, socket net.Conn, address string) (net.Conn, error)
@@ -77,6 +80,7 @@ type Relay struct {
 	inbox             *queue.Queue[event]
 	published         atomic.Pointer[publishedStatus]
 	running           sync.WaitGroup
+	allocating        sync.Mutex // see awaitBuffer
 	proven            proven
 	tally             tally
 	room, renewalRoom *share.Limit
@@ -111,7 +115,8 @@ type publishedStatus struct {
 
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
-	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), frontend: newDoor()}
+	inbox := queue.New[event](min(cmp.Or(cfg.AnswerBytes/8, inboxBytes), inboxBytes))
+	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, frontend: newDoor()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
 	r.watches.LimitMemory(cfg.UnreadBytes, cfg.WatchBytes)
 	r.receipts = receipts{}

@@ -69,7 +69,7 @@ func (r *Relay) tendSideLinks() {
 		if isAwaited := l.side.notice == nil && l.sideAt == 0; isAwaited {
 			patience = min(patience, dialExchanges*l.meter.patience())
 		}
-		if r.clock()-l.side.lastHeard() > patience {
+		if !l.side.unread.Load() && r.clock()-l.side.lastHeard() > patience {
 			r.fail(l.side, errSilent)
 		}
 	}

@@ -7,22 +7,20 @@ import (
 )
 
 // AwaitBelow waits for the heap to hold no more than so many bytes, and reports whether it came to that within patience.
-// It may start collections, so only one goroutine should call it at a time.
+// It may start collections, so few goroutines should call it at a time.
 func AwaitBelow(bytes int, patience time.Duration) bool {
-	const looks = 4
 	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	isBelow := func() bool {
 		metrics.Read(sample)
 		return int(sample[0].Value.Uint64()) <= bytes
 	}
-	for range looks {
+	for pause := patience / 64; ; pause *= 2 {
 		if !isBelow() {
 			runtime.GC()
 		}
-		if isBelow() {
-			return true
+		if below := isBelow(); below || pause >= patience {
+			return below
 		}
-		time.Sleep(patience / looks)
+		time.Sleep(pause)
 	}
-	return false
 }
