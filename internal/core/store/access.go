@@ -304,7 +304,7 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 
 // importAccess reads the end of the small state, which is empty if there has never been a user or a role.
 func (s *Store) importAccess(d *codec.Decoder, format uint8) (ok bool) {
-	if s.auth = nil; len(d.Rest()) == 0 {
+	if s.auth = nil; d.Len() == 0 {
 		return true
 	}
 	state, err := auth.Decode(d.Blob())

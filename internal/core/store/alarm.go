@@ -127,7 +127,7 @@ func (a *alarms) export(b []byte) []byte {
 
 // restore allows for a state that was written before there were alarms.
 func (a *alarms) restore(d *codec.Decoder) {
-	if *a = (alarms{}); len(d.Rest()) == 0 {
+	if *a = (alarms{}); d.Len() == 0 {
 		return
 	}
 	a.wanted = d.Int()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
@@ -20,8 +21,8 @@ type Importer struct {
 	into *Store
 
 	partial  bool
-	held     cursor // what the store holds while it is partial
-	arriving []byte // the parts of the small state, likewise
+	held     cursor        // what the store holds while it is partial
+	arriving codec.Decoder // the parts of the small state, likewise
 	arrived  progress
 	sweeping *sweep  // of a short list
 	ending   *ending // once the final chunk has come
@@ -113,18 +114,18 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.Tidy(2*added + int(int64(h.RecordBytes)/index.RecordBytes) + extraTrimPerApply)
 	// A list that comes while another is being worked on can be dropped, since the lists go round.
 	if m.sweeping == nil && len(chunk.list) > 0 {
-		m.sweeping = newSweep(slices.Clone(chunk.list))
+		m.sweeping = newSweep(new(codec.NewDecoder(slices.Clone(chunk.list))))
 	}
 	if m.sweeping != nil && m.sweeping.step(s, 4*len(chunk.list)+extraTrimPerApply) {
 		m.sweeping = nil
 	}
-	m.arriving, m.arrived = append(m.arriving[:chunk.before.Bytes], chunk.smallState...), chunk.before.after(chunk.smallState)
+	m.takeSmallState(chunk)
 	if h.Final {
 		m.ending = &ending{smallState: m.arriving, format: h.Format}
 		if h.Next.Horizon == overtaken {
-			m.ending.sweep = newSweep(m.arriving)
+			m.ending.sweep = newSweep(&m.ending.smallState)
 		}
-		m.arriving, m.arrived, m.sweeping = nil, progress{}, nil
+		m.arriving, m.arrived, m.sweeping = codec.Decoder{}, progress{}, nil
 	}
 	return h.cursorAfter(cursorDetail{small: m.arrived, listed: chunk.listed}), h.Final, nil
 }
@@ -160,7 +161,7 @@ func (m *Importer) Swept() int64 { return m.swept }
 
 // An ending is what remains of an import once every chunk has come.
 type ending struct {
-	smallState []byte
+	smallState codec.Decoder
 	format     uint8
 	sweep      *sweep // of the list that it begins with, if any
 }
@@ -181,10 +182,9 @@ func (m *Importer) Finish(budget int) (done bool, err error) {
 		if !e.sweep.step(s, max(budget, 1)) {
 			return false, nil
 		}
-		e.smallState = e.sweep.list.Rest()
 	}
 	m.ending = nil
-	if err := m.restoreSmallState(e.smallState, e.format); err != nil {
+	if err := m.restoreSmallState(&e.smallState, e.format); err != nil {
 		return false, err
 	}
 	m.partial = false

@@ -62,7 +62,7 @@ func (s *Store) exportRoster(b []byte) []byte {
 }
 
 func (s *Store) importRoster(d *codec.Decoder) (ok bool) {
-	if s.roster = nil; len(d.Rest()) == 0 {
+	if s.roster = nil; d.Len() == 0 {
 		return true
 	}
 	encoded := d.OwnBlob()

@@ -157,7 +157,7 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 }
 
 // Only the quota limits the leases, and fifty million of them pass a gigabyte. To be quick, both ends
-// here take it that so much has already gone by, in memory that is never touched.
+// here take it that so much has already gone by.
 func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
 	const passed = 1 << 30
 	from, to := fleetStore(t, 1000, 10), newStore(t)
@@ -167,7 +167,6 @@ func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
 			small := from.exporter.unfinished[0]
 			small.sent.Bytes += passed
 			at, to.importer.arrived = small.header.cursorAfter(cursorDetail{small: small.sent}), small.sent
-			to.importer.arriving = append(make([]byte, passed, passed+1<<20), to.importer.arriving...)
 		}
 		chunk, err := from.Export(at, make([]byte, 0, 4<<10))
 		if err == nil {
@@ -177,7 +176,6 @@ func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
 			t.Fatalf("part %d: %v", part, err)
 		}
 	}
-	to.importer.ending.smallState = to.importer.ending.smallState[passed:]
 	if done, err := to.Importer().Finish(1); !done || to.Hash() != from.Hash() {
 		t.Errorf("the import ended with another state: %v", err)
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
@@ -16,6 +17,21 @@ func (x *exporter) appendFloorsAndSkips(b []byte) []byte {
 	return x.from.skipped.export(x.from.sessions.AppendFloors(b))
 }
 
+// takeSmallState keeps a chunk's part of the small state. With the first, the bulk of the old one goes to make room.
+func (m *Importer) takeSmallState(chunk *Parsed) {
+	m.arrived = chunk.before.after(chunk.smallState)
+	if m.arrived.Bytes == 0 {
+		m.arriving = codec.Decoder{}
+		return
+	}
+	if chunk.before.Bytes == 0 {
+		m.arriving = codec.Decoder{}
+		m.into.sessions.Reset()
+		m.into.leases = lease.NewTable(m.into.clock)
+	}
+	m.arriving.Add(chunk.smallState)
+}
+
 func (m *Importer) restoreFloorsAndSkips(d *codec.Decoder, format uint8) (ok bool) {
 	s := m.into
 	s.skipped = nil
@@ -26,9 +42,8 @@ func (m *Importer) restoreFloorsAndSkips(d *codec.Decoder, format uint8) (ok boo
 	return !d.Short()
 }
 
-func (m *Importer) restoreSmallState(data []byte, format uint8) error {
+func (m *Importer) restoreSmallState(d *codec.Decoder, format uint8) error {
 	s := m.into
-	d := new(codec.NewDecoder(data))
 	s.withdrawable = restoreWithdrawableSet(d, format)
 	hash, index, term, rev := d.Uint(), d.Uint(), d.Uint(), d.Int()
 	newest := s.rev
@@ -39,7 +54,7 @@ func (m *Importer) restoreSmallState(data []byte, format uint8) error {
 		s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
-	if !ok || !s.importAccess(d, format) || d.Short() || len(d.Rest()) != 0 || rev < newest {
+	if !ok || !s.importAccess(d, format) || d.Short() || d.Len() != 0 || rev < newest {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {

@@ -131,16 +131,16 @@ func (s *Store) freeRecord(at ref) {
 
 // A sweep acts on a list, a slice at a time.
 type sweep struct {
-	list   codec.Decoder
+	list   *codec.Decoder
 	next   uint64 // the first record that has not been looked at
 	item   uint64 // the latest that has been read from the list
 	needed bool
 	done   bool
 }
 
-// newSweep reads the list at the start of data, and keeps data until it is done.
-func newSweep(data []byte) *sweep {
-	w := &sweep{list: codec.NewDecoder(data)}
+// newSweep reads the list that comes next in a decoder, and has that until it is done.
+func newSweep(list *codec.Decoder) *sweep {
+	w := &sweep{list: list}
 	w.item = w.list.Uint()
 	w.next = w.item + 1
 	return w
