@@ -49,7 +49,9 @@ func (l *spaceLog) observe(queues []service.Queue, alarms []service.Alarm, now t
 		}
 	}
 	isAutomatic := func(a service.Alarm) bool { return a == service.Alarm{Type: pb.AlarmType_NOSPACE} }
-	if (fullest.Fullness() >= 1 || slices.ContainsFunc(alarms, isAutomatic)) && l.begins("space", now) {
+	// After a start the alarm can be known before the limit that raised it.
+	explainsAlarm := fullest.Fullness() > nearlyFull || fullest.Limit-fullest.Depth < service.DefaultRequestBytes
+	if (fullest.Fullness() >= 1 || explainsAlarm && slices.ContainsFunc(alarms, isAutomatic)) && l.begins("space", now) {
 		l.log.Error("out of space: writes that need more are refused", describeLimit(fullest)...)
 	}
 	for _, a := range alarms {

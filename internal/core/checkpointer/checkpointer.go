@@ -91,7 +91,9 @@ type Checkpointer struct {
 	// longestHistory is the most that the store has had while that log was kept.
 	longestHistory int64
 	disk           diskMeasure
-	discarded      bool    // the chain was given up for a copy, which has yet to replace it
+	discarded      bool   // the chain was given up for a copy, which has yet to replace it
+	discardedAt    uint64 // the applied index then
+	notOverdueAt   time.Duration
 	failures       int     // of files, since the last that was written
 	lastRoomRate   float64 // of the last of its own files
 
@@ -177,6 +179,9 @@ func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && 
 func (c *Checkpointer) Step(v View) *state.Export {
 	c.longestHistory = max(c.longestHistory, c.cfg.Store.HistoryBytes)
 	c.measureDisk(v.Now)
+	if !c.Overdue(v.Applied) {
+		c.notOverdueAt = v.Now
+	}
 	c.stepDeferred(v)
 	if v.barsExport() || c.failed {
 		c.exporting = false
@@ -271,7 +276,7 @@ func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 	c.write(v, chunk, discard)
 	if discard {
 		c.cfg.Log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
-		c.discarded = true
+		c.discarded, c.discardedAt = true, v.Applied
 		c.latest = checkpoint.Meta{}
 		c.beforeLast, c.chainBytes = checkpoint.Prefix{}, 0
 	}
@@ -314,6 +319,9 @@ func (c *Checkpointer) Written(err error, rest, now time.Duration) {
 	done := c.queued[0]
 	c.queued[0] = Chunk{}
 	c.queued = c.queued[1:]
+	if done.Discard { // The log is of no use without the chain.
+		c.cfg.Disk.ReleaseLog(c.discardedAt)
+	}
 	if c.exporting && cap(done.Data) >= c.cfg.ChunkBytes && len(c.spare) < ChunksInFlight {
 		c.spare = append(c.spare, done.Data[:0:c.cfg.ChunkBytes])
 	}

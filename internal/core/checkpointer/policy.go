@@ -1,5 +1,7 @@
 package checkpointer
 
+import "time"
+
 // This file decides when a file is due, of which kind, and how pressing it is.
 
 const (
@@ -9,6 +11,8 @@ const (
 	// overdueFactor times the largest log between checkpoints stops the replica taking
 	// entries, which lets the checkpoint finish and bounds the use of the disk.
 	overdueFactor = 8
+	// briefWait is how long the log may wait for a base as a matter of course.
+	briefWait = time.Second
 )
 
 // LogLimit is the most log that may follow the latest checkpoint, on a disk of any size.
@@ -26,6 +30,12 @@ func (c *Checkpointer) logForHistory() int64 {
 // when none could help, because nothing new is applied.
 func (c *Checkpointer) Overdue(applied uint64) bool {
 	return (c.logBytes > c.LogLimit() || c.logCrowdsCheckpoint()) && applied > c.latest.Index
+}
+
+// WaitsBriefly reports, of a replica that is Overdue, whether that has only just begun and a base is likely to end it.
+// On small disks every replica does so in turn, and another leader would do no better.
+func (c *Checkpointer) WaitsBriefly(now time.Duration) bool {
+	return now-c.notOverdueAt < briefWait && !c.shortage() && c.logBytes <= c.LogLimit()
 }
 
 // urgent reports whether clients had better feel the checkpoint than have it become

@@ -187,7 +187,7 @@ func (c *Checkpointer) StuckForRoom() bool {
 // chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
 func (c *Checkpointer) chainTakesTheRoom() bool {
 	room, needed := c.cfg.Disk.DiskRoom(), c.cfg.Store.Bytes
-	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes
+	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes-c.logBytes
 }
 
 // shouldDiscardChain reports whether a copy needs the room of this replica's own checkpoints, and may have it.

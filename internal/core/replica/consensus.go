@@ -152,8 +152,10 @@ func (r *Replica) diskBacklogged() bool {
 }
 
 func (r *Replica) diskOverwhelmed() bool {
-	return r.walQueue.BacklogBytes() >= r.limits.BacklogBytes || r.checkpoints.Overdue(r.applied())
+	return r.backlogIsFull() || r.checkpoints.Overdue(r.applied())
 }
+
+func (r *Replica) backlogIsFull() bool { return r.walQueue.BacklogBytes() >= r.limits.BacklogBytes }
 
 func (r *Replica) stepRaft(m *raftpb.Message) {
 	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored

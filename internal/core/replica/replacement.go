@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -64,5 +65,17 @@ func (r *Replica) fenced(term uint64) bool { return r.replacement.Fenced(term, r
 
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.leaving() || r.gossip.diverged || r.fetcher.importing() || r.diskOverwhelmed() || r.stateLoopStuck()
+	return r.stopping || r.leaving() || r.gossip.diverged || r.fetcher.importing() || r.diskBarsLeading() || r.stateLoopStuck()
+}
+
+func (r *Replica) diskBarsLeading() bool {
+	return r.backlogIsFull() || r.checkpoints.Overdue(r.applied()) && (!r.checkpoints.WaitsBriefly(r.now) || r.aPeerHasMoreDisk())
+}
+
+// aPeerHasMoreDisk reports whether some voter's disk is so much larger that its log need not wait for bases.
+func (r *Replica) aPeerHasMoreDisk() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool {
+		holds := p.report.GetDiskHolds()
+		return !p.Learner && p.attends(r.now) && (holds == 0 || holds > r.checkpoints.DiskHolds()*5/4)
+	})
 }
