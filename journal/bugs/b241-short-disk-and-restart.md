@@ -46,17 +46,19 @@ A shortage had to last 15 s before it was reported, so that a disk that was full
 So deletes and renewals waited for 15 s too, beside a restart, and also with no other fault when a quorum's disks fell short together.
 
 **Fix** (`Checkpointer.Short`, `Limiter.allowed`). The 15 s guarded two things, of which only one cannot be undone. A replica now reports its log's room after 2 s.
-If commits are waiting for it, the leader refuses puts, by the rule that it had for a hung disk. History and checkpoints are still given up only after 15 s, and no put is refused sooner while the log goes on.
+If commits are waiting for it, the leader logs no puts, by the rule that it had for a hung disk. History and checkpoints are still given up only after 15 s, and only then does a put get "database space exceeded".
+Until then one that has been sent waits, and a new one gets "too many requests". None does while the log goes on.
 No message changes. A replica of `cae2f07e` reports no room, so it is still noticed after 15 s, and limits no ration.
 
 A first version kept the leader's second of patience where no voter was out. Failed checkpoints then changed the leader each second, and puts were never refused in 3 timings of 16.
+A second said "space exceeded" after the 2 s. Seed 5640016 of `TestSeedsAcrossZones` showed that final answer for a disk that was full for moments. A third let all puts wait, and they filled the frontends ahead of the deletes.
 
 | Real processes, 25 MiB left, 15 MB of writes a second; one run each | Longest time without a delete, before | Now |
 |---|---|---|
 | On one follower, and the other reboots 5 s later | 13.4 s | 3.1 s |
 | On all three | 15.6 s | 2.1 s |
 
-**Cost.** A shortage of 2 to 15 s that stops a quorum's logs now fails puts, which used to wait.
+**Cost.** A shortage of 2 to 15 s that stops a quorum's logs now turns new puts away, which used to wait. Steadyhand's client tries them again.
 
 **Tests.** `sim.TestARestartBesideANewlyShortDiskStopsNoDeleteForLong`, `sim.TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile` and `sim.TestOneElectionAdmitsARestartBesideANewlyShortDiskThatNeedsACopy` fail without the fix.
 The last also answers a reviewer's doubt: the leader resigns once, and not again and again.

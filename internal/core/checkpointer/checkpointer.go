@@ -376,6 +376,9 @@ func (c *Checkpointer) committed(f file) {
 	c.latest, c.smallBytes = f.Meta, f.smallBytes
 	c.chainBytes = c.beforeLast.Bytes + f.bytes
 	c.logBytes -= f.covers
+	if f.base { // A chain that was discarded for it left more room only for a moment.
+		c.disk.leastUsed = c.chainBytes + c.logBytes
+	}
 	c.file.covers -= f.covers
 	for i := range c.deferred {
 		c.deferred[i].covers -= f.covers

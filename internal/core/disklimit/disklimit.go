@@ -47,9 +47,10 @@ type View struct {
 
 // A Limit is what the leader has decided.
 type Limit struct {
-	NoGrowth, NoPuts bool
-	HistoryBytes     int64
-	KeptBytes        int64 // of results for retries, or zero for the usual limit
+	NoGrowth     bool
+	NoPuts       bool // none is logged in full; see PutsMayWait
+	HistoryBytes int64
+	KeptBytes    int64 // of results for retries, or zero for the usual limit
 }
 
 // A Limiter serves one leader for one term. The zero value is ready.
@@ -85,7 +86,7 @@ func (l *Limiter) allowed(v View, everyone bool) Limit {
 	limit := v.allowedBy(s)
 	if s.holds > 0 && l.commitsAwaitShortDisk(v, everyone) {
 		// The history stays, since a disk that seems hung may only be very slow, and a new shortage may pass.
-		limit.NoGrowth = true
+		limit.NoGrowth = limit.NoGrowth || s.anyShort
 		limit.NoPuts = true
 	}
 	return limit
@@ -106,6 +107,9 @@ func (l *Limiter) commitsAwaitShortDisk(v View, everyone bool) bool {
 	}
 	return logging < v.Quorum && logging+holdingBack >= v.Quorum
 }
+
+// PutsMayWait reports whether every shortage is so new that it may pass. Under NoPuts, puts then wait, or are to be tried again.
+func (v View) PutsMayWait() bool { return !v.survey(false).anyShort }
 
 // BaseBytes is what the state counts for against the disks, with a margin.
 func (v View) BaseBytes() int64 { return v.StateBytes + v.StateBytes/24 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	NudgeAfter = 100 * time.Millisecond
 	// changePause is the time between two rounds of the changes of membership that the leader has dropped.
 	changePause = 10 * time.Millisecond
+	// putPause is the same for puts that wait for room on the disks.
+	putPause = 100 * time.Millisecond
 	// remeasureInterval is how much logged time passes between two chances for the frontends to drain the log's
 	// pipeline together. The logged clock is the one that they all share.
 	remeasureInterval = time.Second
@@ -69,6 +72,10 @@ func (f *Frontend) forward() {
 				c.forwarded = true
 				calls = append(calls, c)
 				bytes[class] += c.bytesInSet()
+				continue
+			}
+			if f.view.PutsWait && store.Adds(c.Command) {
+				f.holdBack(c)
 				continue
 			}
 			if !c.forwarded && c.Command.Session == f.cfg.Boot {
@@ -144,7 +151,7 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 				continue
 			}
 			if class := classOf(c.Call); members.Changes(c.Command.Op) {
-				f.pauseChange(c)
+				f.pause(c, changePause)
 			} else {
 				again[class] = append(again[class], c)
 			}
@@ -164,15 +171,26 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 	}
 }
 
-func (f *Frontend) pauseChange(c *call) {
+// holdBack is for a put while those cannot be logged. One that has not been sent is refused, or they would
+// fill the frontend ahead of the deletes. Only the log can answer the others.
+func (f *Frontend) holdBack(c *call) {
+	if !c.forwarded {
+		c.deadline = f.view.Now
+	}
+	if !f.expireWrite(c) {
+		f.pause(c, putPause)
+	}
+}
+
+func (f *Frontend) pause(c *call, lasts time.Duration) {
 	if len(f.paused) == 0 {
-		f.resumeAt = f.view.Now + changePause
+		f.resumeAt = f.view.Now + lasts
 		f.due(f.resumeAt)
 	}
 	f.paused = append(f.paused, c)
 }
 
-func (f *Frontend) resumeChanges() {
+func (f *Frontend) resumePaused() {
 	if len(f.paused) == 0 || !f.due(f.resumeAt) {
 		return
 	}

@@ -65,6 +65,7 @@ type View struct {
 
 	Serving, Stopping, Importing bool
 	HasLeader, CutOff, Diverged  bool
+	PutsWait                     bool // for room on the disks
 }
 
 // A Frontend holds one replica's unanswered calls. Only the replica's loop may use it.
@@ -87,7 +88,7 @@ type Frontend struct {
 	awaited uint64 // unless zero, only empty batches go until this one or a later is applied
 	spacing spacing
 
-	paused   []*call // changes of membership, until resumeAt
+	paused   []*call // writes that the leader would drop, until resumeAt
 	resumeAt time.Duration
 
 	lent         []*call // writes under the frontend's own session, from the lowest unanswered on
@@ -177,7 +178,7 @@ func (f *Frontend) Step(v View) {
 	f.view = v
 	f.stepCostly()
 	f.stepCostlySets()
-	f.resumeChanges()
+	f.resumePaused()
 	// A replica that was long paused or cut off has an old index to date writes by, and what it hears first may be
 	// as old. It may also have to copy the state, and so miss a write's result. A new batch of its own shows that it is back.
 	if v.Now-v.TickAt > outOfDateAfter {

@@ -43,7 +43,7 @@ func (r *Replica) frontendView() frontend.View {
 		Now: r.now, TickAt: r.applier.tickAt, Applied: r.applied(), LatestApplied: r.latestApplied(),
 		Auth: r.Auth(), Roster: r.roster,
 		Serving: r.serving, Stopping: r.stopping, Importing: r.fetcher.importing(),
-		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.gossip.diverged,
+		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.gossip.diverged, PutsWait: r.putsWait(),
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Replica) resetLeaderState() {
 
 // takeBatch queues a frontend's batch for the log, or drops it.
 func (r *Replica) takeBatch(f proposer.Forwarded) {
-	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
+	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() || r.awaitsRoom(f.Batch) {
 		return
 	}
 	changes := r.leaderState.proposer.Take(f, r.memLog.last().Index+1, r.memLog.bytesAfter(r.applied()))

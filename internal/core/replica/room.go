@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -8,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -37,6 +39,12 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 		return false
 	}
 	write := disklimit.Write{Bytes: loneCommandBytes + len(c.Credential), Adds: store.Adds(c), Sender: call.Holder()}
+	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: disklimit.StayAway}
+	if write.Adds && r.putsWait() {
+		refusal.RetryAfter = admission.RetryAfter // Its client's deletes would stay away as long.
+		r.frontend.TurnAway(r.frontendView(), call, refusal)
+		return true
+	}
 	if !write.Adds {
 		write.Bytes += len(c.Body)
 	}
@@ -44,7 +52,6 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 	if r.rations.Take(write, max(share, leastRationedRoom), r.now) {
 		return false
 	}
-	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: disklimit.StayAway}
 	if write.Adds && c.Session == 0 { // Otherwise a copy may run elsewhere, and only the log can tell.
 		refusal = service.Answer{Err: rpctypes.ErrGRPCNoSpace}
 	}
@@ -56,7 +63,7 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 func (r *Replica) limitEntry(e *wire.Entry) {
 	limit := r.leaderState.disks.Limit()
 	e.NoSpace = e.NoSpace || limit.NoGrowth
-	e.NoPuts = limit.NoPuts
+	e.NoPuts = limit.NoPuts && !r.putsWait()
 	if r.clusterVersion() >= version.Third {
 		e.KeptResultBytes = limit.KeptBytes
 	}
@@ -115,6 +122,16 @@ func (r *Replica) historyOverflows() bool {
 func (r *Replica) putsRefused() bool {
 	leader := r.reportedLeader()
 	return r.leaderState.disks.Limit().NoPuts || leader != nil && leader.report.RefusingPuts
+}
+
+// putsWait reports whether they are only held back so far.
+func (r *Replica) putsWait() bool {
+	return r.putsRefused() && r.diskView(make([]disklimit.Voter, 0, 8)).PutsMayWait()
+}
+
+// awaitsRoom reports whether a leader must drop a batch. Its frontend will send the rest again without the puts.
+func (r *Replica) awaitsRoom(b wire.EncodedBatch) bool {
+	return r.putsWait() && slices.ContainsFunc(b.Decode().GetCommands(), store.Adds)
 }
 
 // othersHaveItAll reports whether a quorum works without this replica, and has committed more than it holds.

@@ -18,7 +18,7 @@ func (r *Replica) space() []service.Queue {
 	}
 	disks := r.diskView(nil)
 	disk := disks.QuorumHolds()
-	if r.putsRefused() {
+	if r.putsRefused() && !r.putsWait() {
 		disk = min(disk, disks.BaseBytes())
 	}
 	if disk > 0 && disk < math.MaxInt64 {

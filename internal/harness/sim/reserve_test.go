@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,12 +171,13 @@ func TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile(t *t
 		m.Disk.SetCapacity(m.Disk.Used() + 1<<20)
 	}
 	history := c.Leader().store.HistoryLimit()
-	var err error
-	for key := 0; err == nil && key < 200; key++ {
-		err = answerWithin(c, 5*time.Second, putOf(key, 10<<10))
+	var puts []*offering
+	for key := range 200 {
+		puts = append(puts, offer(c, c.Machines[key%3], service.Call{Command: putOf(key, 10<<10), Client: 7}))
+		c.Run(20 * ms)
 	}
-	if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
-		t.Fatalf("the last put gave %v%s", err, c.describe())
+	if !slices.ContainsFunc(puts, func(o *offering) bool { return !o.done }) {
+		t.Fatal("no put waits")
 	}
 	for range 10 {
 		c.Run(500 * ms)
@@ -190,6 +192,11 @@ func TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile(t *t
 		m.Disk.SetCapacity(0)
 	}
 	requirePuts(t, c, 2, nil)
+	for i, o := range puts {
+		if !o.done || errors.Is(o.Err, rpctypes.ErrGRPCNoSpace) {
+			t.Fatalf("put %d: done %v, with %v", i, o.done, o.Err)
+		}
+	}
 }
 
 func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {

@@ -1,0 +1,32 @@
+# B1132 to B1134: three faults of small disks
+
+**Found by** an independent test of full disks and memory limits.
+
+## B1132: a copy could not have the room of the old log
+
+**How it showed.** A follower that was short of disk gave up its checkpoints for a copy that never fitted. When another replica then died, deletes and renewals stopped.
+
+**Cause.** Its log stayed, though it is of no use without the checkpoints. Nor did it count as room that the copy could have. A copy that did fit was at once followed by another, since the empty chain had been taken for the disk's usual use.
+
+**Fix.** The log is released with the chain, and counts beforehand. A new base resets that measure. The condition for giving anything up is unchanged.
+
+**Test.** `sim.TestACopyMayHaveTheRoomOfTheOldLogToo` never catches up without the fix.
+
+**What stays.** The test's first case still stops: a disk that cannot hold two bases falls behind for 15 s before each copy, and the other follower of three dies meanwhile.
+The short one could then follow only by giving up its files, while the leader has the one other copy of what those two confirmed. That would trade safety, so it was not built. The manual had promised too much here, and now says that such a replica counts as down.
+
+## B1133: on disks at their limit, the leader changed at every base
+
+**How it showed.** Three disks of 300 MiB were full to their limit, under 8 MB of overwrites a second. The term rose 22 times in 30 s, and 38 times with one follower out.
+
+**Cause.** Each replica's log waits for each base, here for a fraction of a second. It called itself unfit meanwhile, and an unfit leader is replaced at once.
+
+**Fix** (`diskBarsLeading`). Such a wait makes a replica unfit only after a second, unless no base fits, or some voter has a disk that is a quarter larger. The same runs then had no change of leader. Puts stalled for 0.1 s at most, against 0.3 s.
+
+**Cost.** Where all the disks are that small and a base takes many seconds, writes wait for a second before the leader is replaced.
+
+**Test.** `sim.TestBriefWaitsForBasesChangeNoLeader` has 34 new terms without the fix.
+
+## B1134: after a restart, the log blamed the wrong limit
+
+The alarm is part of the state, but a start doubts its disk's size for 15 s. So the log named the fullest of the other limits, at a quarter of its size. It now waits for a limit that is near enough to explain the alarm (`node.TestAnAlarmIsNotBlamedOnALimitThatIsFarOff`).
