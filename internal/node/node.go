@@ -339,7 +339,14 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	}
 	for {
 		machine := newLoader(st, n.newLoadProgress(datadir.BytesToLoad(folder)).add)
-		machine.grown = shed
+		machine.grown = func() {
+			if shed != nil {
+				shed()
+			}
+			if n.cfg.StoreBytes != nil {
+				n.cfg.StoreBytes.Store(st.ResidentBytes())
+			}
+		}
 		files, recovered, err := datadir.Open(folder, identity, options, machine)
 		machine.close()
 		if err == nil && shed != nil && st.Shedder().Misread() {

@@ -55,8 +55,8 @@ A second said "space exceeded" after the 2 s. Seed 5640016 of `TestSeedsAcrossZo
 
 | Real processes, 25 MiB left, 15 MB of writes a second; one run each | Longest time without a delete, before | Now |
 |---|---|---|
-| On one follower, and the other reboots 5 s later | 13.4 s | 3.1 s |
-| On all three | 15.6 s | 2.1 s |
+| On one follower, and the other reboots 5 s later | 13.4 s | 5.2 s, by an election (2.1 and 3.1 s in earlier versions) |
+| On all three | 15.6 s | 2.6 s |
 
 **Cost.** A shortage of 2 to 15 s that stops a quorum's logs now turns new puts away, which used to wait. Steadyhand's client tries them again.
 
