@@ -26,6 +26,26 @@ func RenewalOf(leases ...int64) *api.Command {
 	return &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: api.AppendFurther(body, leases[1:])}
 }
 
+// The fields of a request that keep its stamp. With them it is still within maxRenewalBytes.
+const (
+	stampSessionField  = 241
+	stampSequenceField = 242
+)
+
+// StampedRenewal is the body of a command that renews one lease under the session and sequence number that it came with,
+// whatever identity it is lent.
+func StampedRenewal(lease int64, session, sequence uint64) []byte {
+	body := appendNumber(make([]byte, 0, maxRenewalBytes), 1, lease)
+	body = protowire.AppendFixed64(protowire.AppendTag(body, stampSessionField, protowire.Fixed64Type), session)
+	return protowire.AppendFixed64(protowire.AppendTag(body, stampSequenceField, protowire.Fixed64Type), sequence)
+}
+
+// StampOfRenewal returns what StampedRenewal was given, or zeros.
+func StampOfRenewal(body []byte) (session, sequence uint64) {
+	fields := scanRenewal(body)
+	return fields.session, fields.sequence
+}
+
 // AppendRenewed appends the leases that the body of such a command names.
 func AppendRenewed(leases []int64, body []byte) []int64 {
 	fields := scanRenewal(body)
@@ -83,6 +103,8 @@ type renewalFields struct {
 	numbers [4]int64 // by field
 	header  []byte
 	further api.Further
+
+	session, sequence uint64 // of a stamp
 }
 
 // ttl returns what a response says of the lease at a place in its request.
@@ -108,6 +130,10 @@ func scanRenewal(b []byte) renewalFields {
 			fields.numbers[field] = int64(n)
 		case kind == protowire.BytesType && field == 1:
 			fields.header, _ = protowire.ConsumeBytes(value)
+		case kind == protowire.Fixed64Type && field == stampSessionField:
+			fields.session, _ = protowire.ConsumeFixed64(value)
+		case kind == protowire.Fixed64Type && field == stampSequenceField:
+			fields.sequence, _ = protowire.ConsumeFixed64(value)
 		}
 		b = b[size:]
 	}

@@ -87,8 +87,9 @@ func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
 		f.answer(c, service.Answer{Err: set.Err})
 	case set.TTLs[c.span.From] == api.RenewAlone:
 		c.inSet, c.forwarded = false, false
-		if c.Command.Born == 0 { // It has only a stamp, which many users share. So it is lent an identity.
-			c.Command.Session = 0
+		if command := c.Command; command.Born == 0 && command.Session != 0 {
+			// It has only a stamp, which many users share. So it is lent an identity.
+			command.Body, command.Session = service.StampedRenewal(lease, command.Session, command.Sequence), 0
 		}
 		f.takeWrite(c)
 	default:

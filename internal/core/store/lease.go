@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
@@ -146,6 +147,8 @@ func (w *writer) renew(user uint32, id int64) {
 	// A door's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
 	if c := w.running; w.rules >= 3 && !w.lent && c.GetSession() != 0 {
 		stamp = lease.NewStamp(c.Session, c.Sequence, user)
+	} else if session, sequence := service.StampOfRenewal(c.GetBody()); session != 0 && w.runs(version.Third) {
+		stamp = lease.NewStamp(session, sequence, user)
 	}
 	ttl := w.leases.Renew(id, stamp, w.rules >= 3)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)

@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -52,8 +51,9 @@ func renewByTwoCopies(t *testing.T, keys int) error {
 }
 
 func TestAForwardedRenewalOfALeaseWithManyKeysCountsOnce(t *testing.T) {
-	if err := renewByTwoCopies(t, 1); err != nil {
-		t.Fatal(err)
+	for _, keys := range []int{1, 20, 300} {
+		if err := renewByTwoCopies(t, keys); err != nil {
+			t.Errorf("with %d keys %v", keys, err)
+		}
 	}
-	knownbug.Expect(t, "B1053", "counted twice", renewByTwoCopies(t, 20))
 }
