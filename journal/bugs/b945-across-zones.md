@@ -2,7 +2,7 @@
 
 **Found by** an outside check of five real replicas, with round trips of 2 ms and narrow links.
 
-**Cause.** [B1045](b1045-slow-replicas-fill-donor.md) is one. The random workloads that missed have not been traced or run again, and no test shows them.
+**Cause.** [B1045](b1045-slow-replicas-fill-donor.md) is one.
 
 ## Two slow replicas
 
@@ -20,6 +20,37 @@ Each run had 3,000 clients, 60,000 commands a second, links of 1 Gbit/s and disk
 
 No answer was wrong, and no lease lost. **Only the last new run shows much,** since the other two had so high a healthy p99 that twice it was easy to meet.
 [B943's fix](b943-copies-fill-narrow-link.md) is the likely cause of that, and has been changed since.
+
+After that change (`a7750077`), three more pairs:
+
+| Build | Healthy p99 | Whole run | Recovery from each pair of faults |
+|---|--:|--:|---|
+| `cae2f07e`, on a host that kept its processors waiting | 58 | 202 | 0, 4,550, **never** |
+| new | 23 | 54 | 0, 450, 500 |
+| `cae2f07e` | 29 | 132 | 0, **9,650**, 400 |
+| new, likewise, though less | 30 | 1,247 | 0, 4,450, 950 |
+| `cae2f07e` | 24 | 74 | 0, 550, 500 |
+| new | 27 | 309 | 0, **never**, 750 |
+
+All six were clean, and the healthy p99 is as it was. Every miss is a spike of 150 to 500 ms, some 10 s into a fault from which p99 had returned in the first second.
+Two new runs also had a spike as the last faults ended, of 2.5 and 0.5 s, which no old one had.
+
+## Ten random workloads
+
+Seeds 61201 to 61210 had never been run. Each ran once at `a7750077`, with round trips of 2 ms and links of 2 Gbit/s. No answer was wrong, and no lease lost.
+
+| Seed | Healthy p99 | Longest recovery | Failed | What missed |
+|---|--:|--:|--:|---|
+| 61201 | 18 | **never** | **37,567** | Three bursts of 100,000 commands a second, each beside a narrow link and a second fault. In two, the cluster fell seconds behind. |
+| 61202 | 35 | **never** | 0 | One spike of 318 ms, 8 s into a fault. A starved follower, in a rise to 94,000 a second, took 8,000. |
+| 61203 | 18 | **never** | 0 | A leader starved in spells, in a burst of 100,000 a second. The burst alone had taken p99 to 41. |
+| 61204 | 13 | 250 | 0 | |
+| 61205 | 24 | 4,550 | 0 | |
+| 61206 | 32 | 3,950 | 0 | |
+| 61207 | 16 | 100 | 0 | |
+| 61208 | 16 | 450 | 0 | |
+| 61209 | 18 | 4,850 | 0 | |
+| 61210 | 17 | 600 | 0 | |
 
 ## On ideal links
 
