@@ -619,6 +619,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1162](bugs/b1162-refused-login-ends-watch.md): a login that found no room ended the watches of etcd's Go client.
 - [B1163](bugs/b1163-poller-stays.md): a client that keeps making one request never leaves a slow replica (open).
 - [B1164](bugs/b1164-expired-jwt-sent-away.md): a slow replica sends away a client whose only credential is an expired JWT (open).
+- [B1166](bugs/b1166-busy-client-stays.md): by chance, a busy client stayed at a slow replica for over five seconds.
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.

@@ -27,8 +27,8 @@ const (
 	leastTimeLeft = 400 * time.Millisecond
 	// Nor is one whose request took longestUpload to arrive, since it might have to be sent twice more.
 	longestUpload = time.Second
-	// A call may come back by chance, so a client is tried again: after firstRest, and then four times as long each time.
-	firstRest, longestRest = 250 * time.Millisecond, time.Minute
+	// A call may come back by chance, so a client is tried again: after firstRest, and then twice as long each time until one does not.
+	firstRest, longestRest = 60 * time.Millisecond, time.Minute
 	// mostDoubts is how many further trials a client must pass, at most, for the pairs of calls that have come back.
 	mostDoubts = 2
 	// A trial is given up after trialLasts.
@@ -140,7 +140,7 @@ func (c *conn) cameBack(name uint64, now time.Time) {
 	if t.stream, t.returned = 0, !t.returned; t.returned {
 		return
 	}
-	t.doubts, t.rest = min(t.doubts+1, mostDoubts), min(max(4*t.rest, firstRest), longestRest)
+	t.doubts, t.rest = min(t.doubts+1, mostDoubts), min(max(2*t.rest, firstRest), longestRest)
 	t.restEnds = now.Add(t.rest)
 	if t.doubts == mostDoubts {
 		c.tried.Store(true)
@@ -176,7 +176,7 @@ func (c *conn) pingAnswered(payload uint64) {
 	case t.round != c.server.trialRound.Load():
 		t.stream = 0
 	case t.doubts > 0:
-		t.stream, t.doubts, t.returned = 0, t.doubts-1, false
+		t.stream, t.doubts, t.returned, t.rest = 0, t.doubts-1, false, 0
 	default:
 		t.stream, t.mobile = 0, true
 		c.tried.Store(true)
