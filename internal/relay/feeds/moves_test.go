@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -70,6 +71,38 @@ func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
 	b.settle()
 	if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
 		t.Errorf("after a write at revision %d, got %v", written, got)
+	}
+}
+
+// A replica of cluster version 2 ignores the floor. One that lags then sends older events, perhaps in one response with newer.
+func TestAWatchFromNowShowsNoEventFromBelowAFloorThatItsReplicaIgnores(t *testing.T) {
+	const floor = 3
+	events := func(fragment bool, revisions ...int64) *pb.WatchResponse {
+		r := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: slices.Max(revisions)}, Fragment: fragment}
+		for _, revision := range revisions {
+			r.Events = append(r.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte("k"), ModRevision: revision}})
+		}
+		return r
+	}
+	for name, sent := range map[string][]*pb.WatchResponse{
+		"together":     {events(false, 2, 3, 4)},
+		"in fragments": {events(true, 3), events(false, 3), events(false, 4)},
+	} {
+		b := newBench(t, 0)
+		b.settle()
+		b.Shown(floor)
+		c := b.watchFrom(0)
+		b.settle()
+		for _, o := range b.outlets {
+			for _, r := range sent {
+				encoded, _ := proto.Marshal(r)
+				o.Send(encoded, nil)
+			}
+		}
+		b.carry()
+		if got := c.responses; len(got) != 2 || got[0].Header.Revision != floor || !proto.Equal(got[1], events(false, floor+1)) {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }
 

@@ -66,6 +66,9 @@ func (f *feed) take(encoded []byte) {
 }
 
 func (f *feed) takeForTopic(t *topic, r *response) {
+	if r.dropEventsBefore(t.cursor.Floor + 1) { // A replica of cluster version 2 ignores the floor.
+		return
+	}
 	unread, now := &f.set.unread, f.set.host.Now()
 	if f.pool != nil {
 		t.eachWatch(func(w *watch) {

@@ -69,13 +69,25 @@ func (r *response) parse(encoded []byte) error {
 		}
 	}
 	r.Revision = r.header.revision
-	r.LastEvent = int64(field(field(lastEvent, eventKV).bytes, kvModRevision).value)
+	r.LastEvent = revisionOfEvent(lastEvent)
 	r.head, r.events = encoded[:headEnds:headEnds], encoded[headEnds:]
 	r.beforeID, r.afterID = encoded[:idBegins], encoded[idEnds:headEnds]
 	if len(all.rest) > 0 || (len(r.events) > 0 && r.LastEvent == 0) {
 		return errMalformed
 	}
 	return nil
+}
+
+func revisionOfEvent(encoded []byte) int64 {
+	return int64(field(field(encoded, eventKV).bytes, kvModRevision).value)
+}
+
+// dropEventsBefore reports whether that has left none of some.
+func (r *response) dropEventsBefore(revision int64) (emptied bool) {
+	for events := (fields{rest: r.events}); events.next() && revisionOfEvent(events.bytes) < revision; {
+		r.events = events.rest
+	}
+	return r.LastEvent != 0 && len(r.events) == 0
 }
 
 // ParseHead reads a response as a service.WatchSink is given it, without looking at the events. Their last is taken
