@@ -86,6 +86,8 @@ type Evidence struct {
 	Slow, Gross bool
 	// SlowFor is how long the verdict against it has stood.
 	SlowFor time.Duration
+	// Relapsed says that it came just after another, so one pause cannot explain both.
+	Relapsed bool
 	// Proven says that no pause could explain the verdict, so it need not outlast one.
 	Proven bool
 	// LongWrite says that it is sending a large write, over a link that may be as good as any.
@@ -233,8 +235,8 @@ func (p *Policy) proven(e Evidence, now time.Duration) bool {
 	if !e.Proven {
 		proof += proofFactor * min(e.Noise, grossSilence)
 	}
-	// Replies that late hurt too much to wait for, unless they are behind the last change's backlog.
-	return e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
+	// A relapse needs no more proof, and replies that late hurt too much to wait for it. But the last change's backlog can cause either.
+	return e.SlowFor >= proof || (e.Relapsed || e.Reply >= grossSilence) && now >= p.changedAt+proof
 }
 
 func (p *Policy) tenureEnd() time.Duration {

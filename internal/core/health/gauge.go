@@ -45,6 +45,9 @@ type norm struct {
 	longest time.Duration
 }
 
+// explains is the longest single delay that would be no surprise.
+func (n norm) explains() time.Duration { return max(4*n.now, 2*n.tail, 2*n.longest) }
+
 // A gauge watches one kind of delay of one replica. It is a leaky bucket that fills with
 // time spent late. An average would learn gradual decay as normal, and a count of slow
 // events would miss a freeze, which has none.
@@ -68,9 +71,33 @@ func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now ti
 		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
 		g.delay, g.usual = delay, usual.now
 	}
-	if g.level > r.patience || delay > r.acute+max(4*usual.now, 2*usual.tail, 2*usual.longest) {
+	if g.level > r.patience || delay > r.acute+usual.explains() {
 		g.until = now + accusationHold
 	}
+}
+
+// recursWithin is how soon a fault must come again to be a pattern, and not two accidents.
+const recursWithin = 3 * time.Second
+
+// longPauses watches for those that the noise could explain once, but hardly twice running. They are too
+// few to fill a gauge, and still long enough for a p99 to see.
+type longPauses struct {
+	during   bool
+	repeated bool
+	forgetAt time.Duration
+}
+
+// observe reports whether the present silence is such a pause, and follows another.
+func (p *longPauses) observe(silence time.Duration, usual norm, now time.Duration) bool {
+	long := silence > max(pauseRule.acute, usual.explains())
+	if long {
+		if !p.during {
+			p.repeated = now < p.forgetAt
+		}
+		p.forgetAt = now + recursWithin
+	}
+	p.during = long
+	return long && p.repeated
 }
 
 const (

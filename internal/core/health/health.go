@@ -174,6 +174,7 @@ type member struct {
 	worstPause           recentMax
 	pausesUntil          time.Duration // it counts as a machine that pauses briefly
 	pauses, disk, behind gauge
+	longPauses           longPauses
 	replies, cost        standingDelay
 	distance             distanceGauge
 	narrowing, stalls    gauge
@@ -433,6 +434,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.throttling = throttling(m.testimony.Capacity, usualCapacity)
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
+		if m.longPauses.observe(silence, usualPause, now) {
+			m.pauses.until = now + accusationHold
+		}
 		m.pauseTail.observe(silence, elapsed)
 		reply := m.probes.delay(now)
 		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
@@ -632,6 +636,9 @@ func (d *Detector) Spell(id uint64, now time.Duration) (length, quiet time.Durat
 	}
 	return now - s.since, now - s.accusedAt
 }
+
+// Relapsed reports whether the verdict against id came just after another.
+func (d *Detector) Relapsed(id uint64) bool { return d.Slow(id) && d.member(id).sentence.relapsed }
 
 // Slow reports whether there is a verdict against id.
 func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }

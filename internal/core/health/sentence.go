@@ -30,6 +30,7 @@ type sentence struct {
 	accusedFor time.Duration // in all, since the conviction
 	streakFrom time.Duration // accusations have been less than lastingAfter apart since then
 	lasting    bool
+	relapsed   bool // it had only just served its probation for another
 }
 
 func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
@@ -45,6 +46,8 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 	}
 	if s.Resource == None {
 		s.since, s.accusedFor, s.streakFrom, s.lasting = now, 0, now, false
+		quiet := now - s.accusedAt
+		s.relapsed = s.probation > 0 && firstProbation <= quiet && quiet < recursWithin
 		switch free := now - s.releasedAt; {
 		case s.probation == 0 || free > relapseWindow:
 			s.probation = firstProbation

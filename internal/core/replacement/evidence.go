@@ -39,6 +39,7 @@ func (r *Replacer) evidence() failover.Evidence {
 		Slow:        h.Accused(leader),
 		Gross:       h.Gross(leader, now),
 		Proven:      h.Verdict(leader).Proven(),
+		Relapsed:    h.Relapsed(leader),
 		Starved:     h.Starved(leader),
 		Lossy:       h.Lossy(leader, now),
 		Reply:       h.Reply(leader, now),
@@ -49,7 +50,7 @@ func (r *Replacer) evidence() failover.Evidence {
 	if !e.NoLongWrite {
 		e.LongWritePause = h.Noise(now)
 	}
-	if h.AtSharedLimit(leader) || r.excusedByOverload() {
+	if h.AtSharedLimit(leader) || r.ExcusedByOverload() {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		e.Slow = false
 	}

@@ -35,7 +35,7 @@ func (r *Replacer) betterLinkedPeer() uint64 {
 		row.leaders++
 	}
 	row.term, row.seenAt = v.Term, v.Now
-	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn || r.everyLinkIsOverloaded() {
+	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
 		return 0
 	}
 	// An invitation could wait on a slow link for seconds, and then start an election that its guest cannot win.

@@ -72,8 +72,8 @@ func (r *Replacer) everyLinkIsOverloaded() bool {
 	return r.overload.former.plus(r.overload.present).leaders >= r.view.Quorum
 }
 
-// excusedByOverload reports whether the leader is slow only as the others were, and none is known to do better now.
-func (r *Replacer) excusedByOverload() bool {
+// ExcusedByOverload reports whether the leader is slow only as the others were, and none is known to do better now.
+func (r *Replacer) ExcusedByOverload() bool {
 	v, h, row := &r.view, r.cfg.Health, &r.overload
 	if !r.everyLinkIsOverloaded() || v.Now >= row.since+overloadTenure || !h.FullLinkMayExplain(v.Leader) {
 		return false
@@ -82,9 +82,8 @@ func (r *Replacer) excusedByOverload() bool {
 	return !lossier && !failover.FarWorse(row.present.worstReply, row.former.worstReply) && !h.Outrun(v.Leader)
 }
 
-// TurnToTestLink reports whether, at the latest Step, the leader was kept for an overload of every link,
-// and it was for this replica to find out whether its own has mended.
+// TurnToTestLink reports whether, at the latest Step, it was for this replica to find out whether its link has mended.
 func (r *Replacer) TurnToTestLink() bool {
 	turn := int((r.view.Now - r.overload.since) / LinkTestTurn)
-	return r.excusedByOverload() && r.view.Roster.Members[turn%len(r.view.Roster.Members)].Id == r.cfg.Self
+	return r.view.Roster.Members[turn%len(r.view.Roster.Members)].Id == r.cfg.Self
 }

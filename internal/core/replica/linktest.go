@@ -23,7 +23,8 @@ const (
 // When a leader is kept because its link is as full as a former one's was, one follower sends the others
 // padding at a higher rate. Its meter and its reports do the rest: if the link carries that, the limit
 // is no longer a shared one, and the leader is replaced. A long write has links tested in the same way,
-// until one proves wider or a quorum's are known to be narrow. While all are overloaded, the tests are repeated.
+// until one proves wider or a quorum's are known to be narrow. Links may mend, so while a leader is kept for
+// a limit that they share, the followers go on testing by turns.
 type linkTest struct {
 	term    uint64
 	began   time.Duration
@@ -63,15 +64,18 @@ func (r *Replica) stepLinkTest() {
 // rateToTest returns the rate that this follower's link must beat, if the leader's place depends on whether it can.
 // One follower tests at a time, so that a quorum's links stay free.
 func (r *Replica) rateToTest() int64 {
+	if r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader) {
+		return 0
+	}
 	last := &r.gossip.linkTest
+	first := last.term != r.term && r.replacement.FirstUntried()
+	again := r.now >= last.began+replacement.LinkTestTurn && r.replacement.TurnToTestLink()
 	switch {
-	case r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader):
-	case r.replacement.TurnToTestLink() && r.now >= last.began+replacement.LinkTestTurn:
+	case again && r.replacement.ExcusedByOverload():
 		return r.health.RoughRateToBeat(r.leader)
-	case last.term == r.term || !r.replacement.FirstUntried():
-	case r.health.AtSharedLimit(r.leader):
+	case (first || again) && r.health.AtSharedLimit(r.leader):
 		return r.health.RateToBeat(r.leader)
-	case r.longWriteMayExplain() && r.health.MayAllBeNarrow(r.leader) && !r.health.AllNarrow(r.leader):
+	case first && r.longWriteMayExplain() && r.health.MayAllBeNarrow(r.leader) && !r.health.AllNarrow(r.leader):
 		return r.health.RoughRateToBeat(r.leader)
 	}
 	return 0

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,12 +58,35 @@ func TestAnOverloadOfEveryLinkKeepsNoLeaderOnceTheOthersHaveMended(t *testing.T)
 		mendedButFor(Fault{Kind: Quota, Amount: 0.05}, largeWrites(), 100),
 		mendedButFor(Fault{Kind: Delay, Amount: 100}, largeWrites(), 100),
 	} {
-		play(t, s, func(t *testing.T, r *Result) {
-			f := r.Faults[len(r.Faults)-1]
-			if !slices.ContainsFunc(r.Moves(), func(c Change) bool { return c.At > f.At }) {
-				t.Errorf("it still leads after %v", f.For)
-			}
-		})
+		play(t, s, lastVictimIsReplaced)
+	}
+}
+
+func TestALimitThatIsNoLongerSharedKeepsNoLeader(t *testing.T) {
+	t.Parallel()
+	s := mendedButFor(Fault{Kind: Bandwidth, Amount: 130}, smallWrites(), 130)
+	eachSeed(t, 2, func(uint64) Scenario { return s }, lastVictimIsReplaced)
+}
+
+// With its clients gone, the leader's link is nearly wide enough.
+func TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll(t *testing.T) {
+	t.Parallel()
+	s := mendedButFor(Fault{Kind: Bandwidth, Amount: 130}, smallWrites(), 130)
+	last := &s.Faults[len(s.Faults)-1]
+	last.For = 8 * second
+	s.Lasts = last.At + last.For
+	expectMiss(t, "B1152", "recovery", s, func(r *Result) error {
+		if took := r.Recovery(*last); took > 5*second {
+			return fmt.Errorf("recovery %s", text(took))
+		}
+		return nil
+	})
+}
+
+func lastVictimIsReplaced(t *testing.T, r *Result) {
+	f := r.Faults[len(r.Faults)-1]
+	if !slices.ContainsFunc(r.Moves(), func(c Change) bool { return c.At > f.At }) {
+		t.Errorf("it still leads after %v", f.For)
 	}
 }
 

@@ -29,6 +29,25 @@ func TestAMildlySlowLeaderInZonesIsLeftWithinASecond(t *testing.T) {
 	}
 }
 
+// noisyZones gives about the healthy p99 of real replicas with such links.
+func noisyZones() Machines {
+	m := Zones()
+	m.OldKernel, m.Jitter = true, 300*time.Microsecond
+	m.Pauses, m.Steal = Noise{4 * ms, 0.01}, Noise{2 * ms, 0.02}
+	return m
+}
+
+// Each pause is one that these hosts might make by themselves, and its verdict, if any, is over before the next.
+func TestALeaderThatKeepsPausingInNoisyZonesIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{50 * ms, 60 * ms} {
+		s := Scenario{Name: "zones-pauses-" + pause.String(), Lasts: 15 * second, Machines: noisyZones(), Load: Mixed(15_000)}
+		s.Load.Keys, s.Load.Clients = 100, 600
+		s.Faults = []Fault{{At: 4 * second, For: 11 * second, Kind: Freeze, On: pause, Off: 1600 * ms}}
+		eachSeed(t, 2, func(uint64) Scenario { return s }, promised)
+	}
+}
+
 func TestTwoLossyReplicasAtPeakDrawFewCopiesOfCalls(t *testing.T) {
 	t.Parallel()
 	machines, traffic := Quiet(), Mixed(130_000)

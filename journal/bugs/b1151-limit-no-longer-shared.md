@@ -1,0 +1,16 @@
+# B1151 and B1152: a leader was kept for a limit that the other links no longer shared
+
+**Found by** a test of the cases next to [B1006](b1006-leaders-swap-on-narrow-links.md), in the simulator.
+
+**How it showed.** Every link was too narrow for 6 s. All but the leader's then mended, and p99 took 5.6 to 8.4 s to return.
+
+**Cause.** Only a link that had never been full was tested. Once all had been, nothing but a catch-up could show that one was wider now.
+
+**Fix (B1151).** While a leader is accused, and kept for a shared limit, the followers take turns at testing theirs. Three seeds of four now recover in 0.4 to 2.3 s.
+
+**Cost.** Where all links stay narrow, each follower sends padding every 2.5 s, until its link reads as full.
+
+**Still open (B1152).** On the fourth seed the leader's clients had left it, and its link was then nearly wide enough. It was accused too seldom for a test to follow, probably because the limits still allowed for the overload's delays.
+Testing during its probation too did not help, and kept a leader in another run.
+
+**Test.** `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` fails without the fix. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
