@@ -644,3 +644,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
 - [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders kept changing when the load overloaded every link.
+- [B1150](bugs/b1150-leader-keeps-pausing.md): on noisy machines, a leader that kept pausing stayed.
+- [B1151, and B1152](bugs/b1151-limit-no-longer-shared.md), which is open: a leader was kept for a limit that the other links no longer shared.
+- [B1153](bugs/b1153-busy-replicas-swamped.md): busy replicas refused nearly everything for a slow one's renewals, or a brief stall.

@@ -73,6 +73,7 @@ type Controller struct {
 	refused    bool          // a call was refused for overload during it
 
 	usuallyReleased int64 // the most in a recent interval
+	answers         int   // to ordinary calls, halved at the end of each interval
 
 	limit      int64 // what may be held under overload
 	pressure   int   // from 0 to patience
@@ -131,6 +132,7 @@ func (c *Controller) Release(t Ticket, now time.Duration) {
 	c.held[t.class].Return(t.claim)
 	if t.class == Ordinary {
 		c.released += t.claim.Amount()
+		c.answers++
 	}
 }
 
@@ -155,9 +157,11 @@ func (c *Controller) Overloaded(now time.Duration) bool {
 
 // Swamp is told that renewals are late for want of processors. That looks like a stall, since next to nothing is
 // answered, but only refusals will end it. Nor would equal shares help, with more clients than answers.
-// It takes a crowd to begin that state, and refusals to prolong it.
+// It takes such a crowd to begin that state, and refusals to prolong it. A door that has just answered more calls
+// than it has clients is only busy, and would lose nearly all of that for seconds.
 func (c *Controller) Swamp(now time.Duration) {
-	if c.held[Ordinary].Clients() >= crowd || c.Swamped(now) && c.turnedAway {
+	c.advance(now)
+	if c.held[Ordinary].Clients() >= max(crowd, c.answers) || c.Swamped(now) && c.turnedAway {
 		c.swampedUntil, c.turnedAway = now+swampedLasts, false
 	}
 }
@@ -194,6 +198,7 @@ func (c *Controller) advance(now time.Duration) {
 		c.pressure = max(c.pressure-1, 0)
 	}
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
+	c.answers >>= 1 + (now-c.endsAt)/interval
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0
 	c.progressed, c.refused, c.lightBytes = false, false, 0
 }

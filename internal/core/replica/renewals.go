@@ -12,16 +12,20 @@ const starvedRenewalWait = 3 * health.QuotaPeriod
 
 // renewalsAreStarved reports whether renewals are late because other work has used up most replicas' processors.
 // They may be at any frontend, since the writes of one that has none are work for every replica.
+// But those at a slow one are late for its own fault, and no refusal here would hasten them.
 // If their own window is full, it is they that are the load.
 func (r *Replica) renewalsAreStarved() bool {
 	wait := r.frontend.RenewalWait()
 	for _, p := range r.peers {
-		if p.attends(r.now) {
+		if p.attends(r.now) && !r.health.Slow(p.ID) && !r.health.Charged(p.ID) && !r.health.LesserQuota(p.ID) {
 			wait = max(wait, time.Duration(p.report.RenewalWait))
 		}
 	}
 	if wait <= starvedRenewalWait || !r.frontend.RenewalsHaveRoom() || !r.health.MostSaturated() {
 		return false
+	}
+	if !r.frontend.Swamped(r.now) && !r.health.Saturated(r.cfg.ID) {
+		return false // They were busy, but now wait for something else.
 	}
 	// Two round trips and two syncs are not the processors' doing, though a sync may include a stop by the quota.
 	path, sync := r.health.UsualReply(r.now)-r.health.UsualQueueing(r.now), max(r.quorumSyncTime()-health.QuotaPeriod, 0)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
@@ -61,4 +62,31 @@ func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 		}
 		knownbug.Expect(t, "B57", "KeepAlive would have given up", err)
 	})
+}
+
+// threeNearTheirLimit has two replicas go slow in a burst, between zones. Three can carry it with two cores each.
+func threeNearTheirLimit(cores float64) Scenario {
+	s := Peak(fmt.Sprint("three-with-", cores), Fault{Kind: Quota, Amount: 1.1}, Fault{Target: Follower, Kind: Quota, Amount: 0.1})
+	s.Machines = noisyZones()
+	s.Machines.Quota = cores
+	return s
+}
+
+func TestLateRenewalsAtASlowReplicaSwampNoOther(t *testing.T) {
+	t.Parallel()
+	for _, cores := range []float64{2.05, 2.2} {
+		play(t, threeNearTheirLimit(cores), promised)
+	}
+}
+
+// With two slow, every commit waits for this one. On real machines a change of leader can take as long.
+func TestABriefStallSwampsNoBusyReplica(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{450 * ms, 900 * ms} {
+		s := threeNearTheirLimit(2.05)
+		s.Name += "-stalled-" + stall.String()
+		s.Faults[0].Kind, s.Faults[1].Kind = Freeze, Freeze
+		s.Faults = append(s.Faults, Fault{At: 6 * second, For: stall, Target: Follower, Kind: Freeze})
+		play(t, s, clean)
+	}
 }

@@ -1,0 +1,31 @@
+# B1153: busy replicas refused nearly everything for a slow one's renewals, or a brief stall
+
+**Found by** a search in the simulator for the cause of [B945](b945-across-zones.md).
+
+**How it showed.** Two replicas went slow in a burst, and the other three carried it with about 95% of their processors. They then refused three commands in four as too many, for 8 s, while half idle. 339,660 failed.
+
+**Cause.** A frontend is *swamped*, so as to save leases, when renewals are 300 ms late while most replicas are saturated. That lasts 3 s or more, and clients stay away for up to 4.5 s after it.
+It was meant for [replicas that answer next to nothing](b57-starved-overload.md), but two everyday things met the test.
+
+- Late renewals at *any* replica counted, and a slow one nearly always has some.
+- With two out, a stall of 400 ms in one of the rest makes every renewal late. A replica counts as saturated for 2 s after it last was.
+
+**Fix.** The renewals of a peer that is accused, has a verdict or has a smaller quota do not count. And the state begins only at a frontend that is saturated at that moment,
+and has more clients waiting than it has lately answered calls.
+
+| Commands answered a second at the worst, of 100,000 | Before | Without slow peers' renewals | And more clients than answers | And saturated now |
+|---|--:|--:|--:|--:|
+| Two have small quotas | 25,000 | none fails | | none fails |
+| Two are frozen, and a third for 450 ms | | 20,000 | none fails | none fails |
+| The same for 900 ms | | 20,000 | 81,000 | none fails |
+
+**Cost.** None was found. With every replica at 0.1, 0.2 or 0.4 cores, under 30,000 or 90,000 writes a second, no lease was lost, as many went a TTL unanswered as before, and up to 22% more commands were answered.
+
+**Test.** `scenario.TestLateRenewalsAtASlowReplicaSwampNoOther` and `TestABriefStallSwampsNoBusyReplica` fail without the fix.
+
+## What this says of B945
+
+Its failures were mostly refusals, in a burst beside slow replicas, and lasted about as long. So this is their likely cause, but no real run recorded whether a frontend was swamped.
+
+Its random workloads were also rebuilt in the simulator from their seeds, 86 of them, with no limit on processors. No command failed, and the only miss was [B1150](b1150-leader-keeps-pausing.md).
+Earlier searches lacked that limit too, so no simulated replica ever counted as saturated. The real ones have four cores each.
