@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
@@ -59,6 +61,36 @@ func TestASlowReplicaKeepsNoProxyInItsLobby(t *testing.T) {
 	for n, began := 0, time.Now(); time.Since(began) < 2*time.Second; n++ {
 		if _, err := cli.Get(ctx, fmt.Sprint(n)); err != nil {
 			t.Fatalf("%v, with %d in the lobby", err, slow.inLobby())
+		}
+	}
+}
+
+func TestAProxyDoesNotTakeThePlaceOfAClientThatWasSentAway(t *testing.T) {
+	f := start(t)
+	f.server.Adopt(Slow)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	f.server.expectBack(l.Addr(), true)
+	for wantGuests, settings := range [][]http2.Setting{{{ID: http2.SettingHeaderTableSize}, {ID: http2.SettingEnablePush}}, nil} {
+		client, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { client.Close() })
+		opening := bytes.NewBufferString(http2.ClientPreface)
+		_ = http2.NewFramer(opening, nil).WriteSettings(settings...)
+		_, _ = opening.WriteTo(client)
+		served, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := make([]byte, 1)
+		_, _ = served.Read(first)
+		if f.server.ServeConn(served, first, nil); f.inLobby() != wantGuests {
+			t.Fatalf("after a connection with the settings %v, %d are in the lobby", settings, f.inLobby())
 		}
 	}
 }

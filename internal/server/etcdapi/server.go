@@ -126,11 +126,15 @@ func (s *Server) Probes() *http.ServeMux { return &s.probes }
 
 func (s *Server) serve(socket h2.Socket, isNew bool) {
 	socket.Note = &visit{host: hostOf(socket.RemoteAddr())}
+	if s.usher.stance() != Welcoming || s.cannotServe.Load() {
+		socket = socket.WithOpening()
+	}
+	mayHavePlace := !socket.Proxied()
 	s.mu.Lock()
 	g := s.open()
 	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
-	waits := (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
-	if isNew && !waits && s.usher.stance().dismisses() {
+	waits := mayHavePlace && (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
+	if mayHavePlace && isNew && !waits && s.usher.stance().dismisses() {
 		s.lobby.doubt(hostOf(socket.RemoteAddr()))
 	}
 	s.mu.Unlock()

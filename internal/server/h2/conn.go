@@ -84,10 +84,8 @@ type conn struct {
 }
 
 func newConn(s *Server, socket Socket) *conn {
-	c := &conn{server: s, socket: socket, plain: socket.Conn, streams: map[uint32]*Stream{}, window: defaultWindow, streamWindow: defaultWindow}
-	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
-		c.plain = c.secure.Socket()
-	}
+	c := &conn{server: s, socket: socket, streams: map[uint32]*Stream{}, window: defaultWindow, streamWindow: defaultWindow}
+	c.secure, c.plain = socket.layers()
 	c.raw = poll.NewSocket(c.plain)
 	c.servedAt = time.Now()
 	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))

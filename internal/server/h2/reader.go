@@ -32,7 +32,6 @@ type reader struct {
 // receiveOpening handles what has come with a client's first bytes: as a rule, the rest of the preface and its settings.
 // Those then need no turn of the poller, where a crowd would wait twice.
 func (c *conn) receiveOpening() (open bool) {
-	const openingBytes = 128
 	opening := make([]byte, openingBytes)
 	n := c.raw.TryRead(opening)
 	return c.receiveSealed(opening[:n], new([]byte))
