@@ -47,3 +47,22 @@ A follower of three had 5% of a core and 2,500 clients, in alternate runs on a c
 | They are made as they are written (kept) | 2,142, 1,819, 2,009, 2,173 | 1,400, 1,148, 1,555, 1,444 |
 
 Both kinds of bounce send frames on streams that are closed or not yet open, which HTTP/2 forbids and gRPC for Go ignores. So they go only to etcd's Go client, and never through a proxy.
+On real processes, every put wrote a new key and asked for its previous value, so a second run would have shown. None did.
+
+| Client | Fault | Puts that failed |
+|---|---|---|
+| etcd 3.4, 3.5 and 3.7, with gRPC 1.29, 1.41, 1.59 and 1.83 | Two of five replicas had 5% of a core, or lost 10% of their packets | 0 of 115,003, and no watch ended |
+| Through HAProxy 2.6, nginx 1.22 and etcd's `grpc-proxy` | One of three had 5% of a core, or was 50 ms late each way | 0 of 14,784, once [B1167](bugs/b1167-proxy-takes-a-place.md) was fixed |
+
+HAProxy and nginx are known by their settings, and get plain trailers. A proxy that is built on gRPC for Go bears the frames as any such client does. Envoy was not tried.
+
+## Leases that no replica can save
+
+Three replicas, and one run of each. etcd's `KeepAlive` gives up after a TTL without an answer, so it loses every lease in a longer outage. In the first three rows each holder kept calling `KeepAliveOnce`.
+
+| Case | Lost here | On etcd 3.7 | Why |
+|---|---|---|---|
+| All are killed for 10 s; leases of 3 s | 24 of 40 | 19 | gRPC's back-off keeps the client away for over a TTL after the cluster is back. |
+| The same, with leases of 10 s | 0 of 40 | not run | |
+| Two are killed for 10 s; leases of 3 s | 0 of 40, or 34 with only a killed endpoint | 0, or 32 | The same. |
+| One is frozen; leases of 5 s under `KeepAlive` | 13 of 60 | 15 | Only that process could end the stream. |
