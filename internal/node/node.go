@@ -210,8 +210,7 @@ func (n *node) connect() {
 				n.monitor.heard(from, m.Vitals, n.now())
 				return
 			}
-			if m.TokenUses != nil {
-				n.sendTokenUses(from, n.tokenUses.Receive(from, m.TokenUses, time.Now()))
+			if n.receiveUses(from, m) {
 				return
 			}
 			if m.Report != nil {

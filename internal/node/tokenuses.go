@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 )
@@ -48,6 +49,9 @@ func (n *node) followTokenUses(ctx context.Context) {
 			if m.ID != status.MemberID && (status.AuthEnabled || !status.Serving || status.Behind) {
 				n.sendTokenUses(m.ID, n.tokenUses.Question(m.ID))
 			}
+			if m.ID != status.MemberID && status.AuthEnabled && status.ClusterVersion >= version.Third {
+				n.sendRightPasswords(m.ID, n.logins.RightPasswords().Question(m.ID))
+			}
 		}
 		select {
 		case <-ticker.C:
@@ -73,13 +77,34 @@ func restOfQuorum(status *service.Status) (voters []uint64, needed int) {
 	return voters, (len(voters)+own)/2 + 1 - own
 }
 
+// receiveUses takes a peer's message about logins, and reports whether it was one.
+func (n *node) receiveUses(from uint64, m *wire.Message) bool {
+	switch {
+	case m.TokenUses != nil:
+		n.sendTokenUses(from, n.tokenUses.Receive(from, m.TokenUses, time.Now()))
+	case m.RightPasswords != nil:
+		n.sendRightPasswords(from, n.logins.RightPasswords().Receive(from, m.RightPasswords))
+	default:
+		return false
+	}
+	return true
+}
+
 func (n *node) sendTokenUses(to uint64, m *wire.TokenUses) {
-	if m == nil {
-		return
+	if m != nil {
+		n.transport.Send(to, laneOfUses(len(m.Uses)), &wire.Message{TokenUses: m})
 	}
-	lane := wire.Control
-	if len(m.Uses) > fewUses {
-		lane = wire.Bulk
+}
+
+func (n *node) sendRightPasswords(to uint64, m *wire.RightPasswords) {
+	if m != nil {
+		n.transport.Send(to, laneOfUses(len(m.Passwords)), &wire.Message{RightPasswords: m})
 	}
-	n.transport.Send(to, lane, &wire.Message{TokenUses: m})
+}
+
+func laneOfUses(entries int) wire.Lane {
+	if entries > fewUses {
+		return wire.Bulk
+	}
+	return wire.Control
 }

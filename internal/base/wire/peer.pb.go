@@ -332,28 +332,29 @@ func (x *Endorsement) GetSignature() []byte {
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Boot         uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
-	ToBoot       uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
-	Raft         *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
-	Forward      []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
-	ReadRequest  *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
-	ReadReply    *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
-	Poll         *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
-	Durable      *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
-	Report       *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
-	Echo         *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Fetch        *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Piece        *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	Vitals       *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"`                         // never reaches the loop
-	TokenUses    *TokenUses             `protobuf:"bytes,410,opt,name=token_uses,json=tokenUses,proto3" json:"token_uses,omitempty"` // nor does this
-	Invitation   *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	Copy         *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
-	Want         *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
-	Detour       *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving     bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
-	BulkArriving bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
-	Padding      *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Boot           uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
+	ToBoot         uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Raft           *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
+	Forward        []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
+	ReadRequest    *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
+	ReadReply      *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
+	Poll           *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
+	Durable        *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
+	Report         *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	Echo           *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Fetch          *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Piece          *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	Vitals         *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"`                                        // never reaches the loop
+	TokenUses      *TokenUses             `protobuf:"bytes,410,opt,name=token_uses,json=tokenUses,proto3" json:"token_uses,omitempty"`                // nor does this
+	RightPasswords *RightPasswords        `protobuf:"bytes,411,opt,name=right_passwords,json=rightPasswords,proto3" json:"right_passwords,omitempty"` // nor this, which needs cluster version 3
+	Invitation     *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Copy           *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Want           *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Detour         *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	Arriving       bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
+	BulkArriving   bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
+	Padding        *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
 	// These time a link that is being bypassed, and never take a detour. The second answers the first, or a report's probe.
 	LinkProbe     *Echo    `protobuf:"bytes,540,opt,name=link_probe,json=linkProbe,proto3" json:"link_probe,omitempty"`
 	LinkEcho      *Echo    `protobuf:"bytes,541,opt,name=link_echo,json=linkEcho,proto3" json:"link_echo,omitempty"`
@@ -490,6 +491,13 @@ func (x *Message) GetVitals() *api.Vitals {
 func (x *Message) GetTokenUses() *TokenUses {
 	if x != nil {
 		return x.TokenUses
+	}
+	return nil
+}
+
+func (x *Message) GetRightPasswords() *RightPasswords {
+	if x != nil {
+		return x.RightPasswords
 	}
 	return nil
 }
@@ -2393,6 +2401,135 @@ func (x *TokenUse) GetDeadline() int64 {
 	return 0
 }
 
+// RightPasswords is like TokenUses, for the digests of the passwords that bcrypt has accepted.
+type RightPasswords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Passwords     []*RightPassword       `protobuf:"bytes,4,rep,name=passwords,proto3" json:"passwords,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RightPasswords) Reset() {
+	*x = RightPasswords{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RightPasswords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RightPasswords) ProtoMessage() {}
+
+func (x *RightPasswords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RightPasswords.ProtoReflect.Descriptor instead.
+func (*RightPasswords) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RightPasswords) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *RightPasswords) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *RightPasswords) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *RightPasswords) GetPasswords() []*RightPassword {
+	if x != nil {
+		return x.Passwords
+	}
+	return nil
+}
+
+type RightPassword struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          uint32                 `protobuf:"varint,1,opt,name=user,proto3" json:"user,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	CheckedAt     int64                  `protobuf:"varint,3,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"` // in Unix nanoseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RightPassword) Reset() {
+	*x = RightPassword{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RightPassword) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RightPassword) ProtoMessage() {}
+
+func (x *RightPassword) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RightPassword.ProtoReflect.Descriptor instead.
+func (*RightPassword) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RightPassword) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *RightPassword) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *RightPassword) GetCheckedAt() int64 {
+	if x != nil {
+		return x.CheckedAt
+	}
+	return 0
+}
+
 var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
@@ -2419,7 +2556,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf0\t\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbb\n" +
+	"\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2437,7 +2575,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\x12.\n" +
 	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12:\n" +
 	"\n" +
-	"token_uses\x18\x9a\x03 \x01(\v2\x1a.steadyhand.wire.TokenUsesR\ttokenUses\x12;\n" +
+	"token_uses\x18\x9a\x03 \x01(\v2\x1a.steadyhand.wire.TokenUsesR\ttokenUses\x12I\n" +
+	"\x0fright_passwords\x18\x9b\x03 \x01(\v2\x1f.steadyhand.wire.RightPasswordsR\x0erightPasswords\x12;\n" +
 	"\n" +
 	"invitation\x18\x1e \x01(\v2\x1b.steadyhand.wire.InvitationR\n" +
 	"invitation\x12)\n" +
@@ -2653,7 +2792,17 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04uses\x18\x04 \x03(\v2\x19.steadyhand.wire.TokenUseR\x04uses\"<\n" +
 	"\bTokenUse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1a\n" +
-	"\bdeadline\x18\x02 \x01(\x03R\bdeadline*S\n" +
+	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\"\x90\x01\n" +
+	"\x0eRightPasswords\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12<\n" +
+	"\tpasswords\x18\x04 \x03(\v2\x1e.steadyhand.wire.RightPasswordR\tpasswords\"Z\n" +
+	"\rRightPassword\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\rR\x04user\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"checked_at\x18\x03 \x01(\x03R\tcheckedAt*S\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNCONFIRMED\x10\x00\x12\x15\n" +
 	"\x11STANDING_ADMITTED\x10\x01\x12\x16\n" +
@@ -2672,39 +2821,41 @@ func file_internal_base_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_wire_peer_proto_goTypes = []any{
-	(Standing)(0),       // 0: steadyhand.wire.Standing
-	(Piece_End)(0),      // 1: steadyhand.wire.Piece.End
-	(*Hello)(nil),       // 2: steadyhand.wire.Hello
-	(*Endorsement)(nil), // 3: steadyhand.wire.Endorsement
-	(*Message)(nil),     // 4: steadyhand.wire.Message
-	(*Padding)(nil),     // 5: steadyhand.wire.Padding
-	(*Detour)(nil),      // 6: steadyhand.wire.Detour
-	(*Raft)(nil),        // 7: steadyhand.wire.Raft
-	(*LogEntry)(nil),    // 8: steadyhand.wire.LogEntry
-	(*Gap)(nil),         // 9: steadyhand.wire.Gap
-	(*Copy)(nil),        // 10: steadyhand.wire.Copy
-	(*Want)(nil),        // 11: steadyhand.wire.Want
-	(*ReadRound)(nil),   // 12: steadyhand.wire.ReadRound
-	(*Durable)(nil),     // 13: steadyhand.wire.Durable
-	(*Report)(nil),      // 14: steadyhand.wire.Report
-	(*Accusation)(nil),  // 15: steadyhand.wire.Accusation
-	(*Invitation)(nil),  // 16: steadyhand.wire.Invitation
-	(*Echo)(nil),        // 17: steadyhand.wire.Echo
-	(*Fetch)(nil),       // 18: steadyhand.wire.Fetch
-	(*Piece)(nil),       // 19: steadyhand.wire.Piece
-	(*TokenUses)(nil),   // 20: steadyhand.wire.TokenUses
-	(*TokenUse)(nil),    // 21: steadyhand.wire.TokenUse
-	(*Roster)(nil),      // 22: steadyhand.wire.Roster
-	(*api.Vitals)(nil),  // 23: steadyhand.api.Vitals
-	(*Lineage)(nil),     // 24: steadyhand.wire.Lineage
-	(*Floors)(nil),      // 25: steadyhand.wire.Floors
-	(*Mark)(nil),        // 26: steadyhand.wire.Mark
-	(*Member)(nil),      // 27: steadyhand.wire.Member
+	(Standing)(0),          // 0: steadyhand.wire.Standing
+	(Piece_End)(0),         // 1: steadyhand.wire.Piece.End
+	(*Hello)(nil),          // 2: steadyhand.wire.Hello
+	(*Endorsement)(nil),    // 3: steadyhand.wire.Endorsement
+	(*Message)(nil),        // 4: steadyhand.wire.Message
+	(*Padding)(nil),        // 5: steadyhand.wire.Padding
+	(*Detour)(nil),         // 6: steadyhand.wire.Detour
+	(*Raft)(nil),           // 7: steadyhand.wire.Raft
+	(*LogEntry)(nil),       // 8: steadyhand.wire.LogEntry
+	(*Gap)(nil),            // 9: steadyhand.wire.Gap
+	(*Copy)(nil),           // 10: steadyhand.wire.Copy
+	(*Want)(nil),           // 11: steadyhand.wire.Want
+	(*ReadRound)(nil),      // 12: steadyhand.wire.ReadRound
+	(*Durable)(nil),        // 13: steadyhand.wire.Durable
+	(*Report)(nil),         // 14: steadyhand.wire.Report
+	(*Accusation)(nil),     // 15: steadyhand.wire.Accusation
+	(*Invitation)(nil),     // 16: steadyhand.wire.Invitation
+	(*Echo)(nil),           // 17: steadyhand.wire.Echo
+	(*Fetch)(nil),          // 18: steadyhand.wire.Fetch
+	(*Piece)(nil),          // 19: steadyhand.wire.Piece
+	(*TokenUses)(nil),      // 20: steadyhand.wire.TokenUses
+	(*TokenUse)(nil),       // 21: steadyhand.wire.TokenUse
+	(*RightPasswords)(nil), // 22: steadyhand.wire.RightPasswords
+	(*RightPassword)(nil),  // 23: steadyhand.wire.RightPassword
+	(*Roster)(nil),         // 24: steadyhand.wire.Roster
+	(*api.Vitals)(nil),     // 25: steadyhand.api.Vitals
+	(*Lineage)(nil),        // 26: steadyhand.wire.Lineage
+	(*Floors)(nil),         // 27: steadyhand.wire.Floors
+	(*Mark)(nil),           // 28: steadyhand.wire.Mark
+	(*Member)(nil),         // 29: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
-	22, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	24, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
 	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
 	12, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
@@ -2715,36 +2866,38 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	17, // 8: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
 	18, // 9: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
 	19, // 10: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	23, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	25, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
 	20, // 12: steadyhand.wire.Message.token_uses:type_name -> steadyhand.wire.TokenUses
-	16, // 13: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	10, // 14: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	11, // 15: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	6,  // 16: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	5,  // 17: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	17, // 18: steadyhand.wire.Message.link_probe:type_name -> steadyhand.wire.Echo
-	17, // 19: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
-	22, // 20: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	24, // 21: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	25, // 22: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 23: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 24: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 25: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 26: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 27: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	26, // 28: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	25, // 29: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	15, // 30: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	26, // 31: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	27, // 32: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 33: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 34: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	21, // 35: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 13: steadyhand.wire.Message.right_passwords:type_name -> steadyhand.wire.RightPasswords
+	16, // 14: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	10, // 15: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	11, // 16: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	6,  // 17: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 18: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	17, // 19: steadyhand.wire.Message.link_probe:type_name -> steadyhand.wire.Echo
+	17, // 20: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
+	24, // 21: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	26, // 22: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	27, // 23: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 24: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 25: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 26: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 27: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 28: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	28, // 29: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	27, // 30: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 31: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	28, // 32: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	29, // 33: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 34: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 35: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	21, // 36: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
+	23, // 37: steadyhand.wire.RightPasswords.passwords:type_name -> steadyhand.wire.RightPassword
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }
@@ -2759,7 +2912,7 @@ func file_internal_base_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_peer_proto_rawDesc), len(file_internal_base_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

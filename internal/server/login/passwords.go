@@ -3,10 +3,8 @@ package login
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 )
 
 const (
@@ -28,29 +27,26 @@ const (
 	// After a wrong password its processor rests for restFactor times what the check took, so
 	// guessing gets only a small part of what honest logins may use.
 	restFactor = 4
-	// maxRemembered passwords are kept. Then all are forgotten.
-	maxRemembered = 1 << 17
 )
 
 // passwords runs bcrypt, which takes tens of milliseconds, on a quarter of the processors at most.
 // It remembers a keyed digest of each password that was right, so a fleet that shares a user, or a
-// client that renews its token, costs one run for each replica.
+// client that renews its token, costs one run.
 type passwords struct {
 	cost    int
 	waiting *share.Limit
-	key     []byte
+	right   *uses.Passwords
 
-	mu         sync.Mutex
-	idle       int // processors that bcrypt may use and does not; zero while anyone waits
-	waiters    share.Turns[*waiter]
-	remembered map[uint32][sha256.Size]byte // by user ID
+	mu      sync.Mutex
+	idle    int // processors that bcrypt may use and does not; zero while anyone waits
+	waiters share.Turns[*waiter]
 }
 
 func newPasswords(cost int) *passwords {
 	return &passwords{
 		cost: cmp.Or(cost, bcrypt.DefaultCost),
 		idle: max(1, runtime.GOMAXPROCS(0)/4), waiting: share.NewLimit(maxWaiting),
-		key: []byte(rand.Text()), remembered: map[uint32][sha256.Size]byte{},
+		right: uses.NewPasswords(rand.Uint64() | 1),
 	}
 }
 
@@ -129,36 +125,24 @@ func (p *passwords) hash(ctx context.Context, holder share.Holder, password stri
 }
 
 func (p *passwords) check(ctx context.Context, call *service.Call, u *auth.User, password string) error {
-	mac := hmac.New(sha256.New, p.key)
-	stored := sha256.Sum256(u.PasswordHash())
-	mac.Write(append(stored[:], password...))
-	digest := [sha256.Size]byte(mac.Sum(nil))
-	if p.remembers(u, digest) {
+	digest := uses.DigestOf(u.PasswordHash(), password)
+	if p.right.Has(u.ID(), digest) {
 		return nil
 	}
 	return p.inTurn(ctx, call.Holder(), func() error {
 		if call.IsUnwanted() {
 			return context.DeadlineExceeded // Canceled would say that the replica is stopping.
 		}
-		if p.remembers(u, digest) { // from whoever was ahead in the queue
+		if p.right.Has(u.ID(), digest) { // from whoever was ahead in the queue
 			return nil
 		}
 		if bcrypt.CompareHashAndPassword(u.PasswordHash(), []byte(password)) != nil {
 			return rpctypes.ErrGRPCAuthFailed
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if len(p.remembered) >= maxRemembered {
-			clear(p.remembered)
-		}
-		p.remembered[u.ID()] = digest
+		p.right.Add(u.ID(), digest, time.Now())
 		return nil
 	})
 }
 
-func (p *passwords) remembers(u *auth.User, digest [sha256.Size]byte) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	known := p.remembered[u.ID()]
-	return hmac.Equal(known[:], digest[:])
-}
+// RightPasswords is the table that the desk shares with the other replicas' desks.
+func (d *Desk) RightPasswords() *uses.Passwords { return d.passwords.right }

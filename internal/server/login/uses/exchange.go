@@ -7,12 +7,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// usesAtOnce keeps an answer to about 160 KB. A restarted replica learns 40,000 tokens in ten round trips.
-const usesAtOnce = 4096
-
-// A cursor is how much of another member's table this one has. The asker keeps it, so any message may be lost.
-type cursor struct{ run, change uint64 }
-
 // Question returns what asks a member for its news.
 func (t *Table) Question(member uint64) *wire.TokenUses {
 	t.mu.RLock()
@@ -35,15 +29,10 @@ func (t *Table) Receive(member uint64, m *wire.TokenUses, now time.Time) *wire.T
 
 func (t *Table) answer(question *wire.TokenUses) *wire.TokenUses {
 	news := &wire.TokenUses{Run: t.run}
-	if question.Run == t.run {
-		news.After = question.After
-	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	t.byChange.Ascend(news.After+1, func(change uint64, k key) bool {
-		news.Through = change
+	news.After, news.Through = t.news(cursor{question.Run, question.After}, func(k key) {
 		news.Uses = append(news.Uses, &wire.TokenUse{Token: []byte(k.token().String()), Deadline: t.entries[k].deadline})
-		return len(news.Uses) < usesAtOnce
 	})
 	if len(news.Uses) == 0 {
 		return nil
@@ -59,13 +48,5 @@ func (t *Table) merge(member uint64, news *wire.TokenUses) (advanced bool) {
 			t.raise(keyOf(token), use.Deadline)
 		}
 	}
-	at := t.cursors[member]
-	if at.run != news.Run {
-		at = cursor{run: news.Run}
-	}
-	if news.After != at.change {
-		return false
-	}
-	t.cursors[member] = cursor{news.Run, news.Through}
-	return true
+	return t.advance(member, cursor{news.Run, news.After}, news.Through)
 }

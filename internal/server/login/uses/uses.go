@@ -1,4 +1,4 @@
-// Package uses keeps a simple token from expiring while it is in use, at every replica.
+// Package uses has what replicas tell each other of logins: which simple tokens are in use, and which Passwords were right.
 //
 // A token lasts until the time that is sealed into it, or until its deadline in a Table if that is later.
 // The tables are not in the log, so a use costs no write and needs no quorum. Each replica asks the others what is new in theirs.
@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/quarrystone/steadyhand/api"
 )
 
@@ -26,16 +24,13 @@ const maxTokens = 1 << 20
 type Table struct {
 	life    time.Duration
 	genuine func(api.Token) bool
-	run     uint64 // tells this table from the one before a restart
 
-	mu       sync.RWMutex
-	entries  map[key]entry
-	byChange btree.Map[uint64, key]
-	changes  uint64
+	mu      sync.RWMutex
+	entries map[key]entry
+	*feed[key]
 	holds    map[key]int
 	heldAt   time.Time          // when the holds last counted as uses
-	cursors  map[uint64]cursor  // by member
-	contacts map[uint64]contact // likewise
+	contacts map[uint64]contact // by member
 	voters   []uint64           // the others
 	needed   int                // of those, for a majority
 }
@@ -59,8 +54,8 @@ type entry struct {
 // New returns a table in which a token lasts for life after each use, or up to a quarter longer. Run must be random.
 func New(life time.Duration, run uint64, genuine func(api.Token) bool) *Table {
 	return &Table{
-		life: life, run: run, genuine: genuine,
-		entries: map[key]entry{}, holds: map[key]int{}, cursors: map[uint64]cursor{}, contacts: map[uint64]contact{},
+		life: life, feed: newFeed[key](run), genuine: genuine,
+		entries: map[key]entry{}, holds: map[key]int{}, contacts: map[uint64]contact{},
 	}
 }
 
@@ -105,10 +100,7 @@ func (t *Table) raise(k key, deadline int64) {
 	if isFull || deadline <= max(old.deadline, int64(k.expires)) {
 		return
 	}
-	t.changes++
-	t.byChange.Delete(old.change)
-	t.byChange.Set(t.changes, k)
-	t.entries[k] = entry{deadline, t.changes}
+	t.entries[k] = entry{deadline, t.changed(k, old.change)}
 }
 
 // Hold counts a token, which Use has just accepted, as in use until release is called.
