@@ -60,6 +60,7 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 	free := freeCallBytes
 	if c.holder.Party == share.Strangers {
 		free = strangersFreeCallBytes
+		c.wasted -= c.sentUnasked()
 	}
 	switch {
 	case c.freeBytesUsed+s.cost <= free:
@@ -77,6 +78,14 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 		c.waiters++
 	}
 	return true
+}
+
+// sentUnasked is what a call may send before it can hear that it was refused. It needs c.mu.
+func (c *conn) sentUnasked() int {
+	if c.proxyWindow != notProxy {
+		return c.server.limits.wideWindow()
+	}
+	return defaultWindow
 }
 
 // mayRelease reports whether other calls may be waiting for such a call. Beside waiters that is any brief one,

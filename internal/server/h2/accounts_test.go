@@ -193,6 +193,7 @@ func TestStrangersAreReadOnlyAsFastAsTheirAllowance(t *testing.T) {
 		if d := took("a", 8, 1<<20); d != 0 {
 			t.Errorf("a user waited for %v", d)
 		}
+		took("x", 300, requestWindow) // A burst whose token has expired keeps its connection.
 		why := next[*http2.GoAwayFrame](t, f.pipe(calls("x", 8, 1<<20))).ErrCode
 		if why != http2.ErrCodeEnhanceYourCalm {
 			t.Errorf("a stranger that ignores refusals was told %v", why)
