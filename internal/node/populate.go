@@ -101,7 +101,7 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 	turn := make(chan struct{}, 1)
 	st.OrderBuffers(func(order *store.Order) {
 		running.Go(func() {
-			if order.Oversized && !n.awaitHeapFor(order.Bytes) {
+			if !n.awaitRoomFor(order) {
 				n.deliver(order, nil)
 				return
 			}
@@ -119,6 +119,19 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 func (n *node) deliver(order *store.Order, buffer []byte) {
 	deliver := func(*state.Loop) { order.Deliver(buffer) }
 	n.inbox.Force(event{do: func(time.Duration) { n.replica.OnStateLoop(deliver, 0) }})
+}
+
+// awaitRoomFor reports whether the heap can take a response. One within its share must ask too, since what has no share may have
+// taken that. But it waits only if the heap was too full at the last collection, so mere garbage delays no such read.
+func (n *node) awaitRoomFor(order *store.Order) bool {
+	if order.Oversized {
+		return n.awaitHeapFor(order.Bytes)
+	}
+	if n.cfg.StoreBytes == nil {
+		return true
+	}
+	limit := n.cfg.Budget.RuntimeLimit(n.cfg.StoreBytes.Load())
+	return heap.LiveBytes()+int64(order.Bytes) <= limit/8*7 || awaitHeap(order.Bytes, int(limit))
 }
 
 // awaitHeapFor reports whether an oversized response can borrow what the queues are not using. The heap itself is measured,

@@ -11,3 +11,17 @@
 Free some room, or restart the replicas and delete. A start frees the unused ends of the log's segments.
 
 **Test.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` is expected to fail.
+
+## A second attempt: room that is set aside beforehand
+
+Only a checkpoint frees the log, and it needs room for the leases and for the changes since the last. So no rule helps once that room is gone, and it has to be taken first.
+
+[The attempt](../data/b1033-reserve.patch) kept the next increment's size, and three times the small state, in a file. That counted as free, and was given up to the replica's own writes as they needed it. The test above then passed.
+
+It did not hold on real processes. Three replicas had 150 MB and 40,000 leases on ext4, beside a program that took whatever came free, as one that fills a disk usually does.
+A failed checkpoint hands its room back to the file system, where the other program got it first. One replica's room fell from 195 MB to 17 MB in 6 s, and it wrote no checkpoint in the 90 s after that.
+Meanwhile every healthy replica had paid 85 MB, and a large one would pay up to 1 GiB. So it was not kept.
+
+What is left to try: write checkpoints and segments only into files that are recycled, so that no room is ever handed back.
+
+Stopping ticks and renewals early was thought through again. It would get the test's delete logged. But no base fits while the leases alone do not, so the delete would free nothing.

@@ -2,7 +2,7 @@
 
 **Found by** a review of the fixes of B8, B32, B35 and B58. It is **still open**.
 
-**How it showed.** By arithmetic. It has not been seen in a real process. A replica of 512 MiB with its keys at their limit, and six addresses leaving native and gRPC answers of 6 and 20 MB unread,
+**How it showed.** At first only by arithmetic; the last section has it in a real process. A replica of 512 MiB with its keys at their limit, and six addresses leaving native and gRPC answers of 6 and 20 MB unread,
 peaked at 358 MiB, and at 388 when it was full of leases. No peer was copying from it.
 
 **Cause.** At 5 GiB a replica may hold, beyond what `budget.Plan` reserves: 200 MiB of writes' unread results (B8), 200 MiB of answers beside
@@ -29,3 +29,21 @@ Until then, leave the machine a fifth more memory than the budget, as the defaul
 
 **Under a real limit.** A lone replica in a cgroup of 512 MiB, with its keys at or near their limit, peaked at 307 MiB under large writes, large reads and 300 unread watches over gRPC. With 16,000 TLS clients it peaked at 407 MiB.
 Each ran once. Unread native answers beside a stalled copy were not tried, so the arithmetic stands.
+
+## Seen at last, and narrowed
+
+Three replicas had 488 MiB each, so a budget of 439, and were filled to their limit with values of 20 KB. One was then given these loads, each added to the last for 12 s.
+
+| Added | Its peak in MiB, in three runs | With the change below, in two |
+|---|---|---|
+| Named swaps from ever new sessions; twelve addresses that leave native results and ranges unread; 100 unread gRPC clients | 399, 403, 405 | 400, 404 |
+| An emptied peer that runs for 7% of the time while it copies | 424, 408, 407 | 400, 405 |
+| Four native and four JSON clients that list, for 24 s | **killed**, 455, 450 | 430, 421 |
+
+A profile showed a holder that the arithmetic lacks. The heap had 139 MB of results, of which 64 MiB may be kept. An export holds on to those that it began with, which probably explains the rest. Responses had 72 MB.
+
+**Change** (`node.awaitRoomFor`). Every response of 1 MiB or more now asks the measured heap, and not only an oversized one. If over seven eighths of the runtime's limit stay live for 2 s, the read gets "too many requests".
+That is the cost. `node.TestAResponseWithinItsShareStillNeedsRoomInTheHeap` fails without it.
+
+**Still open.** This bounds only what can be refused. Results of writes that have run, and the log for a peer, cannot be, so the sum can still pass the budget.
+Keeping fewer results on small budgets was considered. It would weaken what retries are promised, and was not built.
