@@ -51,7 +51,7 @@ On real processes, every put wrote a new key and asked for its previous value, s
 
 | Client | Fault | Puts that failed |
 |---|---|---|
-| etcd 3.4, 3.5 and 3.7, with gRPC 1.29, 1.41, 1.59 and 1.83 | Two of five replicas had 5% of a core, or lost 10% of their packets | 0 of 115,003, and no watch ended |
+| etcd 3.4, 3.5 and 3.7, with gRPC 1.29, 1.41, 1.59 and 1.83 | Two of five replicas had 5% of a core, or lost 10% of their packets | 0 of 115,002, and no watch ended |
 | Through HAProxy 2.6, nginx 1.22 and etcd's `grpc-proxy` | One of three had 5% of a core, or was 50 ms late each way | 0 of 14,784, once [B1167](bugs/b1167-proxy-takes-a-place.md) was fixed |
 
 HAProxy and nginx are known by their settings, and get plain trailers. A proxy that is built on gRPC for Go bears the frames as any such client does. Envoy was not tried.
