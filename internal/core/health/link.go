@@ -44,6 +44,9 @@ func (d *Detector) FullLinkMayExplain(id uint64) bool {
 	return (r == Network || r == Narrowed || r == Behind || r == CPU) && d.LatelyFull(id) && !d.Starved(id)
 }
 
+// Rate is the most that id's link has delivered in the last second, in bytes a second.
+func (d *Detector) Rate(id uint64) int64 { return d.member(id).testimony.Link.Recent }
+
 // LatelyFull reports whether id's link has been full in the last second.
 func (d *Detector) LatelyFull(id uint64) bool { return d.updated < d.member(id).fullUntil }
 
@@ -78,7 +81,7 @@ func (d *Detector) MayBeAnyLink(id uint64) bool {
 
 // RoughRateToBeat is what another link must deliver to count as wider than id's, even at such rates.
 func (d *Detector) RoughRateToBeat(id uint64) int64 {
-	return roughFactor * d.member(id).testimony.Link.Recent
+	return roughFactor * d.Rate(id)
 }
 
 // MayAllBeNarrow reports whether id's link has just been full at a slow rate, and no link here has ever done clearly better.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
 )
 
 const (
@@ -69,7 +70,8 @@ func (r *Replica) rateToTest() int64 {
 	}
 	last := &r.gossip.linkTest
 	first := last.term != r.term && r.replacement.FirstUntried()
-	again := r.now >= last.began+replacement.LinkTestTurn && r.replacement.TurnToTestLink()
+	// A slow link takes so long to read as full that repeated padding would crowd out its clients.
+	again := r.health.Rate(r.leader) >= uplink.SlowRate && r.now >= last.began+replacement.LinkTestTurn && r.replacement.TurnToTestLink()
 	switch {
 	case again && r.replacement.ExcusedByOverload():
 		return r.health.RoughRateToBeat(r.leader)

@@ -19,8 +19,8 @@ const (
 	rateWindow = 100 * time.Millisecond
 	// rateWindows is how many of those count as recent. They must outlast what a full link was accused of.
 	rateWindows = 10
-	// Below slowRate, in bytes a second, a few acknowledgements more or less would halve or double what fullWindow measures.
-	slowRate = 8e6
+	// Below SlowRate, in bytes a second, a few acknowledgements more or less would halve or double what fullWindow measures.
+	SlowRate = 8e6
 )
 
 // A Sample is a look at all the connections to peers.
@@ -74,7 +74,7 @@ func (m *Meter) Observe(s Sample) {
 		m.rateFrom = s
 	}
 	window := fullWindow
-	if f.Recent < slowRate && rate(m.fullFrom, s) < slowRate {
+	if f.Recent < SlowRate && rate(m.fullFrom, s) < SlowRate {
 		window = rateWindow
 	}
 	// Data that waits for a minority shows only that they are slow. A gap between samples may be a pause
