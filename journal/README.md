@@ -453,7 +453,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B433](bugs/b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B510](bugs/b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
 - [B434](bugs/b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
-- [B435](bugs/b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
+- [B435](bugs/b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for up to a second. Open.
 - [B436](bugs/b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
 - [B438](bugs/b438-client-misses-only-member.md): a simulated client never asked the only member.
 - [B630](bugs/b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.

@@ -16,3 +16,16 @@ Detours are no cure: of the four runs that had them, one failed 290 commands, at
 The simulator lacks the hedge through the peers, which real replicas have, and which did not save those writes.
 
 **Test.** `health.TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow` fails without the fix. Expected to fail: `scenario.TestAReplicaThatLosesAFifthOfItsPacketsAnswersWhatItHasTaken`.
+
+## B1044 on real replicas
+
+Each run had six faults of 6 s, with 20% loss both ways, and etcd's Go client, on a busy machine.
+
+| Clients' endpoints | Loss | Peers' least timeout | Calls that timed out |
+|---|---|---|---|
+| All five | to peers | short; 200 ms | none; none |
+| All five | to peers and clients | short | none |
+| Only the lossy one | to peers | short; 200 ms | 413, in one fault; 152 reads, in one fault |
+
+So these runs showed it only for clients that cannot leave, though the earlier bursts were too rare for 18 faults to rule out. No fix was tried.
+The replica has four ways out, and its relay hedges within a client's budget. Letting it use all four at once might help.

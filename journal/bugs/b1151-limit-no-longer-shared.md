@@ -9,6 +9,7 @@
 **Fix (B1151).** While a leader is accused, and kept for a shared limit, the followers take turns at testing theirs. Three seeds of four now recover in 0.4 to 2.3 s.
 
 **Cost.** Where all links stay narrow, each follower sends padding every 2.5 s, until its link reads as full.
+Under 64 Mbit/s that takes too long, so there the tests are not repeated. At first they were: with a put of 1.4 MB every 5 s on real links of 16 Mbit/s, one run of two then timed out 31 calls and lost two leases. Three runs without them failed nothing.
 
 **Still open (B1152).** On the fourth seed the leader's clients had left it, and its link was then nearly wide enough. It was accused too seldom for a test to follow, probably because the limits still allowed for the overload's delays.
 Testing during its probation too did not help, and kept a leader in another run.

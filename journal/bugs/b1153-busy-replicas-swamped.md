@@ -29,3 +29,10 @@ Its failures were mostly refusals, in a burst beside slow replicas, and lasted a
 
 Its random workloads were also rebuilt in the simulator from their seeds, 86 of them, with no limit on processors. No command failed, and the only miss was [B1150](b1150-leader-keeps-pausing.md).
 Earlier searches lacked that limit too, so no simulated replica ever counted as saturated. The real ones have four cores each.
+
+Two misses are left in the simulator, both with the faults of seed 61201. They are `scenario.TestTwoHalfSlowReplicasInABurstInNoisyZonesAreLeftBehind`, which is expected to fail. The healthy p99 is 16 ms.
+
+| Faults, with 1.9 cores for each replica | p99 | Tried |
+|---|---|---|
+| Followers with 45 Mbit/s and half a core | 37 to 59 ms, where two frozen give 19 to 24 | Slowing their catch-up while its donor is saturated gave 33 to 57. |
+| The leader pauses for 41 ms a second, beside a narrow follower | 46 to 55 ms | Counting repeated pauses from one and a half times the noise still drew no verdict. |

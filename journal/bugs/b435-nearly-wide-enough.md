@@ -11,3 +11,8 @@
 **A wrong step.** The limit of 75 ms was at first moved to a run with spreading turned off, which hid the miss. It is back on the default settings, as an expected failure.
 
 **Test.** `scenario.TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce`.
+
+## A later trace
+
+On the test's first seed the cut link no longer fills at all. It carries all that is offered, and probes take 0.4 to 4 ms against 0.5, on hosts that pause for 6.
+So no share for the rule on narrowing can meet the 75 ms. The rule for a link that is only just wide enough gives the verdict after 0.7 s, and p99 is back after 0.9 s. Over the whole run it is 7.8 ms, against 5.0.

@@ -38,3 +38,6 @@ That rules out a fix in package `failover`, and not every fix. The followers cou
 It needs a new field in reports, and was not built.
 
 **Later,** [pacing long messages](../long-messages.md) removed most of what was open.
+
+[B1006's rule](b1006-leaders-swap-on-narrow-links.md) does not close the rest, since it needs links that read as full, and two changes to learn from.
+With a put of 1.4 MB every 5 s at 16 Mbit/s, on a machine with twice as much work as cores, a minute had 3 and 4 changes before it, and 3, 3 and 5 after.

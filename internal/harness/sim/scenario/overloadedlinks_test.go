@@ -75,12 +75,14 @@ func TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll(t *testing.T) {
 	last := &s.Faults[len(s.Faults)-1]
 	last.For = 8 * second
 	s.Lasts = last.At + last.For
-	expectMiss(t, "B1152", "recovery", s, func(r *Result) error {
-		if took := r.Recovery(*last); took > 5*second {
-			return fmt.Errorf("recovery %s", text(took))
-		}
-		return nil
-	})
+	expectMiss(t, "B1152", "recovery", s, lastFaultIsLeftBehind)
+}
+
+func lastFaultIsLeftBehind(r *Result) error {
+	if took := r.Recovery(r.Faults[len(r.Faults)-1]); took > 5*second {
+		return fmt.Errorf("recovery %s", text(took))
+	}
+	return nil
 }
 
 func lastVictimIsReplaced(t *testing.T, r *Result) {

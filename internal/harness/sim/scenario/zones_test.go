@@ -67,3 +67,20 @@ func TestTwoLossyReplicasAtPeakDrawFewCopiesOfCalls(t *testing.T) {
 		}
 	})
 }
+
+// These are the faults of a real run that missed. With two replicas frozen instead, the rest recover at once.
+func TestTwoHalfSlowReplicasInABurstInNoisyZonesAreLeftBehind(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string][]Fault{
+		"narrow-and-quota":  {{Target: Follower, Kind: Bandwidth, Amount: 45}, {Target: Follower, Kind: Quota, Amount: 0.54}},
+		"pauses-and-narrow": {{Kind: Freeze, On: 41 * ms, Off: 1002 * ms}, {Target: Follower, Kind: Bandwidth, Amount: 362}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := Peak(name, faults...)
+			s.Machines = noisyZones()
+			s.Machines.Quota = 1.9
+			expectMiss(t, "B945", "recovery", s, lastFaultIsLeftBehind)
+		})
+	}
+}
