@@ -112,6 +112,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	c.ctx, c.out, c.requireLeader = ctx, out, needsLeader
 	r.beginRouting(c)
 	c.command.Credential, c.logins = r.account.credentialFor(token, now), r.account.logins
+	r.account.holdForLogin(c)
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.MayRun = identity.session, identity.sequence, identity.born, true
 		c.command.LowestUnanswered, c.history = identity.lowest, identity.history

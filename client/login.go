@@ -35,7 +35,9 @@ type account struct {
 	token   []byte
 	logins  int       // that have succeeded
 	renewAt time.Time // well before the token expires; zero if it cannot
-	pending *attempt
+	// lapsesAt is when it expires, until a call has begun to replace it. So only an idle client gets that far.
+	lapsesAt time.Time
+	pending  *attempt
 
 	keepsReceipt bool
 	receipt      []byte // nil until a replica has given one
@@ -54,8 +56,9 @@ type accountOwner struct {
 
 // An attempt to log in is shared by all who need it.
 type attempt struct {
-	done chan struct{}
-	err  error
+	done    chan struct{}
+	err     error
+	overdue bool // it began after the token had lapsed
 }
 
 // refusesToken reports whether an error says that a copy went no further for want of a good token.
@@ -68,9 +71,18 @@ func refusesToken(err error) bool {
 func (a *account) credential(now time.Time) []byte {
 	if !a.renewAt.IsZero() && now.After(a.renewAt) {
 		a.renewAt = now.Add(minRenewDelay)
-		a.startLogin()
+		if at := a.startLogin(); !a.lapsesAt.IsZero() {
+			at.overdue, a.lapsesAt = now.After(a.lapsesAt), time.Time{}
+		}
 	}
 	return a.token
+}
+
+// holdForLogin has a new call wait for an overdue login. Sent now, it would count as a stranger's, and hold up that login.
+func (a *account) holdForLogin(c *call) {
+	if a.pending != nil && a.pending.overdue && c.command.Op != api.Op_OP_AUTHENTICATE {
+		c.login = a.pending
+	}
 }
 
 // tokenIn returns the token in a context's metadata, as a replica would find it there.
@@ -148,7 +160,7 @@ func (a *account) take(resp *pb.AuthenticateResponse, err error) error {
 	}
 	if token, ok := api.ParseToken(a.token); ok && err == nil {
 		life := max(time.Until(token.Expiry()), 2*minRenewDelay)
-		a.renewAt = time.Now().Add(between(life/2, life*3/4))
+		a.renewAt, a.lapsesAt = time.Now().Add(between(life/2, life*3/4)), time.Now().Add(life)
 	}
 	return err
 }
