@@ -41,6 +41,8 @@ type Peer struct {
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration
 
+	unableUntil time.Duration // it has lately been unable to serve a fetch
+
 	yield   yield
 	served  *outStream // the answer to its latest fetch
 	reading bool       // the disk has been asked for entries for it

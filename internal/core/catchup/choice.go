@@ -15,6 +15,8 @@ const (
 	probeLasts      = 250 * time.Millisecond
 	probeRoundTrips = 16
 	probeStands     = 20
+	// refusalStands is how long a peer that was unable is the last resort.
+	refusalStands = time.Second
 )
 
 // A probe measures the throughput of a donor of state. One that is in good standing can still be a poor donor,
@@ -99,11 +101,19 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 			return p
 		}
 		usable := p.Present && !p.Report.Importing && f.ofUse(v, p)
-		if usable && (fallback == nil || p.Report.Applied > fallback.Report.Applied) {
+		if usable && (fallback == nil || p.outranks(fallback, v.Now)) {
 			fallback = p
 		}
 	}
 	return fallback
+}
+
+// outranks compares two peers that are not suitable.
+func (p *Peer) outranks(other *Peer, now time.Duration) bool {
+	if able := now >= p.unableUntil; able != (now >= other.unableUntil) {
+		return able
+	}
+	return p.Report.Applied > other.Report.Applied
 }
 
 // timeDonor is told of each piece of state. It leaves a donor that has fallen short of the idle pace for one that is untried or was faster.

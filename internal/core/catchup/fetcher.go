@@ -139,6 +139,9 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 // takeRefusal goes on from a fetch that the donor could not serve.
 func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
 	unable := why == wire.Piece_END_UNABLE
+	if unable {
+		f.donor.unableUntil = v.Now + refusalStands
+	}
 	switch {
 	case unable && f.orphaned(v, f.donor):
 		f.restartCopy(v, true)

@@ -78,3 +78,18 @@ func TestADonorThatRefusedEarlierEntriesIsAskedForLaterOnes(t *testing.T) {
 		t.Errorf("asked %v, and appended %d pieces; want %v, and 2", l.asked, l.appended, want)
 	}
 }
+
+// B1118: after an accepted risk nobody is confirmed, and a learner cannot donate.
+func TestTheLeaderIsAskedWhenTheOtherLastResortsAreUnable(t *testing.T) {
+	for rank := range 2 {
+		l := newRefusedLaggard()
+		l.view.Peers, l.view.Rank = l.view.Peers[:2], rank
+		for range 4 {
+			l.answer(wire.Piece_END_UNABLE)
+			l.view.Now += fetchBackoff
+		}
+		if !slices.Contains(l.asked, 1) {
+			t.Errorf("at rank %d it asked only %v", rank, l.asked)
+		}
+	}
+}
