@@ -24,12 +24,13 @@ const (
 	electionPoll = 100 * time.Millisecond
 
 	riskWarning = `Acknowledged writes may be lost for good: those whose only remaining copies are on the missing
-members, which takes a member present whose disk is old, empty or damaged. A lock may then
-have two holders. The revision jumps, so new fencing tokens are above all earlier ones, and
-every watch ends with an error.
+members or on learners, which takes a voter present whose disk is old, empty or damaged. A lock
+may then have two holders. The revision jumps, so new fencing tokens are above all earlier ones,
+and every watch ends with an error.
 
 A missing member that returns with writes that the others lack keeps them, and stays out of
-service. Empty the data folder of such a member, once you have kept a copy.`
+service. Empty the data folder of such a member, once you have kept a copy. Do the same with
+any folder that a member present has left on another machine.`
 )
 
 func init() { root.AddCommand(acceptRiskCommand()) }
@@ -83,7 +84,7 @@ func askWaiting(ctx context.Context, target clusterFlags) ([]survey.Answer, erro
 	}
 	// A replica that is cut off may wait while the others work. Its view must not decide.
 	if leader := survey.Summarize(answers).Leader; leader != "" {
-		return nil, fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
+		return nil, fmt.Errorf("the cluster is not waiting for an operator: %s leads it; if it takes no writes, `steadyhand status` says why", leader)
 	}
 	var known []*api.Status
 	for _, a := range answers {

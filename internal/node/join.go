@@ -335,6 +335,7 @@ func (e effects) SetRoster(roster *wire.Roster) {
 			}
 		}
 	}
+	n.forgetOtherFolders(roster)
 	n.cluster.roster = roster
 	n.transport.SetPeers(addresses, roster)
 	n.starvation.setQuorum(len(members.Voters(roster))/2 + 1)

@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -46,8 +48,21 @@ func (n *node) forgetEarlierCluster(folder vfs.FS, found datadir.Recovered) {
 		return
 	}
 	if owner, err := datadir.Owner(folder); err == nil && owner.Founder {
-		runrecord.ForgetBefore(n.cfg.RuntimeDir, n.cfg.DataDir, time.Unix(0, owner.MadeAt))
+		runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, written time.Time) bool {
+			return recorded.DataDir == n.cfg.DataDir && written.UnixNano() < owner.MadeAt
+		})
 	}
+}
+
+// forgetOtherFolders removes the records that this member left with other folders, once it has gone on at an operator's risk.
+// With one of those, and the members that were left behind, it could resume the abandoned history.
+func (n *node) forgetOtherFolders(next *wire.Roster) {
+	if n.cfg.RuntimeDir == "" || lineage.Era(next.Version) == lineage.Era(n.cluster.roster.GetVersion()) {
+		return
+	}
+	runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, _ time.Time) bool {
+		return recorded.ClusterID == n.cluster.id && recorded.MemberID == n.cluster.self && recorded.DataDir != n.cfg.DataDir
+	})
 }
 
 func (k *recordKeeper) open() (found []byte) {

@@ -1052,6 +1052,7 @@ type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"` // in a member's floor: the one that was let in there, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1097,13 @@ func (x *Mark) GetTerm() uint64 {
 func (x *Mark) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Mark) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -1415,10 +1423,11 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12\x1c\n" +
 	"\tunread_ms\x18\xf5\x01 \x01(\x03R\bunreadMs\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"0\n" +
+	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"B\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"F\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"F\n" +
 	"\x05Floor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
 	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\"4\n" +

@@ -1251,14 +1251,15 @@ type Report struct {
 	LastTerm   uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied    uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Standing   Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
-	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`         // it is unconfirmed, and its record has reached this place
-	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"` // for a recipient with a claim, if the sender can vouch for having forgotten none
-	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it is confirmed by its record, and serves once an entry names it
-	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`    // it would give testimony to a peer with a claim
-	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`         // its evidence, in words, that the cluster has gone on beyond the voters that it knows
-	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
-	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
-	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
+	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`               // it is unconfirmed, and its record has reached this place
+	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"`       // for a recipient with a claim, if the sender can vouch for having forgotten none
+	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`          // it is confirmed by its record, and serves once an entry names it
+	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`          // it would give testimony to a peer with a claim
+	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`               // its evidence, in words, that the cluster has gone on beyond the voters that it knows
+	LetIn      bool                   `protobuf:"varint,265,opt,name=let_in,json=letIn,proto3" json:"let_in,omitempty"` // an entry or an election has confirmed this run, and not only its record or --trust-disk
+	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`               // its disk is not known to have lost anything
+	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`       // it is replacing its state
+	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`               // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	AuthEnabled  bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
@@ -1452,6 +1453,13 @@ func (x *Report) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *Report) GetLetIn() bool {
+	if x != nil {
+		return x.LetIn
+	}
+	return false
 }
 
 func (x *Report) GetWhole() bool {
@@ -2642,7 +2650,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa1\x13\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb9\x13\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2659,7 +2667,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\ttestimony\x18\x85\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\ttestimony\x12\x19\n" +
 	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x19\n" +
 	"\avouches\x18\x87\x02 \x01(\bR\avouches\x12\x15\n" +
-	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x14\n" +
+	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x16\n" +
+	"\x06let_in\x18\x89\x02 \x01(\bR\x05letIn\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +

@@ -1321,6 +1321,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.LetIn {
+		i--
+		if m.LetIn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Doubt) > 0 {
 		i -= len(m.Doubt)
 		copy(dAtA[i:], m.Doubt)
@@ -3008,6 +3020,9 @@ func (m *Report) SizeVT() (n int) {
 	l = len(m.Doubt)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LetIn {
+		n += 3
 	}
 	if m.MemoryHolds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryHolds))
@@ -7397,6 +7412,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Doubt = stringValue
 			iNdEx = postIndex
+		case 265:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LetIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LetIn = bool(v != 0)
 		case 271:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryHolds", wireType)

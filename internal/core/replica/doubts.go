@@ -106,6 +106,15 @@ func (r *Replica) recordIsAhead() bool {
 	return lacking || r.recordHasOtherMembers()
 }
 
+// lostEntries reports whether the disk has gone back, and no voter present holds all that it had. That need not have been
+// committed, so it is no doubt by itself. But the disk counts as emptied, and more than a minority of those wait.
+func (r *Replica) lostEntries() bool {
+	holds := func(p *peer) bool {
+		return p.attends(r.now) && !precedes(&wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex}, r.record.lost)
+	}
+	return r.record.wentBack && !r.recovery.admitted() && !slices.ContainsFunc(r.peers, holds)
+}
+
 // continues reports whether a disk's history may be the recorded one, at an earlier or a later time.
 func continues(disk, recorded lineage.Lineage) bool {
 	conflict := lineage.Compare(disk, recorded)
@@ -145,6 +154,17 @@ func (r *Replica) firstDoubt(voters []*peer) string {
 		if p.report.Doubt != "" {
 			return "at " + p.Name + ", " + p.report.Doubt
 		}
+	}
+	return ""
+}
+
+// knownLoss returns what an operator must know before going on without missing voters, as a further clause, or "".
+func (r *Replica) knownLoss(voters []*peer) string {
+	if r.learnerIsAhead() {
+		return "; a learner has writes that no voter present has, and only a salvage of its folder would keep them"
+	}
+	if doubt := r.firstDoubt(voters); doubt != "" {
+		return "; besides, " + doubt
 	}
 	return ""
 }

@@ -229,8 +229,8 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
-		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s",
-			strings.Join(missing, ", "), confirmed, len(r.voters), riskAdvice)
+		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s%s",
+			strings.Join(missing, ", "), confirmed, len(r.voters), r.knownLoss(voters), riskAdvice)
 	case r.firstDoubt(voters) != "":
 		obstacle = "waiting for an operator, or to be called by a member that has the data: " + r.firstDoubt(voters) + riskAdvice
 	case !founding && len(emptied) > len(r.voters)-r.quorum:
@@ -253,7 +253,7 @@ func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	r.advance(now)
 	switch _, obstacle := r.unanimousVoters(); {
 	case obstacle == "" || r.role == raft.StateLeader:
-		return errors.New("the cluster is not waiting for an operator")
+		return errors.New(cmp.Or(r.stuckVoter(), "the cluster is not waiting for an operator"))
 	case !strings.HasSuffix(obstacle, riskAdvice):
 		return errors.New(obstacle)
 	}
@@ -263,6 +263,36 @@ func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	r.election.riskUntil, r.gossip.urgent = now+riskLasts, true
 	r.log.Warn("an operator accepted the risk of losing writes")
 	return nil
+}
+
+// stuckVoter says what to do if a restarted voter can be confirmed only with the help of one that cannot write, or returns "".
+// That one is running, and may have the only copy of a write, so no risk is accepted until it has been stopped.
+func (r *Replica) stuckVoter() string {
+	var stuck []string
+	working, unconfirmed := 0, 0
+	count := func(name string, standing wire.Standing, diskDelay time.Duration) {
+		switch {
+		case diskDelay >= stalledAfter:
+			stuck = append(stuck, name)
+		case standing == wire.Standing_STANDING_UNCONFIRMED:
+			unconfirmed++
+		default:
+			working++
+		}
+	}
+	if r.votes() {
+		count(r.name(r.cfg.ID), r.recovery.level, r.diskDelay())
+	}
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			count(p.Name, p.report.Standing, time.Duration(p.report.DiskDelay))
+		}
+	}
+	if len(stuck) == 0 || working >= r.quorum || working+unconfirmed < r.quorum {
+		return ""
+	}
+	return fmt.Sprintf("waiting for the disk of %s, which is full or hung, since too few others are confirmed: mend it, "+
+		"or else stop that replica and run `steadyhand accept-risk`, which may lose writes", strings.Join(stuck, ", "))
 }
 
 // riskLeft is how much longer the word that an operator gave to this replica holds.

@@ -43,6 +43,16 @@ func (f *floors) of(member uint64) (highest *wire.Mark) {
 	return highest
 }
 
+// own returns the floor that holds for one member alone, or nil.
+func (f *floors) own(member uint64) *wire.Mark {
+	for _, floor := range f.known.GetList() {
+		if floor.Member == member {
+			return floor.At
+		}
+	}
+	return nil
+}
+
 // allow reports whether there is a claim, and no later run of the member is known of.
 func (f *floors) allow(member uint64, claim *wire.Mark) bool {
 	return claim != nil && !precedes(claim, f.of(member))

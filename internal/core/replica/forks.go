@@ -28,7 +28,7 @@ func (r *Replica) markElection(entries []*raftpb.Entry) {
 		return
 	}
 	if i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term }); i >= 0 {
-		entries[i].Data, _ = (&wire.Entry{Mark: r.markAt(entries[i].GetIndex())}).MarshalVT() // it cannot fail
+		entries[i].Data, _ = (&wire.Entry{Mark: r.markAt(entries[i].GetIndex()), Floors: r.nameElectors()}).MarshalVT() // it cannot fail
 	}
 }
 

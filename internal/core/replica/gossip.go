@@ -39,6 +39,7 @@ type peer struct {
 	differs bool // its state's hash was not ours when last compared
 	history peerHistory
 	former  []formerRun
+	ousted  formerRun // the latest run that is not heeded, since a later one was let in
 
 	arrivingUntil time.Duration // a long message of its counts as on its way
 
@@ -115,8 +116,8 @@ func (r *Replica) report() *wire.Report {
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
-		Standing: r.recovery.level, Whole: r.walQueue.State().Whole, Existing: r.cfg.Existing,
-		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed,
+		Standing: r.recovery.level, Whole: r.walQueue.State().Whole && !r.lostEntries(), Existing: r.cfg.Existing,
+		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed, LetIn: r.recovery.current() && r.recovery.caughtUp,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),

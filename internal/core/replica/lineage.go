@@ -90,6 +90,7 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 	}
 	if conflict != lineage.None {
 		r.proveConflict(p, m)
+		r.noteLaterHistory(conflict, m)
 	}
 	if conflict != lineage.None || r.opposesLeader(p, theirs, m.Report) {
 		p.knowsMe = false
@@ -99,6 +100,15 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 		p.history.lineage = theirs
 	}
 	return true
+}
+
+// noteLaterHistory ends the trust in this run's record, if an operator has let a peer go on without what it holds. Floors cannot
+// show that: the only member that two quorums share may have gone on with another folder. The trust in the run itself
+// ends only on a quorum's word, or one forgotten member could stop a working cluster.
+func (r *Replica) noteLaterHistory(conflict lineage.Conflict, m *wire.Message) {
+	if conflict == lineage.Forks && (!r.recovery.admitted() || r.conflictingVoters() >= r.quorum) {
+		r.noteTerm(electedTerm(m))
+	}
 }
 
 // opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or

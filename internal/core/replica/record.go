@@ -21,6 +21,8 @@ type runRecord struct {
 	kept     bool // the disk agreed with the record that was found, or the run has been confirmed since
 	wentBack bool // the disk is an older copy than that record describes
 
+	lost *wire.Mark // the end of the log that the record describes, if the disk went back
+
 	// What that record had seen of the cluster, unless the disk has just been restored.
 	history  lineage.Lineage
 	hadPeers bool
@@ -55,8 +57,11 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	if !looksWhole(from) {
 		return record
 	}
-	if lineage.Compare(history, recorded) != lineage.None {
-		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.Term < found.Term // too far to trace
+	if conflict := lineage.Compare(history, recorded); conflict != lineage.None {
+		untraced := history.Named() && history.ID() == recorded.ID() && disk.Term < found.Term
+		if untraced || conflict == lineage.Forks {
+			record.wentBack, record.lost = true, found.Last
+		}
 		return record
 	}
 	// Such a disk was used elsewhere, where it may have learnt of floors that this record lacks, and no quorum need show.
@@ -65,7 +70,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	overwritten := disk.Last.Term == found.QueuedTerm && disk.Last.Term > found.Last.GetTerm()
 	switch {
 	case !holdsBallot(disk, found) || !holdsEntry(from, found.Last) && !overwritten:
-		record.wentBack = true
+		record.wentBack, record.lost = true, found.Last
 	case !wentOn:
 		record.kept, record.reached = true, found.Reached
 		record.floors.merge(found.Floors, nil)

@@ -179,7 +179,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveRoster(m.Roster)
 	}
 	p := r.peer(from)
-	if p == nil {
+	if p == nil || r.isOusted(p, m) {
 		return
 	}
 	r.health.Received(from, r.now)

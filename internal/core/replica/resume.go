@@ -98,7 +98,7 @@ func (r *Replica) readmit(p *peer, e *wire.Entry) {
 	e.Rejoins = append(e.Rejoins, p.boot)
 	if !p.report.Resumed && !r.record.floors.allow(p.ID, p.report.Claim) && !r.hasFloorFor(p) {
 		r.drainRaft() // brings the log up to date with earlier proposals
-		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1})
+		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1, Run: p.boot})
 	}
 }
 

@@ -153,6 +153,9 @@ func (r *Replica) Status() *service.Status {
 			s.Waiting = "electing a leader"
 		}
 	}
+	if stuck := r.stuckVoter(); stuck != "" && !r.recovery.admitted() && !s.OtherHistory {
+		s.Waiting = stuck
+	}
 	for _, m := range r.roster.Members {
 		v := r.health.Verdict(m.Id)
 		lasting := r.health.Lasting(m.Id) && (m.Id != r.cfg.ID || !r.onlyRestarted())

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 )
 
 func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
@@ -107,7 +106,7 @@ func testRemovalBesideOutages(t *testing.T, outage, period time.Duration) {
 			cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
 			outages := 15 * time.Second / period
 			mendedAt := c.Now() + outages*period
-			for i := range time.Duration(outages) {
+			for i := range outages {
 				c.After(i*period, func() { cut(true) })
 				c.After(i*period+outage, func() { cut(false) })
 			}

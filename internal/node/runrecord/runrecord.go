@@ -172,30 +172,28 @@ func removeIfAbandoned(path string) {
 	if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()) < abandonedAfter {
 		return
 	}
-	removeIf(path, func(dataDir string) bool {
-		_, err := os.Stat(dataDir)
+	removeIf(path, func(recorded Owner, _ time.Time) bool {
+		_, err := os.Stat(recorded.DataDir)
 		return errors.Is(err, fs.ErrNotExist)
 	})
 }
 
 // Forget removes from dir the records that stopped processes left for a data folder, as a reboot would.
-func Forget(dir, dataDir string) { forget(dir, dataDir, func(time.Time) bool { return true }) }
-
-// ForgetBefore is Forget for the records that were last written before a time.
-func ForgetBefore(dir, dataDir string, limit time.Time) { forget(dir, dataDir, limit.After) }
-
-func forget(dir, dataDir string, outdated func(written time.Time) bool) {
+func Forget(dir, dataDir string) {
 	dataDir, _ = filepath.Abs(dataDir)
+	ForgetIf(dir, func(recorded Owner, _ time.Time) bool { return recorded.DataDir == dataDir })
+}
+
+// ForgetIf removes from dir the records of stopped processes that are unwanted, by their owner or the time of their last write.
+func ForgetIf(dir string, unwanted func(recorded Owner, written time.Time) bool) {
 	paths, _ := filepath.Glob(filepath.Join(dir, namePrefix+"*"))
 	for _, path := range paths {
-		if info, err := os.Lstat(path); err == nil && outdated(info.ModTime()) {
-			removeIf(path, func(recorded string) bool { return recorded == dataDir })
-		}
+		removeIf(path, unwanted)
 	}
 }
 
-// removeIf removes a file of this user's that is not in use, if its data folder is unwanted.
-func removeIf(path string, unwanted func(dataDir string) bool) {
+// removeIf removes a file of this user's that is not in use, if it is unwanted.
+func removeIf(path string, unwanted func(Owner, time.Time) bool) {
 	file, err := openOwn(path)
 	if err != nil {
 		return
@@ -203,8 +201,10 @@ func removeIf(path string, unwanted func(dataDir string) bool) {
 	defer file.Close()
 	key, _ := read(file)
 	fields := strings.SplitN(key, " ", 3)
+	recorded := Owner{DataDir: fields[len(fields)-1]}
+	_, _ = fmt.Sscanf(key, "%x %x", &recorded.ClusterID, &recorded.MemberID) // A broken file is nobody's.
 	// The lock comes last, since an owner that found its file locked would start without a record.
-	if unwanted(fields[len(fields)-1]) && lock(file) == nil {
+	if info, err := file.Stat(); err == nil && unwanted(recorded, info.ModTime()) && lock(file) == nil {
 		_ = os.Remove(path) // or else the next start tries again
 	}
 }

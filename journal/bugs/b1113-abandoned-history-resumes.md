@@ -1,0 +1,42 @@
+# B1113 to B1116: records and learners that were not heeded
+
+**Found by** an independent test of restarts and `accept-risk`, on real processes. In each case an acknowledged write was then missing from a linearizable read. `cae2f07e` has all four.
+
+## B1113: one old folder revived an abandoned history
+
+**How it showed.** Of three, one was down, and another was started on a spare folder, with the risk accepted. Later that one was started on its first folder again. It resumed with the member that had been down, and every write since the risk was lost.
+
+**Cause.** The first folder still agreed with its record. Floors refute such a record because the quorum that let in the later run shares another member with the one that resumes. An accepted risk's quorum may share only the member itself.
+And a peer with a conflicting history was not heard at all, so the later one's presence did not help.
+
+**Fix.** A restarted replica that hears of a conflicting history in a later era gives up its record's claim for good. A confirmed one does so on a quorum's word, since otherwise one forgotten member could stop a working cluster.
+A member that goes on at a risk also removes the records that it left on its machine with other folders.
+
+**Cost.** While a member of an abandoned history is running, whose era happens to be numbered higher, a restart beside it counts as a reboot.
+
+**What no rule can do.** In one run, A and B die, and C, D and E restart with their records: they must resume. In the other, C has first run on another machine, and gone on with A and B at an operator's risk, unheard by D and E.
+It then returns to the folder and the record that it left. The three have the same disks, records and messages in both. So the command's warning now says to empty such a folder. A record of another user, or in another `--runtime-dir`, is as far out of reach.
+
+**Tests.** `sim.TestAFolderLeftWithItsRecordRevivesNoAbandonedHistory` and `steadyhand.TestAFolderFromBeforeAnAcceptedRiskDoesNotResume`.
+
+## B1114: a sole voter served an abandoned folder beside the later history's record
+
+A folder counted as gone back only if it had the record's history. One that parted from it at an `accept-risk` now does too, so to go back to it takes a second `accept-risk`, which makes the revision jump.
+
+**Test.** `sim.TestASoleVotersAbandonedFolderWaitsBesideItsRecord`.
+
+## B1115: two records did not speak for the very last write
+
+Two disks of three lost their last write, and both records showed that. But only what a record knows to be committed was evidence, and it learns that up to 100 ms late.
+
+**Fix.** A disk that has gone back counts as emptied while no voter present holds the end of the recorded log. To make that a doubt by itself was dropped: one old disk whose last entry was never committed would stop the cluster.
+**Cost:** it does so among two voters, where one emptied disk always has.
+
+**Test.** `sim.TestTwoRecordsSpeakForTheVeryLastWrite`.
+
+## B1116: `accept-risk` did not say that a learner had the only copy
+
+While a voter was missing, `status` named only that, and hid every other doubt. The warning spoke only of the missing members' writes. Both now tell of the learner, so that its folder can be salvaged first.
+An operator who accepts the risk all the same still loses those writes.
+
+**Test.** `sim.TestAnOperatorIsToldOfWritesThatOnlyALearnerHas`.
