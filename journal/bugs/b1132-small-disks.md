@@ -1,4 +1,4 @@
-# B1132 to B1134: three faults of small disks
+# B1132 to B1135: four faults of small disks
 
 **Found by** an independent test of full disks and memory limits.
 
@@ -11,9 +11,6 @@
 **Fix.** The log is released with the chain, and counts beforehand. A new base resets that measure. The condition for giving anything up is unchanged.
 
 **Test.** `sim.TestACopyMayHaveTheRoomOfTheOldLogToo` never catches up without the fix.
-
-**What stays.** The test's first case still stops: a disk that cannot hold two bases falls behind for 15 s before each copy, and the other follower of three dies meanwhile.
-The short one could then follow only by giving up its files, while the leader has the one other copy of what those two confirmed. That would trade safety, so it was not built. The manual had promised too much here, and now says that such a replica counts as down.
 
 ## B1133: on disks at their limit, the leader changed at every base
 
@@ -30,3 +27,16 @@ The short one could then follow only by giving up its files, while the leader ha
 ## B1134: after a restart, the log blamed the wrong limit
 
 The alarm is part of the state, but a start doubts its disk's size for 15 s. So the log named the fullest of the other limits, at a quarter of its size. It now waits for a limit that is near enough to explain the alarm (`node.TestAnAlarmIsNotBlamedOnALimitThatIsFarOff`).
+
+## B1135: beside a short disk that needs a copy, one death stops the cluster
+
+It is **still open**.
+
+**How it showed.** A follower of three had too little room for two bases, so it fell behind for 15 s before each copy. The other follower then died. No delete or renewal was answered until there was room.
+
+**Cause.** The short one can acknowledge nothing until it has stored a copy. It gives up its files for that only while a quorum works without it.
+
+**Fix.** None. B1132's did not help: the case still stopped on real processes. If the copy does not fit even an empty folder, two disks of three are out, and no fix is possible.
+If it would, the short one could give up its files now. But the leader would then have the only copy of what those two confirmed, which trades safety, so that was not built.
+
+**Test.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.

@@ -64,4 +64,4 @@ A second said "space exceeded" after the 2 s. Seed 5640016 of `TestSeedsAcrossZo
 The last also answers a reviewer's doubt: the leader resigns once, and not again and again.
 
 **What no rule can mend.** If the short disk can store nothing, and a second is hung or gone, a write could be on only one disk of three. To confirm it would break the first promise.
-A disk that cannot store a vote is as a member that is down: another that restarts resumes by its record (2.5 s in one run), and one that has rebooted waits, since its disk may have gone back.
+A disk that cannot store a vote is as a member that is down: another that restarts resumes by its record (2.5 s in one run), and one that has rebooted waits, since its disk may have gone back. A short disk that needs a copy while another is gone is [B1135](b1132-small-disks.md).
