@@ -17,6 +17,6 @@ A fixed number of connections was the other option. But their cost differs sever
 
 **Cost.** Connections get about half of a container. A fleet that only just fitted a relay is now partly turned away. Under about 3 GiB, slow readers are dropped sooner.
 
-**What remains.** The shares add up to more than the heap, as in [B129](b129-beyond-the-budget.md). Several large answers can also arrive at once, one from each replica.
+**What remains.** The shares add up to more than the heap, as in [B129](b129-beyond-the-budget.md). Several large answers could also arrive at once, which is fixed ([B1130](b1130-lists-kill-relays.md)).
 
 **Tests.** `steadyhand.TestARelayTurnsNewcomersAwayAtItsMemoryLimitAndOnlyThen` and `steadyhand.TestARelayPassesOnNoResponseThatWouldOverrunItsMemory` fail without the fix.

@@ -48,7 +48,7 @@ So deletes and renewals waited for 15 s too, beside a restart, and also with no 
 **Fix** (`Checkpointer.Short`, `Limiter.allowed`). The 15 s guarded two things, of which only one cannot be undone. A replica now reports its log's room after 2 s.
 If commits are waiting for it, the leader logs no puts, by the rule that it had for a hung disk. History and checkpoints are still given up only after 15 s, and only then does a put get "database space exceeded".
 Until then one that has been sent waits, and a new one gets "too many requests". None does while the log goes on.
-No message changes. A replica of `cae2f07e` reports no room, so it is still noticed after 15 s, and limits no ration.
+No message changes. A replica of `cae2f07e` reports no room, so it is still noticed after 15 s, and limits no ration. With one such follower, amid a flood of deletes, an operator's delete worked at the first try.
 
 A first version kept the leader's second of patience where no voter was out. Failed checkpoints then changed the leader each second, and puts were never refused in 3 timings of 16.
 A second said "space exceeded" after the 2 s. Seed 5640016 of `TestSeedsAcrossZones` showed that final answer for a disk that was full for moments. A third let all puts wait, and they filled the frontends ahead of the deletes.
