@@ -11,7 +11,7 @@ It was meant for [replicas that answer next to nothing](b57-starved-overload.md)
 - With two out, a stall of 400 ms in one of the rest makes every renewal late. A replica counts as saturated for 2 s after it last was.
 
 **Fix.** The renewals of a peer that is accused, has a verdict or has a smaller quota do not count. And the state begins only at a frontend that is saturated at that moment,
-and has more clients waiting than it has lately answered calls.
+and has more clients waiting than it has lately answered calls. Renewals must be 800 ms late to begin it, and 300 to prolong it.
 
 | Commands answered a second at the worst, of 100,000 | Before | Without slow peers' renewals | And more clients than answers | And saturated now |
 |---|--:|--:|--:|--:|
@@ -19,7 +19,18 @@ and has more clients waiting than it has lately answered calls.
 | Two are frozen, and a third for 450 ms | | 20,000 | none fails | none fails |
 | The same for 900 ms | | 20,000 | 81,000 | none fails |
 
-**Cost.** None was found. With every replica at 0.1, 0.2 or 0.4 cores, under 30,000 or 90,000 writes a second, no lease was lost, as many went a TTL unanswered as before, and up to 22% more commands were answered.
+The 800 ms came last, from real replicas. They had 0.6 core each and 5,000 commands a second. Two were frozen, and then a third for 500 ms.
+
+| Real replicas, three seeds | Failed | p99 in the worst second |
+|---|---|---|
+| Before | 148, 275, 20 | 4 s or more |
+| The other three rules, where a frontend has about as many clients as answers | 0, 28, 32 | 0.5, 4.1, 4.1 s |
+| All four | 0, 0, 0 | 0.5 to 0.6 s |
+
+A longer stall can still swamp such a frontend.
+
+**Cost.** A flood is refused half a second later. Three real replicas of 0.1 core, under 6,000 writes a second from 300 of etcd's clients, lost no lease in three runs before or after.
+Without the last rule, and with every simulated replica at 0.1, 0.2 or 0.4 cores, under 30,000 or 90,000 writes a second, no lease was lost, as many went a TTL unanswered as before, and up to 22% more commands were answered.
 
 **Test.** `scenario.TestLateRenewalsAtASlowReplicaSwampNoOther` and `TestABriefStallSwampsNoBusyReplica` fail without the fix.
 

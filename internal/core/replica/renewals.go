@@ -10,6 +10,9 @@ import (
 // starvedRenewalWait is longer than the few periods of a CPU quota that a write needs when replicas are merely busy.
 const starvedRenewalWait = 3 * health.QuotaPeriod
 
+// briefStall is what renewals must wait before refusals begin. Those last for seconds, so a shorter stall is better ridden out.
+const briefStall = 800 * time.Millisecond
+
 // renewalsAreStarved reports whether renewals are late because other work has used up most replicas' processors.
 // They may be at any frontend, since the writes of one that has none are work for every replica.
 // But those at a slow one are late for its own fault, and no refusal here would hasten them.
@@ -24,12 +27,13 @@ func (r *Replica) renewalsAreStarved() bool {
 	if wait <= starvedRenewalWait || !r.frontend.RenewalsHaveRoom() || !r.health.MostSaturated() {
 		return false
 	}
-	if !r.frontend.Swamped(r.now) && !r.health.Saturated(r.cfg.ID) {
-		return false // They were busy, but now wait for something else.
-	}
 	// Two round trips and two syncs are not the processors' doing, though a sync may include a stop by the quota.
 	path, sync := r.health.UsualReply(r.now)-r.health.UsualQueueing(r.now), max(r.quorumSyncTime()-health.QuotaPeriod, 0)
-	return wait > starvedRenewalWait+2*(path+sync)
+	wait -= 2 * (path + sync)
+	if r.frontend.Swamped(r.now) {
+		return wait > starvedRenewalWait
+	}
+	return wait > briefStall && r.health.Saturated(r.cfg.ID) // or else they were busy, but now wait for something else
 }
 
 // renewalWait is how long renewals have waited at a majority of the replicas, or at any that keeps up with the log. Expiry

@@ -46,7 +46,10 @@ func TestLateRenewalsAtOneDoorSwampAnother(t *testing.T) {
 		t.Fatal("a door was swamped with no renewal anywhere")
 	}
 	submit("r3", 0, api.Op_OP_LEASE_RENEW, &pb.LeaseKeepAliveRequest{ID: 1})
-	if !s.runUntil(time.Second, swamped) {
+	if s.runUntil(600*time.Millisecond, swamped) {
+		t.Error("a door was swamped for a brief stall")
+	}
+	if !s.runUntil(400*time.Millisecond, swamped) {
 		t.Error("a door with a crowd was not swamped, since it had no renewals of its own")
 	}
 }
