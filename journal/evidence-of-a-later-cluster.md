@@ -56,3 +56,7 @@ A dies, and B is restored to t. B and C have the same states and messages in bot
 **A majority of old disks, with no records.** With the minority old or lagging too, that is a power cut at the time of the copies.
 
 Three folders from a trial, started as three of five founders, also go on as the cluster of three. That is a choice, and not forced: they are a majority of the five, so no second cluster can be founded beside them.
+Without their records they wait, as the flags name two strangers.
+
+A restore to one member also waits if the flags name more. It could be excused, as the folder has only just been restored. But so has a copy that was taken then, and is put back after the cluster has grown.
+The manual of `cae2f07e` says to start with the restore's own `--initial-cluster`, so nothing that follows it waits.

@@ -33,3 +33,8 @@ It ran in the rows that say so, and saw no wrong answer. "Hashes" are those of e
   On an overloaded machine it also waited 75 s for `status` to exit with 0.
 
 Not tried: peer TLS, five voters, power cuts, a release that really differs, and load during the restores and `accept-risk`.
+
+## Five voters with peer TLS
+
+Later, five real replicas with peer TLS were founded by `cae2f07e`, rolled forward, back and forward under three clients, and finalized. All were then killed, and three were started.
+None of 2,420 acknowledged puts was lost, and no read of one at another member was stale. That was one run.

@@ -13,3 +13,6 @@ The same test found that revoking only one of a member's two certificates does n
 **Test.** `secure.TestARenewalThatPeersCouldNotCallIsNotLoaded` fails without the fix.
 
 **Limit.** A replica's own list need not name the replica itself, so it cannot tell that a renewal of *both* certificates, or of its only one, is a mistake. That ends in the same outage, as it did on earlier versions. While a reload is refused, new revocation lists wait with it.
+
+That limit was later staged on three real processes. With every certificate renewed under a name that none allowed, writes went on until two members restarted, and then stopped. The log gave the reason.
+Once the right certificates were back, writes resumed with no restart.

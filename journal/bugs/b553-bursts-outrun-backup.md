@@ -25,6 +25,6 @@ The likely cause, not traced, is that a backup makes one chunk for each round tr
 
 ## One chunk a round trip
 
-The simulator confirmed that cause. A backup now makes up to eight chunks in a step, as its budget allows. `sim.TestABackupOutrunsBurstsThoughItsReplicaIsBusy` fails with one. The overloaded run above was not repeated.
+The simulator confirmed that cause. A backup now makes up to eight chunks in a step, as its budget allows. `sim.TestABackupOutrunsBurstsThoughItsReplicaIsBusy` fails with one. The overloaded run was repeated much later, with three members, 39 MiB a second and a load of 93 on 32 cores: three backups of about 400 to 550 MiB took 8.6, 3.5 and 3.0 s.
 
 More of a backup now waits in memory, so a small one could end after its reader had lost the right to it. `TestABackupEndsWhenItsRightDoes` caught that, and the right is checked once more at the end.

@@ -57,6 +57,20 @@ func TestATwinIsReportedAndNotBelieved(t *testing.T) {
 	}
 }
 
+// A run that trusts its disk may rightly be short of its member's floor.
+func TestOnlyARunThatWasLetInIsHeldToALaterOnesFloor(t *testing.T) {
+	for _, letIn := range []bool{true, false} {
+		s := newScript(t)
+		s.play(t, "cluster size=3 \n run 1s \n wipe r3 \n await serving r3 \n run 1s")
+		r1 := s.node("r1")
+		report := &wire.Report{SentAt: 1, Applied: 1, Standing: wire.Standing_STANDING_CONFIRMED, LetIn: letIn}
+		r1.replica.Receive(3, &wire.Message{Boot: 99, Report: report}, r1.now)
+		if believed := r1.replica.Status().Members[2].Applied == 1; believed == letIn {
+			t.Errorf("let in is %v, and believed is %v", letIn, believed)
+		}
+	}
+}
+
 func TestAnAlarmIsReported(t *testing.T) {
 	s := newScript(t)
 	s.play(t, "cluster size=1")
