@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
@@ -34,14 +35,33 @@ func (h *hoard) Send(_, events []byte) bool {
 
 func (h *hoard) End(err error) { h.ended = append(h.ended, err) }
 
-// unread opens streams that watch "k/" for a user. Their ranges end in so many different places.
+// unread opens streams that watch "k/" for a user. Their ranges begin at so many different markers.
 func (r *rig) unread(user uint32, streams, ranges int) *hoard {
 	h := &hoard{buffers: map[*byte]bool{}}
 	for i := range streams {
 		c := client{Stream: r.Open(h).For(share.Holder{Party: share.User(user)})}
-		c.watch(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: fmt.Append(nil, "k/z", i%ranges), PrevKv: true})
+		c.watch(&pb.WatchCreateRequest{Key: marker(i % ranges), RangeEnd: []byte("k0"), PrevKv: true})
 	}
 	return h
+}
+
+func marker(i int) []byte { return fmt.Append(nil, "j/", i) }
+
+// putMarked also writes the first 100 markers, so that ranges which begin at different ones have different events.
+func (r *rig) putMarked(key string, size int) {
+	puts := []*pb.PutRequest{{Key: []byte(key), Value: make([]byte, size)}}
+	for i := range 100 {
+		puts = append(puts, &pb.PutRequest{Key: marker(i)})
+	}
+	r.putAll(puts)
+}
+
+func (r *rig) putAll(puts []*pb.PutRequest) {
+	txn := new(pb.TxnRequest)
+	for _, put := range puts {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	}
+	r.apply(api.Op_OP_TXN, txn)
 }
 
 func (r *rig) fill(keys, size int) {
@@ -66,10 +86,12 @@ func TestUnreadEventsStayWithinTheLimit(t *testing.T) {
 		r := newRig(t, 1000)
 		r.Limit(Limits{EventBytes: limit, WatcherBytes: 1 << 20})
 		r.fill(keys, 400_000)
+		r.putMarked("j/", 0)
+		r.settle()
 		greedy := r.unread(1, 100, 100)
 		other := r.client()
 		other.watch(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), PrevKv: true})
-		r.delete("k/", "k0")
+		r.delete("j/", "k0")
 		r.run(func() {})
 		if greedy.bytes > limit || greedy.bytes == 0 || len(greedy.ended) > 0 {
 			t.Errorf("%d keys: unread streams were given %d bytes, and ended with %v", keys, greedy.bytes, greedy.ended)
@@ -191,8 +213,10 @@ func TestWaitingWatchersHoldOnlySoMuchHistory(t *testing.T) {
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 4 << 20, WatcherBytes: 1 << 20})
 	r.fill(4, 400_000)
+	r.putMarked("j/", 0)
+	r.settle()
 	r.unread(1, 10, 10)
-	r.delete("k/", "k0")
+	r.delete("j/", "k0")
 	r.run(func() {})
 	for range 100 {
 		r.put("other", 1<<20)
@@ -232,7 +256,7 @@ func TestTwoPartiesUnreadEventsLeaveRoomForAThird(t *testing.T) {
 	other := r.client()
 	other.watch(on("k/", 0))
 	for i := range 3 {
-		r.put("k/a", 400_000)
+		r.putMarked("k/a", 400_000)
 		r.run(func() {})
 		if got, _ := summarise(other.take()); len(got) != 1 {
 			t.Fatalf("of put %d, the party that reads got %d events", i, len(got))
@@ -250,7 +274,7 @@ func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
 	r.unread(3, 100, 100)
 	other := r.client()
 	other.watch(&pb.WatchCreateRequest{Key: []byte("other/"), RangeEnd: []byte("other0"), PrevKv: true})
-	r.put("k/a", 400_000)
+	r.putMarked("k/a", 400_000)
 	r.run(func() {})
 	r.delete("other/", "other0")
 	r.run(func() {})
@@ -272,7 +296,7 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 	reader.For(share.Holder{Party: share.User(2), Client: 9})
 	reader.watch(&pb.WatchCreateRequest{Key: []byte("k/a")})
 	for range 2 {
-		r.put("k/a", 400_000)
+		r.putMarked("k/a", 400_000)
 		r.run(func() {})
 	}
 	for range 24 {
@@ -289,12 +313,12 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 }
 
 // lateness reports if a reader of user 2 has to wait for two large events.
-func (r *rig) lateness() error {
+func (r *rig) lateness(put func(key string, size int)) error {
 	reader := r.client()
 	reader.For(share.Holder{Party: share.User(2), Client: 1000})
 	reader.watch(on("k/a", 0))
 	for range 2 {
-		r.put("k/a", 400_000)
+		put("k/a", 400_000)
 		r.run(func() {})
 	}
 	if got, _ := summarise(reader.take()); len(got) != 2 {
@@ -308,7 +332,7 @@ func (r *rig) unreadApart() (streams []*Stream) {
 	h := &hoard{buffers: map[*byte]bool{}}
 	for i := range 100 {
 		c := client{Stream: r.Open(h).For(share.Holder{Party: share.User(2), Client: uint64(i)})}
-		c.watch(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: fmt.Append(nil, "k/z", i)})
+		c.watch(&pb.WatchCreateRequest{Key: marker(i), RangeEnd: []byte("k0")})
 		streams = append(streams, c.Stream)
 	}
 	return streams
@@ -318,7 +342,7 @@ func TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams(t *testing.T)
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
 	r.unread(2, 100, 100)
-	if err := r.lateness(); err != nil {
+	if err := r.lateness(r.putMarked); err != nil {
 		t.Error(err)
 	}
 }
@@ -327,21 +351,39 @@ func TestAResponseThatHasBeenWrittenHoldsNoMemory(t *testing.T) {
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
 	streams := r.unreadApart()
-	r.put("k/a", 400_000)
+	r.putMarked("k/a", 400_000)
 	for range streams {
 		r.run(func() {})
 		for _, st := range streams {
 			st.Written()
 		}
 	}
-	if err := r.lateness(); err != nil || r.eventBytes != 0 {
+	if err := r.lateness(r.putMarked); err != nil || r.eventBytes != 0 {
 		t.Errorf("%v, with %d bytes held", err, r.eventBytes)
 	}
 }
 
 func TestAReaderDoesNotWaitForItsPartysUnreadConnections(t *testing.T) {
+	for _, size := range []int{400_000, 1_400_000} { // less and more than is encoded in one step
+		r := newRig(t, 1000)
+		r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+		streams := r.unreadApart()
+		if err := r.lateness(func(key string, _ int) { r.put(key, size) }); err != nil {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+		l := streams[0].lane
+		for _, st := range streams {
+			st.Close()
+		}
+		if r.eventBytes != 0 || len(l.payloads) != 0 {
+			t.Errorf("%d bytes are left in %d payloads", r.eventBytes, len(l.payloads))
+		}
+	}
+}
+
+func TestAReaderDoesNotWaitForConnectionsThatEachLeaveOtherEventsUnread(t *testing.T) {
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
 	r.unreadApart()
-	knownbug.Expect(t, "B199", "it has 1 of 2 events", r.lateness())
+	knownbug.Expect(t, "B199", "it has 1 of 2 events", r.lateness(r.putMarked))
 }

@@ -266,7 +266,7 @@ func (l *lane) replay(w *watcher, changes []store.Change, through int64) (cost i
 		l.beginLarge(w, w.next, h.store.PositionOf(w.next))
 		return 0
 	}
-	b := encodeBatch(changes[:count], w.view, compacted, size)
+	b := l.encodeBatch(changes[:count], w.view, compacted, size)
 	if count == len(changes) {
 		b.through = through
 	}
@@ -285,7 +285,7 @@ func (l *lane) replayCompacted(w *watcher, changes []store.Change) (cost int) {
 		l.endAsCompacted(w)
 		return 0
 	}
-	b := encodeBatch(changes[:count], w.view, compacted, size)
+	b := l.encodeBatch(changes[:count], w.view, compacted, size)
 	w.send(b, false)
 	w.next = b.through + 1
 	return size / bytesPerRecord

@@ -75,15 +75,16 @@ func (v view) admits(c store.Change) bool {
 	return v&noPut == 0
 }
 
+func (v view) hasPrevious(c store.Change, compacted int64) bool {
+	return v&prevKV != 0 && c.Revision() > compacted
+}
+
 // A batch is the events of one response, which many streams may share.
 type batch struct {
-	events  []byte // empty if the view admits none of the changes
-	through int64  // the last revision covered
-	last    int64  // that of the last event, after which a client resumes
-	changes int    // how many are covered
-
-	charged int // bytes counted against the lane, while there are holders
-	holders int
+	*payload
+	through int64 // the last revision covered
+	last    int64 // that of the last event, after which a client resumes
+	changes int   // how many are covered
 }
 
 // measureBatch finds the whole revisions, from the start of changes, that make a response of at most
@@ -92,7 +93,7 @@ func measureBatch(changes []store.Change, v view, compacted int64, limit int) (c
 	total := 0
 	for i, c := range changes {
 		if v.admits(c) {
-			total += c.EventSize(v&prevKV != 0 && c.Revision() > compacted)
+			total += c.EventSize(v.hasPrevious(c, compacted))
 		}
 		if total > limit {
 			break
@@ -107,13 +108,21 @@ func measureBatch(changes []store.Change, v view, compacted int64, limit int) (c
 	return count, size
 }
 
-// encodeBatch encodes the changes that measureBatch has chosen.
-func encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
-	b := &batch{events: make([]byte, 0, size), through: changes[len(changes)-1].Revision(), changes: len(changes)}
+// encodeBatch encodes the changes that measureBatch has chosen, unless the lane holds their events already.
+func (l *lane) encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
+	selected := l.hub.selectBatch(changes, v, compacted, size)
+	b := &batch{payload: l.payloads[selected], through: changes[len(changes)-1].Revision(), changes: len(changes)}
+	isEncoded := b.payload != nil && len(b.events) == size
+	if !isEncoded {
+		b.payload = &payload{selection: selected, events: make([]byte, 0, size)}
+	}
 	for _, c := range changes {
-		if v.admits(c) {
-			b.events = c.AppendEvent(b.events, v&prevKV != 0 && c.Revision() > compacted)
-			b.last = c.Revision()
+		if !v.admits(c) {
+			continue
+		}
+		b.last = c.Revision()
+		if !isEncoded {
+			b.events = c.AppendEvent(b.events, v.hasPrevious(c, compacted))
 		}
 	}
 	return b

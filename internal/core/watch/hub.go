@@ -115,7 +115,7 @@ func (st *Stream) dismiss(err error) {
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.now = now
 	more = h.reviewAccess(budget)
-	h.endUnread()
+	more = h.endUnread() || more // Others may hold the same memory.
 	busy := 0
 	for _, l := range h.lanes {
 		if l.busy() {

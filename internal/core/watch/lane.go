@@ -49,6 +49,7 @@ type lane struct {
 	encodings map[encodingKey]*encoding
 	awaiting  *btree.BTreeG[*Stream] // those whose progress requests wait for a revision
 
+	payloads   map[selection]*payload // those that it is charged for
 	eventBytes int
 }
 
@@ -101,8 +102,8 @@ func (h *Hub) chooseLane() *lane {
 	}
 	l := &lane{
 		hub: h, current: index{keys: map[string]*group{}, seed: maphash.MakeSeed()}, awaiting: newAwaiting(),
-		encodings: map[encodingKey]*encoding{},
-		position:  h.store.Head(), revision: h.store.Revision(),
+		encodings: map[encodingKey]*encoding{}, payloads: map[selection]*payload{},
+		position: h.store.Head(), revision: h.store.Revision(),
 	}
 	h.lanes = append(h.lanes, l)
 	return l
@@ -308,7 +309,7 @@ func (l *lane) encodeFor(g *group, w *watcher) (_ *batch, cost int) {
 	cost = len(changes)
 	changes = changes[sort.Search(len(changes), func(i int) bool { return changes[i].Revision() >= w.next }):]
 	if len(changes) == 0 {
-		return new(batch), cost
+		return &batch{payload: new(payload)}, cost
 	}
 	size := 0
 	for _, c := range changes {
@@ -319,5 +320,5 @@ func (l *lane) encodeFor(g *group, w *watcher) (_ *batch, cost int) {
 	if size > w.stream.stepLimit() {
 		return nil, cost
 	}
-	return encodeBatch(changes, w.view, 0, size), cost + size/bytesPerRecord
+	return l.encodeBatch(changes, w.view, 0, size), cost + size/bytesPerRecord
 }

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"fmt"
-	"strings"
 	"unsafe"
 )
 
@@ -21,18 +20,15 @@ type encodingKey struct {
 // the next fragment. It measures them, waits until its lane has the memory, and then encodes them.
 type encoding struct {
 	encodingKey
-	batch
+	batch   // which has no payload until it has memory
 	users   int
 	owner   *connection // whose stream got its memory
 	starved []*Stream   // those that have waited for its memory
 
-	stage stage
-	next  uint64 // the position that the stage has reached
-	end   uint64 // the position after the last change, once measured
-	size  int
-	more  bool // a further fragment follows
-	// out is a Builder because nothing else allocates without clearing, which would take too long.
-	out strings.Builder
+	stage    stage
+	end      uint64 // the position after the last change that has been measured
+	measured selector
+	more     bool // a further fragment follows
 }
 
 type stage uint8
@@ -60,7 +56,8 @@ func (l *lane) joinEncoding(w *watcher, revision int64, from uint64) {
 	}
 	e := l.encodings[key]
 	if e == nil {
-		e = &encoding{encodingKey: key, batch: batch{through: revision, last: revision}, next: from}
+		e = &encoding{encodingKey: key, batch: batch{through: revision, last: revision}, end: from}
+		e.measured.view = key.view
 		l.encodings[key] = e
 	}
 	e.users++
@@ -79,7 +76,7 @@ func (l *lane) dropEncoding(w *watcher) {
 	}
 	delete(l.encodings, e.encodingKey)
 	if e.stage >= filling {
-		l.release(&e.batch)
+		l.release(e.payload)
 		l.starved.hold(e.owner, -1)
 	}
 }
@@ -99,11 +96,11 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 	case measuring:
 		cost = l.measure(e, budget)
 	case waiting:
-		if e.size > h.limits.laneBytes() {
+		if e.measured.size > h.limits.laneBytes() {
 			// Without a compacted revision, etcd's client would close its channel and give no error.
 			reason := fmt.Sprintf(reasonTooLarge, e.through)
 			l.cancelLagging(w, head{id: w.id, canceled: true, compacted: e.through + 1, reason: reason})
-		} else if e.size <= smallBytes || l.starved.streams == 0 && st.hasRoom(e.size) {
+		} else if e.measured.size <= smallBytes || l.starved.streams == 0 && st.hasRoom(l.bytesNeeded(e)) {
 			l.allocate(e, st)
 		} else {
 			unlist(&l.lagging, &st.inLagging)
@@ -119,7 +116,7 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 }
 
 func (l *lane) measure(e *encoding, budget int) (cost int) {
-	for c := range l.hub.store.Changes(e.next) {
+	for c := range l.hub.store.Changes(e.end) {
 		if c.Revision() != e.through {
 			break
 		}
@@ -129,24 +126,39 @@ func (l *lane) measure(e *encoding, budget int) (cost int) {
 		cost++
 		if e.view.admits(c) && e.contains(c.Key()) {
 			size := c.EventSize(e.view&prevKV != 0)
-			e.more = e.fragment && e.size > 0 && maxHeadBytes+e.size+size >= fragmentBytes
+			e.more = e.fragment && e.measured.size > 0 && maxHeadBytes+e.measured.size+size >= fragmentBytes
 			if e.more {
 				break
 			}
-			e.size += size
+			e.measured.add(c, size)
 		}
-		e.next = c.Position() + 1
+		e.end = c.Position() + 1
 	}
-	e.stage, e.end, e.next = waiting, e.next, e.from
+	e.stage = waiting
 	return cost
 }
 
+// bytesNeeded is how much further memory a measured encoding would take.
+func (l *lane) bytesNeeded(e *encoding) int {
+	if l.payloads[e.measured.selection] != nil {
+		return 0
+	}
+	return e.measured.size
+}
+
 func (l *lane) allocate(e *encoding, owner *Stream) {
-	l.charge(&e.batch, e.size)
+	e.payload = l.payloads[e.measured.selection]
+	if e.payload == nil {
+		e.payload = &payload{selection: e.measured.selection, resumeAt: max(e.from, e.measured.first)}
+		e.out.Grow(e.measured.size)
+	}
+	l.charge(e.payload, e.measured.size)
 	e.owner = owner.connection
 	l.starved.hold(e.owner, 1)
-	e.out.Grow(e.size)
 	e.stage = filling
+	if len(e.events) > 0 {
+		e.stage = finished
+	}
 	// They must not wait behind a stream that needs this memory back.
 	for _, st := range e.starved {
 		l.wake(st)
@@ -156,8 +168,8 @@ func (l *lane) allocate(e *encoding, owner *Stream) {
 
 func (l *lane) fill(e *encoding, budget int) (cost int) {
 	h := l.hub
-	for c := range h.store.Changes(e.next) {
-		if e.out.Len() == e.size {
+	for c := range h.store.Changes(e.resumeAt) {
+		if e.out.Len() == e.measured.size {
 			break
 		}
 		if cost >= budget {
@@ -169,7 +181,7 @@ func (l *lane) fill(e *encoding, budget int) (cost int) {
 			e.out.Write(h.scratch)
 			cost += len(h.scratch) / bytesPerRecord
 		}
-		e.next = c.Position() + 1
+		e.resumeAt = c.Position() + 1
 	}
 	// The slice has only bytes that were written, and sinks do not modify it.
 	e.events = unsafe.Slice(unsafe.StringData(e.out.String()), e.out.Len())
@@ -197,7 +209,7 @@ func (l *lane) canFeed() bool {
 		return false
 	}
 	w := st.encoding
-	return w == nil || w.lag.encoding.stage != waiting || st.hasRoom(w.lag.encoding.size)
+	return w == nil || w.lag.encoding.stage != waiting || st.hasRoom(l.bytesNeeded(w.lag.encoding))
 }
 
 func (l *lane) feed() {

@@ -76,28 +76,36 @@ func (st *Stream) stepLimit() int {
 	return smallBytes
 }
 
-// charge adds a holder to a batch. Its bytes count once, however many it has.
-func (l *lane) charge(b *batch, bytes int) {
-	if b.holders == 0 {
-		b.charged = bytes
-		l.eventBytes += bytes
-		l.hub.eventBytes += bytes
+// charge adds a holder to a payload. Its bytes count once, however many it has.
+func (l *lane) charge(p *payload, bytes int) {
+	p.holders++
+	if p.holders > 1 {
+		return
 	}
-	b.holders++
-}
-
-func (l *lane) release(b *batch) {
-	b.holders--
-	if b.holders == 0 {
-		l.eventBytes -= b.charged
-		l.hub.eventBytes -= b.charged
+	p.charged = bytes
+	l.eventBytes += bytes
+	l.hub.eventBytes += bytes
+	if p.selection.size > 0 && l.payloads[p.selection] == nil {
+		l.payloads[p.selection] = p
 	}
 }
 
-func (st *Stream) chargeUnread(b *batch) {
-	st.lane.charge(b, len(b.events))
+func (l *lane) release(p *payload) {
+	p.holders--
+	if p.holders > 0 {
+		return
+	}
+	l.eventBytes -= p.charged
+	l.hub.eventBytes -= p.charged
+	if l.payloads[p.selection] == p {
+		delete(l.payloads, p.selection)
+	}
+}
+
+func (st *Stream) chargeUnread(p *payload) {
+	st.lane.charge(p, len(p.events))
 	st.lane.starved.hold(st.connection, 1)
-	st.unread, st.unreadSince = b, st.hub.now
+	st.unread, st.unreadSince = p, st.hub.now
 	st.inUnread = st.lane.unread.PushBack(st)
 }
 
@@ -112,12 +120,12 @@ func (st *Stream) releaseUnread() {
 
 // endUnread ends one stream that has long kept memory which another is waiting for. It is one of the
 // same lane if the lane is at its own limit, and otherwise one of the lane that has the most.
-func (h *Hub) endUnread() {
+func (h *Hub) endUnread() (ended bool) {
 	for _, l := range h.lanes {
 		if l.starved.streams == 0 || l.canFeed() {
 			continue
 		}
-		wanted := l.starved.first().encoding.lag.encoding.size
+		wanted := l.bytesNeeded(l.starved.first().encoding.lag.encoding)
 		holder := l
 		for _, other := range h.lanes {
 			if l.eventBytes+wanted <= h.limits.laneBytes() && other.eventBytes > holder.eventBytes {
@@ -127,9 +135,10 @@ func (h *Hub) endUnread() {
 		oldest := holder.unread.Front()
 		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= unreadPatience {
 			oldest.Value.(*Stream).end(errUnread)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (w *watcher) bytes() int64 {

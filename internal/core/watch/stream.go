@@ -70,7 +70,7 @@ type Stream struct {
 	// nothing else may come before the rest.
 	fragmenting *watcher
 	encoding    *watcher // the one that waits for a large revision to be encoded
-	unread      *batch   // the response that filled the sink
+	unread      *payload // the response that filled the sink
 	unreadSince time.Duration
 
 	reached int64  // no watcher has begun after, or been sent, a later revision
@@ -246,7 +246,7 @@ func (w *watcher) send(b *batch, fragment bool) {
 	st.reached = max(st.reached, b.through)
 	st.full = !st.sink.Send(st.hub.encodeHead(head{rev: b.through, id: w.id, fragment: fragment}), b.events)
 	if st.full {
-		st.chargeUnread(b)
+		st.chargeUnread(b.payload)
 	}
 }
 
