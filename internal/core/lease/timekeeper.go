@@ -1,6 +1,9 @@
 package lease
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	usualTick   = UsualTickMillis * time.Millisecond
@@ -27,7 +30,8 @@ type Timekeeper struct {
 	since time.Duration // no earlier time counts
 	pace  peak          // of the time that a commit takes
 	// These are of what long ticks have counted beyond the usual.
-	latest, recent peak
+	latest peak
+	recent []peak // in falling order
 
 	silent     bool // no quorum is heard
 	silentFrom time.Duration
@@ -88,7 +92,9 @@ func (k *Timekeeper) Witnessed(from, to time.Duration) time.Duration {
 func (k *Timekeeper) Ticked(counted, now time.Duration) {
 	if excess := counted - usualTick; excess > 0 {
 		k.latest.note(excess, now+usualTick)
-		k.recent.note(excess, now+returnWithin)
+		k.recent = slices.DeleteFunc(k.recent, func(p peak) bool { return p.at(now) <= excess })
+		// A holder that was cut off too has backed off, and may need as long again.
+		k.recent = append(k.recent, peak{excess, now + max(returnWithin, excess)})
 	}
 }
 
@@ -108,5 +114,14 @@ func (k *Timekeeper) Count(from, now time.Duration) time.Duration {
 // Grace is how far expiry should lag behind the clock after a long tick. A holder may wait for the answer to one renewal
 // before it sends the next, and each may take as long as that tick did. One that gave up needs time to come back.
 func (k *Timekeeper) Grace(now time.Duration) time.Duration {
-	return max(2*k.latest.at(now), k.recent.at(now))
+	return max(2*k.latest.at(now), k.Stall(now))
+}
+
+// Stall is the least Grace that ends no lease for a time in which it could not be renewed.
+func (k *Timekeeper) Stall(now time.Duration) time.Duration {
+	var highest time.Duration
+	for _, p := range k.recent {
+		highest = max(highest, p.at(now))
+	}
+	return highest
 }
