@@ -21,14 +21,19 @@ The latest of 60 events of 1 MB, beside 200 unread streams of the reader's own p
 | on two connections to a relay | 20 s | 0.13 s |
 | on 200 connections to a relay | 21 s | 0.20 s |
 | on two gRPC connections to a replica | 80 s | 0.15 s |
-| on 200 gRPC connections to a replica | 80 s | 80 s |
+| on 200 gRPC connections to a replica | 80 s | 0.06 s |
 
 etcd 3.7.4 took 0.3 s in the third case. It has no limit, and grew to 950 MB where the replica had 240.
 
-**Still open:** the last row. Nothing tells a connection that will read from one that will not until it has been given a response, and gRPC's flow control keeps that in the replica's memory. So with limited memory and 10 s for each, some reader must wait
+The last row took a second fix, and was 90 s just before it. Those connections had different ranges but the same events, and each kept its own copy. A response is now named by the changes in it (`selection`), and not by the range.
+While a lane is charged for one, every stream that needs the same events shares it. The replica's peak fell from 253 to 204 MiB, in one run each. A stream that could share still takes its turn while others wait for memory, or newcomers could keep a response for ever.
+Comparing encoded bytes would have been simpler, but needs room for a second copy, and too long a step for a large one.
+
+**Still open:** dozens of connections that each leave *different* large events unread. Nothing tells a connection that will read from one that will not until it has been given a response, and gRPC's flow control keeps that in the replica's memory. So with limited memory and 10 s for each, some reader must wait
 for the others in turn. One that has read before could be favoured, which would not help a newcomer, nor against clients that read and then froze. That was not built.
 
 **Cost.** Busy lanes together have three quarters of the hub's memory, and not all. A connection that already holds some can add to it only up to five eighths. A relay's peak was 8% higher in the runs above.
 
 **Test.** `watch.TestTwoPartiesUnreadEventsLeaveRoomForAThird` and `TestMemoryThatIsFreedGoesToALaneThatHasNone`. For one lane, `TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn`,
-`TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams`, `TestAResponseThatHasBeenWrittenHoldsNoMemory` and `native.TestASourceLearnsThatAPausedStreamHoldsNothing`. `watch.TestAReaderDoesNotWaitForItsPartysUnreadConnections` is expected to fail.
+`TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams`, `TestAResponseThatHasBeenWrittenHoldsNoMemory` and `native.TestASourceLearnsThatAPausedStreamHoldsNothing`. `watch.TestAReaderDoesNotWaitForItsPartysUnreadConnections` fails without the sharing, and `TestRangesShareOnlyTheSameEvents` if a selection leaves out its keys.
+The older tests now give each range different events, or they would no longer fill the memory. `watch.TestAReaderDoesNotWaitForConnectionsThatEachLeaveOtherEventsUnread` is expected to fail.
