@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/quarrystone/steadyhand/internal/node/heap"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/native"
@@ -28,6 +29,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	etcdServer.LimitConversion(n.cfg.Budget.Limits.ResponseBytes, n.cfg.Budget.Limits.LargestResponseBytes)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitMemory(n.cfg.Budget.EtcdBytes/5*3, n.cfg.Budget.EtcdBytes/5)
+	etcdServer.ShareHeap(heap.IsWanted)
 	gateway.AddProbes(etcdServer.Probes(), probed{n, n.readiness})
 	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, n.httpHandler(etcdServer)))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})

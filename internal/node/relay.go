@@ -62,6 +62,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	nativeServer.LimitUnsent(memory.UnsentBytes)
 	nativeServer.LimitFrames(memory.FrameBytes)
 	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
+	etcdServer.ShareHeap(heap.IsWanted)
 	gateway.AddProbes(etcdServer.Probes(), r)
 	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, cfg.EnablePprof))
 	if err != nil {

@@ -183,6 +183,8 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 		f.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	case result.Err == store.ErrDeferred:
 		f.deferCall(c)
+	case result.Err == rpctypes.ErrGRPCRequestTooManyRequests: // Its response found no memory. Other calls need not stay away.
+		f.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused, Full: true})
 	case denied && f.view.CutOff && service.IsBadToken(c.Command.Credential): // whose expiry is certain
 		f.answer(c, service.Answer{Err: result.Err})
 	case denied && f.view.CutOff:

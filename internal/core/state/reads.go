@@ -102,6 +102,7 @@ func (q *reader) step(now time.Duration, hugeReadsRest bool) (next time.Duration
 	}
 	if now >= q.expiredAt+expiryInterval {
 		q.expiredAt = now
+		q.declineOverdue(now)
 		q.drop(rpctypes.ErrGRPCTimeout, func(r Read) bool { return now >= r.Deadline })
 	}
 	q.releaseEarly()
@@ -227,16 +228,38 @@ func (q *reader) startQueued(now time.Duration) {
 	}
 }
 
+// declineOverdue ends the reads that are overdue for want of memory, as the store would have, so that their callers can ask again.
+func (q *reader) declineOverdue(now time.Duration) {
+	awaitsHeap := func(r running) bool { return r.reading.AwaitsHeap() }
+	if !slices.ContainsFunc(q.long, awaitsHeap) {
+		return
+	}
+	decline := func(r running) bool {
+		if now < r.Deadline || r.reading != nil && !awaitsHeap(r) {
+			return false
+		}
+		q.abandon(r, ReadResult{Err: rpctypes.ErrGRPCRequestTooManyRequests})
+		return true
+	}
+	q.long = slices.DeleteFunc(q.long, decline)
+	q.queued = slices.DeleteFunc(q.queued, decline)
+}
+
+func (q *reader) abandon(r running, result ReadResult) {
+	if r.reading != nil {
+		r.reading.Close()
+	}
+	result.Caller, result.Excess = r.Caller, r.excess
+	q.finish(result)
+}
+
 // drop refuses the unwanted reads.
 func (q *reader) drop(err error, unwanted func(Read) bool) {
 	dropRunning := func(r running) bool {
 		if !unwanted(r.Read) {
 			return false
 		}
-		if r.reading != nil {
-			r.reading.Close()
-		}
-		q.finish(ReadResult{Caller: r.Caller, Err: err, Excess: r.excess, Refused: true})
+		q.abandon(r, ReadResult{Err: err, Refused: true})
 		return true
 	}
 	dropWaiting := func(r Read) bool { return dropRunning(running{Read: r}) }

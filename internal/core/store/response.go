@@ -110,6 +110,9 @@ func (r *Reading) Waiting() bool {
 	return r.long.buffer == ordered || r.long.buffer == wanted && !r.s.hasRoomForResponse(r.long.size)
 }
 
+// AwaitsHeap reports whether it is Waiting with an oversized response.
+func (r *Reading) AwaitsHeap() bool { return r.Waiting() && r.long.size > r.s.responses.limitBytes }
+
 // findBuffer reports whether the reading, whose ranges are measured, has room for its response.
 func (r *Reading) findBuffer() bool {
 	l, all := r.long, &r.s.responses

@@ -3,8 +3,15 @@ package heap
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
+
+// waiters is for the whole process, as the heap is.
+var waiters atomic.Int32
+
+// IsWanted reports whether anybody is waiting in AwaitBelow.
+func IsWanted() bool { return waiters.Load() > 0 }
 
 // AwaitBelow waits for the heap to hold no more than so many bytes, and reports whether it came to that within patience.
 // It may start collections, so few goroutines should call it at a time.
@@ -21,6 +28,8 @@ func AwaitBelow(bytes int, patience time.Duration) bool {
 		if below := isBelow(); below || pause >= patience {
 			return below
 		}
+		waiters.Add(1)
 		time.Sleep(pause)
+		waiters.Add(-1)
 	}
 }

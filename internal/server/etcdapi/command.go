@@ -77,6 +77,9 @@ func repeatable(c *api.Command) bool { return isRead(c.Op) || c.Session != 0 }
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
 	room, shape := roomOf(ctx), shapeOfCall(ctx, op, body)
 	meter, metered := room.(*Meter)
+	if stream, isRemote := room.(streamRoom); isRemote && locks.IsStep(ctx) {
+		defer stream.IdentifyAgain()
+	}
 	switch {
 	case locks.IsStep(ctx) || !shape.returnsKeys:
 		return g.runOnce(ctx, op, body)
@@ -111,13 +114,18 @@ func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byt
 	if repeatable(command) {
 		abandon = g.retired
 	}
-	select {
-	case a := <-g.submit(ctx, command):
-		return g.response(op, a, named, false)
-	case <-abandon:
-		return nil, errTryElsewhere
-	case <-ctx.Done():
-		return nil, contextError(ctx)
+	for giveUpAt := time.Now().Add(callStall); ; {
+		select {
+		case a := <-g.submit(ctx, command):
+			if !lackedMemory(a) || time.Now().After(giveUpAt) {
+				return g.response(op, a, named, false)
+			}
+			command = &api.Command{Op: op, Body: body} // The backend may have changed the last. It only reads, so it needs no identity.
+		case <-abandon:
+			return nil, errTryElsewhere
+		case <-ctx.Done():
+			return nil, contextError(ctx)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 // awaitRoom reports whether a command that got an answer will be submitted again. It does not block.
 func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 	large := c.write && len(c.request.body) >= largeWriteBytes
-	if a.Outcome != service.Refused || a.RetryAfter == 0 || !large && !a.Full {
+	if a.Outcome != service.Refused || !a.Full && (!large || a.RetryAfter == 0) {
 		return false
 	}
 	request, g, stream := c.request, c.generation, c.stream
@@ -40,6 +40,8 @@ func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 		request.refuseAt = deadline.Add(-time.Until(deadline) / waitingPart)
 	case !deadline.IsZero():
 		request.refuseAt = time.Now().Add(time.Until(deadline) / waitingPart)
+	case lackedMemory(a):
+		request.refuseAt = time.Now().Add(callStall)
 	case !large:
 		request.refuseAt = time.Now().Add(callStall / waitingPart)
 	}
@@ -62,6 +64,11 @@ func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 		}
 	})
 	return true
+}
+
+// lackedMemory reports whether a read has waited for memory for its response, and may ask again at once.
+func lackedMemory(a service.Answer) bool {
+	return a.Outcome == service.Refused && a.Full && a.RetryAfter == 0
 }
 
 // bouncesLoginLater reports whether a login that found no room is to be repeated after a rest. etcd's Go client logs in before each

@@ -38,6 +38,9 @@ func (s *Server) LimitMemory(messageBytes, callBytes int) {
 	s.backlogs = &backlogs{limit: share.NewLimit(int64(messageBytes) / 4)}
 }
 
+// ShareHeap has huge responses that go unread give way while isWanted. It must come after LimitMemory, and before any call.
+func (s *Server) ShareHeap(isWanted func() bool) { s.limits.Room.HeapIsWanted = isWanted }
+
 // AddressOf returns the party of the address that a call came from.
 func AddressOf(ctx context.Context) share.Party {
 	if p, ok := peer.FromContext(ctx); ok {

@@ -94,6 +94,15 @@ func (c *conn) mayRelease(m Method) bool {
 	return m.Releases || c.waiters > 0 && !m.Waits && !m.Streaming
 }
 
+// IdentifyAgain is for a method that may have had its caller's token accepted, and will not respond for long.
+func (s *Stream) IdentifyAgain() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if !s.over() {
+		s.chargeKnownCaller()
+	}
+}
+
 // chargeKnownCaller moves the cost of a stranger's call to its caller, if that has become known. A relay learns of a token from
 // elsewhere only by the call's own answer, and such streams would fill the share that logins need. It needs the connection's mutex.
 func (s *Stream) chargeKnownCaller() {

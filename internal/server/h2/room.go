@@ -35,6 +35,9 @@ const UnreadPatience = 10 * time.Second
 //
 // Whoever waits must hold next to nothing meanwhile, or the line might never move. For the exception see Stream.await.
 type Room struct {
+	// HeapIsWanted reports whether a response that is beyond all shares is waiting for memory. It may be replaced before first use.
+	HeapIsWanted func() bool
+
 	limit     *share.Limit
 	overdraft *share.Limit // see Overdraw
 	// pass is held by the one call that has been promised room although there was none. See Stream.await.
@@ -84,7 +87,8 @@ type Claim struct {
 // NewRoom returns a room in which nobody waits.
 func NewRoom(limit *share.Limit) *Room {
 	return &Room{
-		limit: limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart),
+		HeapIsWanted: func() bool { return false },
+		limit:        limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart),
 		parties: map[share.Party]*waitingParty{}, wants: map[share.Party]want{},
 	}
 }
@@ -159,8 +163,12 @@ func (r *Room) Wait(c Claim) {
 
 // Wanted reports whether somebody has lately had to wait for more than a moment, who held no more than h does. One
 // who held more waits for its own share. Parties are compared, and within one party, clients.
+// One who waits for the heap wants it of every client that holds a huge amount.
 func (r *Room) Wanted(h share.Holder) bool {
 	party, client := r.limit.Held(h)
+	if client > int64(r.hugeBytes()) && r.HeapIsWanted() {
+		return true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for p, w := range r.wants {
@@ -175,7 +183,7 @@ func (r *Room) anyWant() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.wants, func(_ share.Party, w want) bool { return time.Since(w.at) >= wantedFor })
-	return len(r.wants) > 0
+	return len(r.wants) > 0 || r.HeapIsWanted()
 }
 
 // noteWants keeps, for each party, the client that has lately waited while it held the least. It needs r.mu.
