@@ -56,7 +56,7 @@ On real processes, every put wrote a new key and asked for its previous value, s
 
 HAProxy and nginx are known by their settings, and get plain trailers. A proxy that is built on gRPC for Go bears the frames as any such client does. Envoy was not tried.
 
-## Leases that no replica can save
+## Leases that are lost after an outage
 
 Three replicas, and one run of each. etcd's `KeepAlive` gives up after a TTL without an answer, so it loses every lease in a longer outage. In the first three rows each holder kept calling `KeepAliveOnce`.
 
@@ -66,3 +66,6 @@ Three replicas, and one run of each. etcd's `KeepAlive` gives up after a TTL wit
 | The same, with leases of 10 s | 0 of 40 | not run | |
 | Two are killed for 10 s; leases of 3 s | 0 of 40, or 34 with only a killed endpoint | 0, or 32 | The same. |
 | One is frozen; leases of 5 s under `KeepAlive` | 13 of 60 | 15 | Only that process could end the stream. |
+
+A replica that sheds refuses connections, so the back-off grows then too. One that waited 11 s to be confirmed after a reboot was not dialled until 5 s after it served, and a client with no other endpoint lost three leases of 10 s.
+To hold such connections in the lobby would spare that, but would stall clients that try one address at a time. It was not built.
