@@ -14,4 +14,6 @@ Under 64 Mbit/s that takes too long, so there the tests are not repeated. At fir
 **Still open (B1152).** On the fourth seed the leader's clients had left it, and its link was then nearly wide enough. It was accused too seldom for a test to follow, probably because the limits still allowed for the overload's delays.
 Testing during its probation too did not help, and kept a leader in another run.
 
-**Test.** `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` fails without the fix. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
+**Test.** `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` fails without the repeated tests on three seeds of four.
+It first used the two seeds above that recovered soonest, until a change of timing made one show B1152. Its leader's link is now too narrow even without clients.
+That first scenario is kept for B1152. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
