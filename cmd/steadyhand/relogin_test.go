@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -44,4 +46,14 @@ func TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt(t *testing.T) {
 			t.Errorf("a wrong password gave %v", err)
 		}
 	}
+
+	c.Kill(1)
+	c.Kill(2)
+	must(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2)))
+	s.settle()
+	var err error
+	if took := logAllIn(at(0)); took > users*50*time.Millisecond {
+		err = fmt.Errorf("once all had stopped, the logins took %v", took)
+	}
+	knownbug.Expect(t, "B1100", "the logins took", err)
 }

@@ -5,11 +5,11 @@
 **B1040.** One replica is 5 ms late to its clients, one way. p99 stays at 8.5 ms, against 4.1.
 
 **B1041.** Two replicas are each 100 ms late to their clients and to one peer, or have 2 Mbit/s, one way. After 5 s p99 is still 110 ms, or 55 to 76. Without the fault towards a peer, 24 seeds of the delay all recovered.
-A later sweep had one more miss, which is taken for the same bug. The leader had 2 Mbit/s towards its clients and two peers, beside a slow disk. The lead had moved and the detours stood after 1.4 s, but p99 needed 5.7. Another 124 seeds all recovered in time.
+A later sweep had one more miss, which is taken for the same bug. The leader had 2 Mbit/s towards its clients and two peers, beside a slow disk. The lead had moved and the detours stood after 1.4 s, but p99 needed 5.7. Another 124 seeds all recovered in time. Since unrelated changes that seed does too, so the sweep requires it again. Nothing is known to have mended it.
 
 **Cause.** No majority of peers sees anything, so there is no verdict, and each client has only its own hedges to go by. Why those do not move it in time was not traced.
 
-**Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`, and for that last case `TestClientsLeaveALeaderThatIsNarrowToThemAndToTwoPeers`. The sweep's runs of these two kinds must still fail no command.
+**Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`. The sweep's runs of these two kinds must still fail no command.
 
 **B1041 can fail writes.** On real processes two replicas were 100 ms late each way, to their clients alone. Of 20 clients that each put 25 times a second, one seems to have had only those two. Its puts waited ever longer, and after 19 s up to 35 a second timed out.
 `cae2f07e` shows the same growing wait. By reading, a round trip of 200 ms makes every probe late, since `Router.distance` is the least that has ever been seen. So the client takes both replicas not to be reading, and keeps only four calls out at each.

@@ -1,4 +1,4 @@
-# B1100: killing one replica cost leases, if each worker had its own password
+# B1100: killing one replica cost leases, if each worker had its own password (partly open)
 
 **Found by** an independent test of both Go clients with users. K27 had admitted it only for a restart of every replica.
 
@@ -18,6 +18,8 @@
 **Fix.** `uses.Passwords`, from cluster version 3. The digest is keyed by the user's salted hash, so a new password voids it. In the same run no lease was then lost.
 
 **Cost.** Digests cross the peer links. Whoever has one and the hash, as a peer does, can guess at that password without bcrypt's delay. Before, that took a replica's memory.
-Each replica also sends each peer one more small question in each round. When every replica stops at once the digests are gone, and each user needs one run of bcrypt again.
+Each replica also sends each peer one more small question in each round.
+
+**Still open.** When every replica stops at once the digests are gone, and each user needs one run of bcrypt again. To store them would defeat bcrypt. The first test's last step is expected to fail.
 
 **Test.** `steadyhand.TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` fails without the exchange. Two in package `uses` cover clocks and full tables.

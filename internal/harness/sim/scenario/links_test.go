@@ -105,7 +105,7 @@ func keepsThePromise(r *Result) error {
 // These cells wait for the clients' own routing. Many are near the limit, so each bug has a test of its own.
 var (
 	mildToClients = regexp.MustCompile(`c-mild-`)
-	twoToClients  = regexp.MustCompile(`c\+.*c-|^L:ABc-narrow-out-disk`)
+	twoToClients  = regexp.MustCompile(`c\+.*c-`)
 )
 
 func TestAFaultOnSomeLinksIsLeftBehind(t *testing.T) {
@@ -129,13 +129,5 @@ func TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority(t *testing.T) {
 	t.Parallel()
 	both := shape{ends: map[Seat][]Seat{L: {B, Clients}, A: {C, Clients}}}
 	s := onLinks("two-to-clients", false, both.faults(Fault{Kind: Delay, Amount: 100}, "out")...)
-	expectMiss(t, "B1041", "recovery .*, with 0 failed", s, keepsThePromise)
-}
-
-// Only seed 1, of 125, shows this. So a mere change of timing can hide it.
-func TestClientsLeaveALeaderThatIsNarrowToThemAndToTwoPeers(t *testing.T) {
-	t.Parallel()
-	narrow := Fault{Seat: L, Kind: Bandwidth, Amount: 2, Out: []Seat{A, B, Clients}}
-	s := onLinks("narrow-to-clients", false, narrow, Fault{Seat: D, Kind: Fsync, Amount: 300})
 	expectMiss(t, "B1041", "recovery .*, with 0 failed", s, keepsThePromise)
 }

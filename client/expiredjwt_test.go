@@ -1,0 +1,62 @@
+//go:build unix
+
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+)
+
+func TestOpenStreamsOutliveTheirJWT(t *testing.T) {
+	t.Parallel()
+	secret := filepath.Join(t.TempDir(), "secret")
+	check(t, os.WriteFile(secret, []byte("a secret"), 0o600))
+	c := localtest.Start(t, 1, "--bcrypt-cost", "4", "--auth-token=jwt,sign-method=HS256,ttl=5s,priv-key="+secret)
+	must := func(_ any, err error) { t.Helper(); check(t, err) }
+	ctx, cli := patience(t), connect(t, c.Endpoints()...)
+	for i := range 100 {
+		must(cli.Put(ctx, fmt.Sprint("k", i), strings.Repeat("v", 100<<10)))
+	}
+	must(cli.UserAdd(ctx, "root", "root"))
+	must(cli.UserGrantRole(ctx, "root", "root"))
+	must(cli.AuthEnable(ctx))
+	login, err := cli.Authenticate(ctx, "root", "root")
+	check(t, err)
+	connectWith := func(cfg clientv3.Config) *clientv3.Client {
+		cfg.Endpoints, cfg.Logger = c.Endpoints(), zap.NewNop()
+		cli, err := client.New(cfg)
+		check(t, err)
+		t.Cleanup(func() { cli.Close() })
+		return cli
+	}
+	stream, err := connectWith(clientv3.Config{Token: login.Token}).GetStream(ctx, "k", clientv3.WithPrefix())
+	check(t, err)
+	watch := cli.Watch(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, login.Token), "w", clientv3.WithCreatedNotify())
+	created := <-watch
+	check(t, created.Err())
+	token, _ := api.ParseToken([]byte(login.Token))
+	time.Sleep(time.Until(token.Expiry()) + time.Second)
+
+	_, err = clientv3.GetStreamToGetResponse(stream)
+	knownbug.Expect(t, "B1103", "invalid auth token", err)
+
+	c.Kill(0) // The watch must be opened again, as it must when it leaves a slow replica.
+	check(t, c.Restart(0))
+	must(connectWith(clientv3.Config{Username: "root", Password: "root"}).Put(ctx, "w", "v"))
+	next := <-watch
+	knownbug.Expect(t, "B1103", "invalid auth token", next.Err())
+}
