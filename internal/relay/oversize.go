@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -38,7 +40,7 @@ func (r *Relay) awaitBuffer(l *link, size int) []byte {
 	r.allocating.Lock()
 	defer func() {
 		r.allocating.Unlock()
-		l.heard.Store(int64(r.clock()))
+		l.heard.Store(int64(time.Since(r.epoch)))
 		l.unread.Store(false)
 	}()
 	if !r.cfg.AwaitHeap(size) {

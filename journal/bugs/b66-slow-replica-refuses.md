@@ -38,3 +38,6 @@ It lost its check that a call whose request never came gets REFUSED_STREAM, alon
 
 **Narrowed by [B941](b941-relapse.md).** A newcomer in another's place, and a guest that had lost its other endpoints, each waited 19 s. In the package's tests both are now let in after about a second.
 That is longer at a starved replica, or in a crowd. And where a call in a glimpse has once misled, a host's stranded client is served only glimpse by glimpse, until it opens a stream. Before, it was let in after one long wait.
+
+**It may cost a lease.** In an independent test 220 of etcd's clients shared an address, and 30 had only the two starved replicas of five. One lease of 10 s expired in each of three runs.
+By reading, each replica took the client to be served by the other, and kept it waiting. That was not traced, and the test does not stage it.

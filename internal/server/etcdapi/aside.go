@@ -108,7 +108,7 @@ func (v *visit) logsIn() bool {
 // stepsAside reports whether a new stream's client is to be sent away, so that its next goes elsewhere. One that logs in has
 // just done so. Unless its token is marked, that was at an endpoint with a quorum: no other says that users are off.
 func (g *generation) stepsAside(s *h2.Stream) bool {
-	return g.cannotServe.Load() && s.EtcdClient() && !s.Proxied() && visitOf(s).logsIn() && !isUnconfirmed(s.Values())
+	return g.cannotServe.Load() && s.EtcdClient() && !s.Proxied() && visitOf(s).logsIn() && !isUnconfirmed(s.Values()) && !g.holdsPlace(s)
 }
 
 // outOfStep is for the methods in alternating. Where the server may not step aside, it refuses half of their streams unread.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -199,6 +200,21 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberThatHasSeenNoLogin(t *testing.
 	if err := renewalsGetPast(t, cutOff, healthy.address, cutOff.address); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
+	t.Parallel()
+	replicas := []*fixture{start(t), start(t), start(t)}
+	for _, f := range replicas {
+		f.answerAll(t, tokenAnswer("confirmed"))
+	}
+	cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
+	cli.SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
+	var err error
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(loginRound / 4) {
+		_, err = cli.Authenticate(t.Context(), "u", "p")
+	}
+	knownbug.Expect(t, "B1105", "no connection available", err)
 }
 
 func TestAWatchOutlastsALoginThatFindsNoRoom(t *testing.T) {

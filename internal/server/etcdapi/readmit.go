@@ -107,6 +107,15 @@ func (p *places) leave(kind streamKind, mayReturn bool, now time.Time) {
 	p.find(kind, now)
 }
 
+// holdsPlace reports whether a new stream's connection is the only one on which its client's watches or renewals can go on.
+// To send that client away would close it.
+func (g *generation) holdsPlace(s *h2.Stream) bool {
+	p, token, now := &visitOf(s).places, g.expiredToken(s.Values()), time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.find(streamKind{token, false}, now) != nil || p.find(streamKind{token, true}, now) != nil
+}
+
 // pinStream is pinCredential for a stream of watches or renewals.
 func (g *generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
 	ctx = g.pinCredential(ctx)

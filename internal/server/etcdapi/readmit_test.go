@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -58,6 +60,30 @@ func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
 	refused("another connection", renewOnce(ctx, pb.NewLeaseClient(f.dial(t))))
 	token.User++
 	refused("another token", renewOnce(asEtcdClient(t, token.String()), leases))
+}
+
+func TestAClientThatFetchedItsOwnTokenIsTakenBackAfterACutOff(t *testing.T) {
+	t.Parallel()
+	f, token := start(t), api.Token{User: 7, Expires: time.Now().Unix() + 4}
+	f.refuseBadTokens(t)
+	ctx, conn := asEtcdClient(t, token.String()), f.dial(t)
+	if _, err := pb.NewAuthClient(conn).Authenticate(ctx, new(pb.AuthenticateRequest)); err != nil {
+		t.Fatal(err)
+	}
+	leases := pb.NewLeaseClient(conn)
+	first := openRenewals(ctx, t, leases)
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+	f.blip(t, first)
+	f.server.Adopt(CutOff)
+	_ = renewOnce(ctx, leases) // It is to try again.
+	f.server.Adopt(Welcoming)
+	err := renewOnce(ctx, leases)
+	for status.Code(err) == codes.Unavailable {
+		err = renewOnce(ctx, leases)
+	}
+	if err != nil {
+		t.Errorf("the stream that came back got %v", err)
+	}
 }
 
 func TestAWatchThatResumesWithAnExpiredTokenIsSentOnBeforeItIsRefused(t *testing.T) {
