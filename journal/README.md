@@ -611,6 +611,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1102](bugs/b1102-token-after-outage.md): after an outage, a token that was in use is called invalid (open).
 - [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client lets some open streams end with their JWT (open).
 - [B1104 and B1105](bugs/b1104-logins-mislead-steering.md), the latter open: steering by logins harmed two kinds of client.
+- [B1180](bugs/b1180-event-before-creation.md): a relay before a mixed cluster showed an event from before its watch.
 - [B1053](bugs/b1053-forwarded-renewal-twice.md): a renewal that was forwarded counted twice.
 - [B1080](bugs/b1080-old-users-see-new-calls.md): a cut-off replica showed later keys and users to a deleted administrator.
 - [B1081 and B1087](bugs/b1081-live-token-called-invalid.md), the latter open: a replica called a token invalid while it was in use elsewhere.

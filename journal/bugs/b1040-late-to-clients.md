@@ -18,3 +18,7 @@ A later sweep had one more miss, which is taken for the same bug. The leader had
 [Probing all its connections at once when the spare arrives](../data/b1041-compare-the-spare.patch) passed B1041's test, and all of the sweep's runs of that kind but two mild ones.
 It was not kept, since one other run of the scenarios then failed, `L:ABc-narrow-out-disk`: the leader handed over for its slow links 7.5 s after the fault, and that second's p99 was 67 ms.
 That was 1 seed of 16, against none without the change. Why the hand-over came so late was not traced. Nor was the change run on real processes under overload.
+
+**A second attempt, unfinished.** [This patch](../data/b1041-probe-late-ways.patch) probes a connection whose answers have been late for a second. A steady, long round trip raises its distance, and marks the replica slow if another may be much nearer.
+Both bugs' scenarios then recovered, on eight seeds each, but two narrow replicas still kept p99 at 75 ms. Probing at the first late answer kept clients that share a processor overloaded, at 80 ms against 9.
+It has not met the other scenarios or real processes, and does nothing for relays or etcd's clients.

@@ -7,6 +7,6 @@ With no fault, a `GetStream` failed once its `Config.Token` had expired, where e
 
 **Cause,** by reading. The client keeps a receipt only for `Config.Token`, and only for watches and renewals. Each page of a `GetStream` is a new call.
 
-**Not fixed.** It needs a receipt for each token and scope in use, as a relay has. That was not tried.
+**Not fixed.** It needs a receipt for each token and scope in use, as a relay has. [A patch](../data/b1103-receipts-for-each-token.patch) does that, and passes both steps of the test. It has had no review, and was not tried through a relay.
 
 **Test.** `client.TestOpenStreamsOutliveTheirJWT` is expected to fail at both.

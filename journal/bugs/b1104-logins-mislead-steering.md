@@ -8,7 +8,7 @@
 
 **Cause.** One login made the replica take the client for one with a password, and send it away. Its leave to resume went with its connection.
 
-**Fix.** As before that change, a connection that has such leave is kept.
+**Fix.** As before that change, a connection that has such leave is kept. All 20 watches then went on.
 
 **Test.** `etcdapi.TestAClientThatFetchedItsOwnTokenIsTakenBackAfterACutOff` fails without the fix.
 

@@ -208,11 +208,15 @@ func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
 	for _, f := range replicas {
 		f.answerAll(t, tokenAnswer("confirmed"))
 	}
-	cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
-	cli.SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
 	var err error
-	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(loginRound / 4) {
-		_, err = cli.Authenticate(t.Context(), "u", "p")
+	// It takes replicas that pass logins on in step, which depends on how a client's first ones fell.
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); {
+		cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
+		cli.SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
+		for i := 0; i < 12 && err == nil; i++ {
+			time.Sleep(loginRound / 4)
+			_, err = cli.Authenticate(t.Context(), "u", "p")
+		}
 	}
 	knownbug.Expect(t, "B1105", "no connection available", err)
 }
