@@ -70,20 +70,44 @@ func TestTheRunThatAMoveLeftBehindMakesNoQuorumAfterAPowerCut(t *testing.T) {
 	}
 }
 
-func TestAFolderFromBeforeAnAcceptedRiskDoesNotResume(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, 3)
+// goOnWithASpareFolder kills the third of three members, gives the second an empty folder, and accepts the risk.
+func goOnWithASpareFolder(t *testing.T, c *local.Cluster) (folder string) {
+	folder = filepath.Join(t.TempDir(), "spare")
 	putValue(t, c, 2, "old")
 	c.Kill(2)
-	must(t, c.RestartWith(1, "--data-dir", filepath.Join(t.TempDir(), "spare")))
+	must(t, c.RestartWith(1, "--data-dir", folder))
 	awaitRefusal(t, c, 1, "waiting for r3")
 	eventually(t, func() error { return client.AcceptRisk(patient(t), c.Endpoints()[1], nil) })
 	must(t, c.WaitServing(patient(t), 0, 1))
 	putValue(t, c, 1, "new")
+	return folder
+}
+
+func TestAFolderFromBeforeAnAcceptedRiskDoesNotResume(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3)
+	goOnWithASpareFolder(t, c)
 	c.Kill(0)
 	must(t, c.RestartWith(1, "--data-dir", c.DataDir(1)))
 	must(t, c.Restart(2))
 	if takesAWrite(t, c, 2) {
 		t.Fatal("the abandoned history acknowledged a write")
 	}
+}
+
+func TestAStartOnAWrongFolderLeavesTheRightOneItsRecord(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3)
+	right := goOnWithASpareFolder(t, c)
+	must(t, c.Restart(2))
+	must(t, c.WaitServing(patient(t), 2))
+	for i := range 3 { // so that no leader is left to set a floor
+		c.Kill(i)
+	}
+	must(t, c.Restart(0))
+	must(t, c.RestartWith(1, "--data-dir", filepath.Join(t.TempDir(), "wrong")))
+	awaitRefusal(t, c, 1, "waiting for r3")
+	must(t, c.RestartWith(1, "--data-dir", right))
+	must(t, c.WaitServing(patient(t), 0, 1))
+	putValue(t, c, 1, "resumed")
 }

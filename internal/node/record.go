@@ -48,7 +48,7 @@ func (n *node) forgetEarlierCluster(folder vfs.FS, found datadir.Recovered) {
 		return
 	}
 	if owner, err := datadir.Owner(folder); err == nil && owner.Founder {
-		runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, written time.Time) bool {
+		runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, written time.Time, _ []byte) bool {
 			return recorded.DataDir == n.cfg.DataDir && written.UnixNano() < owner.MadeAt
 		})
 	}
@@ -56,12 +56,18 @@ func (n *node) forgetEarlierCluster(folder vfs.FS, found datadir.Recovered) {
 
 // forgetOtherFolders removes the records that this member left with other folders, once it has gone on at an operator's risk.
 // With one of those, and the members that were left behind, it could resume the abandoned history.
+// A record of the roster's own era stays: that era is news only to this run, as when it was started on an empty folder.
 func (n *node) forgetOtherFolders(next *wire.Roster) {
-	if n.cfg.RuntimeDir == "" || lineage.Era(next.Version) == lineage.Era(n.cluster.roster.GetVersion()) {
+	era := lineage.Era(next.Version)
+	if n.cfg.RuntimeDir == "" || era == lineage.Era(n.cluster.roster.GetVersion()) {
 		return
 	}
-	runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, _ time.Time) bool {
-		return recorded.ClusterID == n.cluster.id && recorded.MemberID == n.cluster.self && recorded.DataDir != n.cfg.DataDir
+	runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, _ time.Time, encoded []byte) bool {
+		if recorded.ClusterID != n.cluster.id || recorded.MemberID != n.cluster.self || recorded.DataDir == n.cfg.DataDir {
+			return false
+		}
+		record := new(wire.RunRecord)
+		return record.UnmarshalVTUnsafe(encoded) != nil || lineage.Era(record.RosterVersion) != era
 	})
 }
 

@@ -17,11 +17,16 @@ A member that goes on at a risk also removes the records that it left on its mac
 **What no rule can do.** In one run, A and B die, and C, D and E restart with their records: they must resume. In the other, C has first run on another machine, and gone on with A and B at an operator's risk, unheard by D and E.
 It then returns to the folder and the record that it left. The three have the same disks, records and messages in both. So the command's warning now says to empty such a folder. A record of another user, or in another `--runtime-dir`, is as far out of reach.
 
+**An independent attempt to break it** found that the fix holds, but removed too much: in a cluster that had ever accepted a risk, a start on an empty folder by mistake cost the right folder its record.
+To an empty run, any such roster seems to begin an era. Now a record of the roster's own era stays, since floors can refute that one. `steadyhand.TestAStartOnAWrongFolderLeavesTheRightOneItsRecord` fails without that.
+
 **Tests.** `sim.TestAFolderLeftWithItsRecordRevivesNoAbandonedHistory` and `steadyhand.TestAFolderFromBeforeAnAcceptedRiskDoesNotResume`.
 
 ## B1114: a sole voter served an abandoned folder beside the later history's record
 
 A folder counted as gone back only if it had the record's history. One that parted from it at an `accept-risk` now does too, so to go back to it takes a second `accept-risk`, which makes the revision jump.
+
+**An independent attempt to break it** found that the fix holds, and that the newest folder still serves when it returns to its first machine.
 
 **Test.** `sim.TestASoleVotersAbandonedFolderWaitsBesideItsRecord`.
 
@@ -32,11 +37,15 @@ Two disks of three lost their last write, and both records showed that. But only
 **Fix.** A disk that has gone back counts as emptied while no voter present holds the end of the recorded log. To make that a doubt by itself was dropped: one old disk whose last entry was never committed would stop the cluster.
 **Cost:** it does so among two voters, where one emptied disk always has.
 
+**An independent attempt to break it** repeated the case on real processes, and found that the fix holds.
+
 **Test.** `sim.TestTwoRecordsSpeakForTheVeryLastWrite`.
 
 ## B1116: `accept-risk` did not say that a learner had the only copy
 
 While a voter was missing, `status` named only that, and hid every other doubt. The warning spoke only of the missing members' writes. Both now tell of the learner, so that its folder can be salvaged first.
 An operator who accepts the risk all the same still loses those writes.
+
+**An independent attempt to break it** repeated the case on real processes, and got the new advice.
 
 **Test.** `sim.TestAnOperatorIsToldOfWritesThatOnlyALearnerHas`.

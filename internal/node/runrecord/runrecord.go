@@ -172,7 +172,7 @@ func removeIfAbandoned(path string) {
 	if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()) < abandonedAfter {
 		return
 	}
-	removeIf(path, func(recorded Owner, _ time.Time) bool {
+	removeIf(path, func(recorded Owner, _ time.Time, _ []byte) bool {
 		_, err := os.Stat(recorded.DataDir)
 		return errors.Is(err, fs.ErrNotExist)
 	})
@@ -181,11 +181,11 @@ func removeIfAbandoned(path string) {
 // Forget removes from dir the records that stopped processes left for a data folder, as a reboot would.
 func Forget(dir, dataDir string) {
 	dataDir, _ = filepath.Abs(dataDir)
-	ForgetIf(dir, func(recorded Owner, _ time.Time) bool { return recorded.DataDir == dataDir })
+	ForgetIf(dir, func(recorded Owner, _ time.Time, _ []byte) bool { return recorded.DataDir == dataDir })
 }
 
-// ForgetIf removes from dir the records of stopped processes that are unwanted, by their owner or the time of their last write.
-func ForgetIf(dir string, unwanted func(recorded Owner, written time.Time) bool) {
+// ForgetIf removes from dir the records of stopped processes that are unwanted, by their owner, the time of their last write or their contents.
+func ForgetIf(dir string, unwanted func(recorded Owner, written time.Time, record []byte) bool) {
 	paths, _ := filepath.Glob(filepath.Join(dir, namePrefix+"*"))
 	for _, path := range paths {
 		removeIf(path, unwanted)
@@ -193,18 +193,18 @@ func ForgetIf(dir string, unwanted func(recorded Owner, written time.Time) bool)
 }
 
 // removeIf removes a file of this user's that is not in use, if it is unwanted.
-func removeIf(path string, unwanted func(Owner, time.Time) bool) {
+func removeIf(path string, unwanted func(Owner, time.Time, []byte) bool) {
 	file, err := openOwn(path)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	key, _ := read(file)
+	key, record := read(file)
 	fields := strings.SplitN(key, " ", 3)
 	recorded := Owner{DataDir: fields[len(fields)-1]}
 	_, _ = fmt.Sscanf(key, "%x %x", &recorded.ClusterID, &recorded.MemberID) // A broken file is nobody's.
 	// The lock comes last, since an owner that found its file locked would start without a record.
-	if info, err := file.Stat(); err == nil && unwanted(recorded, info.ModTime()) && lock(file) == nil {
+	if info, err := file.Stat(); err == nil && unwanted(recorded, info.ModTime(), record) && lock(file) == nil {
 		_ = os.Remove(path) // or else the next start tries again
 	}
 }
