@@ -23,4 +23,6 @@ Two other designs were dropped by reasoning. To ask the missing members when the
 
 **Cost.** A starting member whose machine vanishes bars the risk for up to 10 s more. One that has yet to open its ports, or that cannot be called, is still missing.
 
+**An independent attempt to break it** had the risk refused beside a starting member, with new and old peers, but the command's own check came first, so the replica's was not shown.
+
 **Test.** `steadyhand.TestEmptiedMembersDoNotGoOnWithoutOneThatIsStarting`.

@@ -26,6 +26,8 @@ All three were dropped by reasoning. On real processes both cases now wait, and 
 An old disk that has been called can no longer be made to forget that by a restart: if most of the members that it heard of are gone for good, it takes a salvage. A change of members costs a follower up to two more syncs, away from its log.
 A crash within those syncs, or damage to the file, forgets the call. A replica that has just been restored stores none, since the caller may be left over from an earlier restore.
 
+**An independent attempt to break it** found nothing in growths and shrinks with power cuts, in restores, or in a return to `cae2f07e` with `roster` files.
+
 **Tests.** `sim.TestThreeFormerVotersRememberThatTheyWereCalled`, `sim.TestThreeFormerVotersHeedFlagsThatNameFive` and `steadyhand.TestAFormerVoterRemembersANewcomersCall`.
 `sim.TestFlagsEditedAheadOfAGrowthStopNoRestart` bounds the cost. `model/doubts.pml` now has voters that were only down, and catches both old rules as planted bugs.
 
@@ -39,6 +41,8 @@ where the quorum grows, each write still has an intact copy among the former vot
 
 **Cost.** A power cut just before such a promotion is committed waits for the newcomer, as one just after it always did.
 
+**An independent attempt to break it** found no needless wait in growths and shrinks with power cuts, but did not stage the logged promotion.
+
 **Test.** `sim.TestALoggedPromotionSpeaksAgainstAnOldDisk`, and a planted bug in the model. It was not staged on real processes.
 
 ## B1111: a voter in doubt elected a candidate of `cae2f07e`
@@ -46,5 +50,7 @@ where the quorum grows, each write still has an intact copy among the former vot
 **Found by** an independent reading of the fix for B901. Only the candidate looked at the voters' doubts, and the last release cannot read them. So in a mixed cluster old disks went on against a record.
 
 **Fix.** The voter refuses the unanimous vote itself, unless the risk has been accepted. **Cost:** `accept-risk` must then be given to a replica that runs the new program.
+
+**An independent attempt to break it** found nothing in three runs of random faults that chose between `cae2f07e` and the new program at each start.
 
 **Test.** `steadyhand.TestAVoterInDoubtElectsNoCandidateOfTheLastRelease`, with the real old program.

@@ -10,4 +10,6 @@
 
 **Cost.** None. If the clock was set back in between, the founder still waits, and `accept-risk` ends that.
 
+**An independent attempt to break it** found that the fix holds, with a relative path too.
+
 **Test.** `steadyhand.TestInitEndsTheWaitForAnEarlierClusterWhereverItRuns`.

@@ -10,6 +10,8 @@
 
 **Fix.** A peer that was unable is the last resort for a second. On real processes 20 rounds of 20 then served, where the first or second had stuck.
 
+**An independent attempt to break it** repeated the case on real processes, and found that the fix holds.
+
 **Test.** `catchup.TestTheLeaderIsAskedWhenTheOtherLastResortsAreUnable`.
 
 ## B1119: a reboot beside a full disk had no stated way out
@@ -17,6 +19,8 @@
 **How it showed.** Of three, one had a full disk, and another rebooted. Writes stopped, which is the stated price of a reboot. But `status` named no cause, and `accept-risk` said that the cluster was not waiting.
 
 **Fix.** The rebooted replica now names the disk, and says to mend it, or to stop its replica and accept the risk. That step stays on purpose: like a member that is starting, the full one runs, and may have the only copy of a write.
+
+**An independent attempt to break it** repeated the case on real processes, and got the new advice.
 
 **Test.** `sim.TestARebootBesideAHungDiskNamesTheWayOut`.
 

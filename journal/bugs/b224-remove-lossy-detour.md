@@ -41,5 +41,7 @@ for 4.8 s after its probes have gone unanswered for 100 ms more than twice its l
 
 **Cost.** The same wait after a repair. Outages of under about 0.1 s, or too rare to make the link slow, still bar nothing.
 
+**An independent attempt to break it** found nothing in removals beside flapping links, pauses and loss.
+
 **Test.** `sim.TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages`, and `sim.TestNeitherASteadyDelayNorAPausingMemberBarsARemoval` for the cost.
 On real processes, with outages of about 0.2 s twice a second, `cae2f07e` accepted the first request. Now four of four were refused, and one with no outages was accepted.
