@@ -23,12 +23,24 @@ const (
 	notAsked turn = iota
 	awaitingRoom
 	inWindow
+	resting // it was refused, and has given up its place until its retry is paid for
 )
 
 // enter reports whether c may be sent. If not, it is nudged when it may. Writes enter oldest first.
 func (w *writeWindow) enter(c *call, now time.Time) bool {
 	if c.class != write {
 		return true
+	}
+	// A short disk refuses only puts, which would otherwise keep out the deletes.
+	if c.turn == inWindow && c.failures > 0 && c.route.Copies() == 0 && !c.MayRun && !c.paid {
+		w.leave(c)
+		c.turn = resting
+	}
+	if c.turn == resting {
+		if !c.paid || c.route.Copies() > 0 {
+			return true // The retry budget paces it.
+		}
+		c.turn = notAsked
 	}
 	if c.turn == notAsked && len(w.outside) == 0 && w.rules.Room(1, w.clock.read(now)) > 0 {
 		w.rules.Enter()
@@ -67,7 +79,7 @@ func (w *writeWindow) leave(c *call) {
 		if len(w.outside) > 0 {
 			w.fill(time.Now())
 		}
-	case notAsked:
+	case notAsked, resting:
 	}
 	c.turn = notAsked
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,4 +110,38 @@ func TestACallWithAVeryShortDeadlineIsLeftToIt(t *testing.T) {
 			t.Errorf("%d others failed", failed)
 		}
 	})
+}
+
+func TestRefusedPutsLeaveTheWindowToDeletes(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		congest(c, 20*time.Millisecond, time.Millisecond)
+		offer(cli, 200, 5*time.Millisecond, time.Minute)()
+		refusals := refusePuts(c)
+		wait := offer(cli, 50, time.Millisecond, 10*time.Second)
+		for range 10 {
+			if _, err := cli.Delete(within(t, time.Second), "k"); err != nil {
+				t.Errorf("a delete ended with %v", err)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		if wait(); refusals.Load() > 150 {
+			t.Errorf("50 puts were sent %d times in 10 s", refusals.Load())
+		}
+	})
+}
+
+// refusePuts has the replicas answer as they do in a new shortage of disk.
+func refusePuts(c *fakeCluster) (refusals *atomic.Int64) {
+	refusals = new(atomic.Int64)
+	c.follow(func(call *service.Call) {
+		if call.Command.Op != api.Op_OP_PUT {
+			c.serveAfter(fakeLatency)(call)
+			return
+		}
+		refusals.Add(1)
+		call.Done(refusal)
+	})
+	return refusals
 }

@@ -41,7 +41,11 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 	write := disklimit.Write{Bytes: loneCommandBytes + len(c.Credential), Adds: store.Adds(c), Sender: call.Holder()}
 	refusal := service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: disklimit.StayAway}
 	if write.Adds && r.putsWait() {
-		refusal.RetryAfter = admission.RetryAfter // Its client's deletes would stay away as long.
+		// A sender with a session backs off by itself. If told to stay away, it would hold back its reads and deletes too.
+		refusal.RetryAfter = 0
+		if c.Session == 0 {
+			refusal.RetryAfter = admission.RetryAfter // Package etcdapi then lets a large put wait.
+		}
 		r.frontend.TurnAway(r.frontendView(), call, refusal)
 		return true
 	}

@@ -209,3 +209,28 @@ func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
 	c.Run(8 * time.Minute)
 	knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }
+
+// Package client takes a refusal with a RetryAfter for overload, and then holds back its reads and deletes too.
+func TestAPutThatIsHeldBackDoesNotSendItsClientAway(t *testing.T) {
+	t.Parallel()
+	c, _, _ := besideANewlyShortDisk(t)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(m.Disk.Used() + 1<<20)
+	}
+	for key := range 200 {
+		offer(c, c.Machines[key%3], service.Call{Command: putOf(key, 10<<10), Client: 7})
+		c.Run(20 * ms)
+	}
+	for _, m := range c.Machines {
+		put := putOf(0, 1)
+		put.Session, put.Born = 9, m.Status().Applied
+		named, unnamed := offer(c, m, service.Call{Command: put}), offer(c, m, service.Call{Command: putOf(0, 1)})
+		within(t, c, time.Second, "the answers", func() bool { return named.done && unnamed.done })
+		if !errors.Is(named.Err, rpctypes.ErrGRPCRequestTooManyRequests) || named.Outcome != service.Refused || named.RetryAfter != 0 || named.Full {
+			t.Errorf("a put with a session got %+v", named.Answer)
+		}
+		if unnamed.Outcome != service.Refused || unnamed.RetryAfter == 0 {
+			t.Errorf("a put without a session got %+v", unnamed.Answer)
+		}
+	}
+}
