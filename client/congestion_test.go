@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -144,4 +145,25 @@ func refusePuts(c *fakeCluster) (refusals *atomic.Int64) {
 		call.Done(refusal)
 	})
 	return refusals
+}
+
+func TestARetryOfAReadDoesNotWaitBehindRefusedPuts(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		var reads atomic.Int64
+		c.follow(func(call *service.Call) {
+			if op := call.Command.Op; op == api.Op_OP_PUT || op == api.Op_OP_RANGE && reads.Add(1)%2 == 1 {
+				call.Done(refusal)
+				return
+			}
+			c.serveAfter(fakeLatency)(call)
+		})
+		if _, err := cli.Get(within(t, 2*time.Second), "k"); err != nil {
+			t.Fatalf("without puts, the read ended with %v", err)
+		}
+		defer offer(cli, 50, 20*time.Millisecond, 10*time.Second)()
+		_, err := cli.Get(within(t, 2*time.Second), "k")
+		knownbug.Expect(t, "B1138", "deadline exceeded", err)
+	})
 }

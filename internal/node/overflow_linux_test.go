@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -96,4 +97,22 @@ func TestAStoreThatCannotOverflowStaysInMemory(t *testing.T) {
 		t.Errorf("the file has %d bytes, and failing is %v", w.overflow.length, w.overflow.failing)
 	}
 	w.requireSame(t)
+}
+
+// A replica that has shed history serves nothing until the leader trims it, which one with more memory need never do.
+func TestAFollowerShedsNoHistoryThatItsOverflowFileHolds(t *testing.T) {
+	w := newTwinStores(t, t.TempDir())
+	w.put(t, 500, 40_000)
+	if w.overflow.failing || w.overflow.length == 0 {
+		t.Fatalf("the file has %d bytes, and failing is %v", w.overflow.length, w.overflow.failing)
+	}
+	n := &node{cluster: &cluster{roster: &wire.Roster{Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}}}
+	limits := &n.cfg.Budget.Limits
+	limits.HistoryBytes, limits.Memory.ArenaBytes = smallMemoryBytes/8, smallMemoryBytes/2
+	n.shedHistory(w.small)
+	var outcome error
+	if revision := w.small.Shedder().TrimTo(); revision != 0 {
+		outcome = fmt.Errorf("it waits for a trim to revision %d", revision)
+	}
+	knownbug.Expect(t, "B1137", "waits for a trim", outcome)
 }

@@ -1,0 +1,14 @@
+# B1137: a follower that served from its overflow file stops serving after a restart
+
+This is open.
+
+**Found by** an independent test of the fix for [B1032](b1032-small-changes-are-not-shed.md).
+
+**How it showed.** A follower in 488 MiB followed a leader with 3 GiB, and served 400 MB, partly from its overflow file. The history had 13 MB of overwritten values.
+After a kill and a start it answered no read in the 40 s tried, as in a second run with 300 MiB. With nothing overwritten it served within 10 s.
+
+**Cause.** `recoverState` sheds the history that does not fit the memory, though the file has room for it. The replica then serves only once the leader has trimmed that, and this leader has no reason to.
+
+**No fix was tried**, for lack of time. A member of several could shed only once the file can take no more. Until then, compact, or lower the leader's `--memory-budget`.
+
+**Test.** `node.TestAFollowerShedsNoHistoryThatItsOverflowFileHolds` is expected to fail.
