@@ -633,6 +633,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1130](bugs/b1130-lists-kill-relays.md): a few large lists got a relay, or a forwarding replica, killed.
 - [B1131](bugs/b1131-start-holds-results-thrice.md): after a plain restart, kept results got every start killed.
 - [B1132 to B1135](bugs/b1132-small-disks.md), the last open: on small disks a copy lacked the old log's room, leaders changed at every base, the log blamed the wrong limit, and one death can stop the cluster.
+- [B1136 and B1138](bugs/b1136-held-puts-throttle-client.md), the last open: puts that a short disk held back failed their client's other calls.
+- [B1137](bugs/b1137-restart-sheds-what-overflows.md), open: a follower that served from its overflow file stops serving after a restart.
 - [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes did not fit a start with less memory.
 - [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
 - [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.

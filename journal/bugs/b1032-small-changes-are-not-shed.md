@@ -30,3 +30,5 @@ Like swap, it has no checksums. Where the disk has no room, or is itself memory,
 
 **Tests.** `steadyhand.TestAStartOutlivesAHistoryThatIsLargerThanItsMemory` is killed without the fix. It replaces `store.TestAHistoryOfSmallChangesIsShedToo`, which asked for the first option's mechanism.
 `node.TestAHistoryBeyondTheMemoryWaitsOnTheDiskUntilItIsTrimmed` needs no control group, and compares every byte.
+
+An independent test of the fix found no wrong value and no kill in three runs, but found [B1137](b1137-restart-sheds-what-overflows.md), and noted that the first test is skipped without control groups, on tmpfs and under `-race`.

@@ -14,3 +14,5 @@ In one run of those lists, JSON lists and 600 unread watches, the replica peaked
 **Cost.** Where memory is short, large lists come one or two at a time. A voter whose answers wait may refuse others: 5 of the 16 got "too many requests" in that run. The first pauses between looks at the heap were then shortened from 500 ms to 31.
 
 **Test.** `steadyhand.TestLargeListsThatArePassedOnStayWithinTheMemory` takes 330 to 344 MiB without the fix, and 148 to 160 with it.
+
+An independent test of the fix listed through a relay in 512 MiB and a forwarding replica in 488 MiB: no list failed, nothing was killed, and as many watches fitted.

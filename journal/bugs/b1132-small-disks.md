@@ -12,6 +12,8 @@
 
 **Test.** `sim.TestACopyMayHaveTheRoomOfTheOldLogToo` never catches up without the fix.
 
+An independent test, which only read the next two fixes, killed a replica 60 ms after it gave up its chain, then all, then the leader: nothing acknowledged was lost, and three leases that were renewed only at the killed replica expired.
+
 ## B1133: on disks at their limit, the leader changed at every base
 
 **How it showed.** Three disks of 300 MiB were full to their limit, under 8 MB of overwrites a second. The term rose 22 times in 30 s, and 38 times with one follower out.

@@ -37,3 +37,5 @@ for the others in turn. One that has read before could be favoured, which would 
 **Test.** `watch.TestTwoPartiesUnreadEventsLeaveRoomForAThird` and `TestMemoryThatIsFreedGoesToALaneThatHasNone`. For one lane, `TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn`,
 `TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams`, `TestAResponseThatHasBeenWrittenHoldsNoMemory` and `native.TestASourceLearnsThatAPausedStreamHoldsNothing`. `watch.TestAReaderDoesNotWaitForItsPartysUnreadConnections` fails without the sharing, and `TestRangesShareOnlyTheSameEvents` if a selection leaves out its keys.
 The older tests now give each range different events, or they would no longer fill the memory. `watch.TestAReaderDoesNotWaitForConnectionsThatEachLeaveOtherEventsUnread` is expected to fail.
+
+An independent test of the fix ran 48 random watchers at replicas and a relay, beside compactions and pauses, and all 31,060 events matched its model.

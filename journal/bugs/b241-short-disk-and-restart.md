@@ -65,3 +65,5 @@ The last also answers a reviewer's doubt: the leader resigns once, and not again
 
 **What no rule can mend.** If the short disk can store nothing, and a second is hung or gone, a write could be on only one disk of three. To confirm it would break the first promise.
 A disk that cannot store a vote is as a member that is down: another that restarts resumes by its record (2.5 s in one run), and one that has rebooted waits, since its disk may have gone back. A short disk that needs a copy while another is gone is [B1135](b1132-small-disks.md).
+
+An independent test of the fix found none of 5,608 puts lost, run twice or run though refused, but found [B1136](b1136-held-puts-throttle-client.md), and measured the cost: in a shortage of 14 s, 98 puts of etcd's client were refused, where 5 had failed.
