@@ -5,7 +5,7 @@ They found 13 faults that the fixes had brought, and a new wait. Each fault was 
 
 | Fixes | What was tried | Found |
 |---|---|---|
-| B901 to B903, B922 to B926, B372, B1020 to B1022 | Staged old disks, shrinking, changed flags, failed risks, and 13 random runs, some mixed with `cae2f07e` | Seven cases that the rules missed, of which B1023 and B1024 are open. A restore to fewer members waits if its flags name more. |
+| B901 to B903, B922 to B926, B372, B1020 to B1022 | Staged old disks, shrinking, changed flags, failed risks, and 13 random runs, some mixed with `cae2f07e` | Seven cases that the rules missed, of which B1023 and B1024 were mended later. A restore to fewer members waits if its flags name more. |
 | B920, B921, B906 | 6 to 60 MiB left, under four kinds of flood; a return to `cae2f07e` in a shortage | Small deletes kept out a large one. A small disk dropped the newest result. B1033 is open. |
 | B915 | One user and two, direct and through a relay | One worker's flood cost its user's other leases. |
 | B916 | Lists of up to 400,000 entries, and a relay's start | Nothing |
