@@ -33,7 +33,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K27 | fixed in part; the rest open with its test | A refused login no longer ends a watch ([B1162](bugs/b1162-refused-login-ends-watch.md)). Logins queue only after every replica has stopped ([B1100](bugs/b1100-logins-queue-after-a-kill.md)). |
 | K28 | within the promises | Promise 6 states both bounds, and replica.TestExpiryWaitsForWhatAFollowerHasNotRead and sim.TestOnlyALeaseBehindASilentRelayIsSparedAndOnlySoLong stage them; [fleet-check](fleet-check.md) |
 | K29 | within the promises | In the simulator repeated elections over 0.8 s round trips make expiry 9 to 15 s late, and every lease ends; the lag is still not logged; [b1200-second-outage](bugs/b1200-second-outage.md) |
-| K30 | fixed | Staged in the simulator: expiry now lags by the whole of a recurring stall until holders can be back; [b1200-second-outage](bugs/b1200-second-outage.md) |
+| K30 | fixed in part; the rest open with its test | Expiry lags by the whole of a recurring stall, but only for 2.5 s. [B1200](bugs/b1200-second-outage.md) |
 | K32 | fixed | From cluster version 3 a denied or unanswered withdrawal goes by a ticket, with no credential. Skewed clocks were not staged, and a wait begun before the finalize has no ticket. [b140-unanswered-join](bugs/b140-unanswered-join.md), [b1061-voided-waiter-keeps-lock](bugs/b1061-voided-waiter-keeps-lock.md) |
 | K33 | open with its test | B1164: a slow replica cost 82 of 240 such clients their leases. [b1164-expired-jwt-sent-away](bugs/b1164-expired-jwt-sent-away.md) |
 | K34 | within the promises | Simulated clocks that gain 0.8% end no 60 s lease early, and 5% do, beyond the stated rate; the 32,768 changes were not staged, and can only prolong a lease; [b1200-second-outage](bugs/b1200-second-outage.md) |

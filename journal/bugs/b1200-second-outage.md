@@ -1,4 +1,4 @@
-# B1200, B1201: a second outage used up leases
+# B1200, B1201: a second outage used up leases (partly open)
 
 **Found by** reading ([K30](../admitted-faults.md)), and then staged in the simulator. It was not tried on real processes.
 
@@ -10,17 +10,20 @@
 - It lasted 2.5 s. A holder that was cut off too has backed off, and may need as long as the stall took.
 - B1201: the next tick replaced it, if that too was over 500 ms. After ticks of 4 s and 0.6 s the lag was 0.1 s.
 
-**Fix.** The lag also goes in the tick's other field, whose cap is 30 s. It lasts as long as the stall's excess did, and the highest that has not lapsed counts. Only the leader's choice changes, so no cluster version is needed. A leader that runs `cae2f07e` behaves as before.
+**Fix.** The lag also goes in the tick's other field, whose cap is 30 s. The highest that has not lapsed counts. Only the leader's choice changes, so no cluster version is needed. A leader that runs `cae2f07e` behaves as before.
+
+**Undone, and so still open.** The lag was also made to last as long as the stall's excess. Seed 1339 of `sim.TestSeeds` then found an abandoned lease of 2 s alive after 6.1 s with a healthy quorum.
+It lasts 2.5 s again, so a holder that takes longer to come back can still lose its lease. One case of the test below is expected to fail.
 
 **Tried, and dropped.** Every silence of over 2.5 s was taken for an outage. That kept the lease too, but lateness grew with the TTL.
 
-| How late an abandoned lease ends, in one simulated run each | Before | With that | Now |
+| How late an abandoned lease ends, in one simulated run each | Before | With that | With the longer-lasting lag |
 |---|---|---|---|
 | 60 s, with all links frozen for 5 s of every 10 | 17 s | 78 s | 17.5 s |
 | 10 s, with round trips of 0.8 s and a move of the leader asked for every 3 s | 8.2 s | 8.2 s | 15.1 s |
 | 60 s, likewise | 11.6 s | 11.6 s | 11.6 s |
 
-**Cost.** After a recurring stall of over 3 s, any lease can end later by up to that stall's length.
+**Cost.** For 2.5 s after a recurring stall, expiry can lag by up to 9.5 s, where it was 5.
 
 **Tests.** `sim.TestASecondOutageDoesNotUseUpALease` and `lease.TestASlowTickDoesNotCutShortTheGraceAfterALongOne`. Both fail without the fix.
 

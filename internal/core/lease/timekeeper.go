@@ -93,8 +93,7 @@ func (k *Timekeeper) Ticked(counted, now time.Duration) {
 	if excess := counted - usualTick; excess > 0 {
 		k.latest.note(excess, now+usualTick)
 		k.recent = slices.DeleteFunc(k.recent, func(p peak) bool { return p.at(now) <= excess })
-		// A holder that was cut off too has backed off, and may need as long again.
-		k.recent = append(k.recent, peak{excess, now + max(returnWithin, excess)})
+		k.recent = append(k.recent, peak{excess, now + returnWithin})
 	}
 }
 
