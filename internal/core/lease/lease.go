@@ -33,7 +33,7 @@ type Lease struct {
 	Scaled bool
 	// Chosen says that a client chose the ID, which may therefore be granted again.
 	Chosen bool
-	// Reprieves is how often the deadline has been put off for a silent relay, since the latest renewal.
+	// Reprieves is how often the deadline has been put off for a Stall or a silent relay, since the latest renewal.
 	Reprieves uint8
 }
 

@@ -61,6 +61,8 @@ func (r *records) snapshot() Snapshot {
 
 // A Snapshot is the leases as they were at one moment, in an order that differs between replicas.
 type Snapshot struct {
+	Stalls []Stall
+
 	records      records
 	holders      holders
 	older, newer []Displaced

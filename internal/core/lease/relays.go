@@ -12,11 +12,6 @@ const (
 	silentAfter = 3 * RelayPingInterval
 	// So many relays are followed, and so many of those can be waited for at once.
 	maxRelays, maxSilentRelays = 1024, 64
-
-	// A lease is reprieved in steps, so that it ends soon after its relay's return. These are part of the state machine.
-	reprieveMillis = 500
-	// LongestLagMillis is the most by which expiry waits for renewals that may be on their way.
-	LongestLagMillis = 5000
 )
 
 // Relays knows which relays are connected but silent, as a frozen one is. Renewals may be waiting in those.
@@ -66,23 +61,4 @@ func (rs *Relays) Awaited(k *Timekeeper, now time.Duration) (sessions []uint64) 
 		}
 	}
 	return sessions
-}
-
-// Reprieve puts off the end of a lease that Expiring has just yielded, if one of some relays renewed it last, and
-// reports whether it did. With the lag of this tick, its reprieves come to no more than LongestLagMillis.
-func (t *Table) Reprieve(id int64, relays []uint64, lagMillis int64) bool {
-	if len(relays) == 0 {
-		return false
-	}
-	slot := t.slots.Get(id)
-	l := t.records.at(slot).Lease
-	l.Reprieves++
-	l.Deadline += reprieveMillis
-	renewedIt := func(session uint64) bool { return l.Renewal.Covers(NewStamp(session, 0, 0)) }
-	if int64(l.Reprieves)*reprieveMillis+lagMillis > LongestLagMillis || !slices.ContainsFunc(relays, renewedIt) {
-		return false
-	}
-	t.prolong(slot, l)
-	t.file(slot)
-	return true
 }

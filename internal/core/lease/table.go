@@ -34,6 +34,7 @@ type Table struct {
 	holders   holders
 	recent    []int64
 	displaced displacedStamps
+	stalls    stalls
 
 	wheel map[int64][]int32 // slots, by bucket
 	next  int64             // the first bucket that has not been sifted
@@ -60,7 +61,7 @@ func (t *Table) Keyed() int { return t.keyed }
 func (t *Table) Owned() int { return t.owned }
 
 // Hash summarises the leases.
-func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() + t.holders.hash }
+func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() + t.holders.hash + t.stalls.hash() }
 
 // GrantHash summarises only their IDs and TTLs.
 func (t *Table) GrantHash() uint64 { return t.grantHash }
@@ -70,6 +71,7 @@ func (t *Table) Snapshot() Snapshot {
 	s := t.records.snapshot()
 	s.holders = t.holders.snapshot()
 	s.older, s.newer = t.displaced.older.list, t.displaced.newer.list
+	s.Stalls = slices.Clone(t.stalls)
 	return s
 }
 

@@ -113,12 +113,7 @@ func (k *Timekeeper) Count(from, now time.Duration) time.Duration {
 // Grace is how far expiry should lag behind the clock after a long tick. A holder may wait for the answer to one renewal
 // before it sends the next, and each may take as long as that tick did. One that gave up needs time to come back.
 func (k *Timekeeper) Grace(now time.Duration) time.Duration {
-	return max(2*k.latest.at(now), k.Stall(now))
-}
-
-// Stall is the least Grace that ends no lease for a time in which it could not be renewed.
-func (k *Timekeeper) Stall(now time.Duration) time.Duration {
-	var highest time.Duration
+	highest := 2 * k.latest.at(now)
 	for _, p := range k.recent {
 		highest = max(highest, p.at(now))
 	}

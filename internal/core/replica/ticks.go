@@ -53,7 +53,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	o.ticks++
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
-		RenewalWaitMs: r.expiryLag(), UnreadMs: r.longExpiryLag(),
+		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
 		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now), WantedLeases: r.wantedLeases(),
 		HistoryBytes: o.disks.Limit().HistoryBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
@@ -94,7 +94,7 @@ func (r *Replica) lastCommitTook() time.Duration {
 }
 
 func (r *Replica) tickInterval() time.Duration {
-	lag := max(r.expiryLag(), r.longExpiryLag())
+	lag := max(r.expiryLag(), r.horizon.Lag(r.now).Milliseconds())
 	switch {
 	case lag < tickEvery.Milliseconds() && r.summary.Expiries.Behind:
 		return time.Millisecond
@@ -113,11 +113,6 @@ func (r *Replica) expiryLag() int64 {
 		return store.MaxRenewalWaitMillis
 	}
 	return min(max(r.renewalWait(), r.timekeeper.Grace(r.now)).Milliseconds(), store.MaxRenewalWaitMillis)
-}
-
-// longExpiryLag is the part of that lag which may pass store.MaxRenewalWaitMillis, since no client can cause it at will.
-func (r *Replica) longExpiryLag() int64 {
-	return max(r.horizon.Lag(r.now), r.timekeeper.Stall(r.now)).Milliseconds()
 }
 
 // proposeExpiries follows a tick with more that count no time, if too many leases have run out for one tick to each commit.

@@ -35,6 +35,7 @@ const (
 	chosenBit    = 59
 	displacedBit = 60 // the record is only a stamp
 	reprievedBit = 61 // the number of reprieves follows the record
+	stallBit     = 62 // the record is only a lease.Stall
 	// stampsFormat is the first format of the state that has each lease's latest renewal.
 	stampsFormat = 10
 )
@@ -249,6 +250,9 @@ func (s *Store) advanceClock(millis int64) {
 	millis = min(max(millis, 0), s.longestTick())
 	s.clock += millis
 	s.leases.Advance(millis)
+	if s.runs(version.Third) {
+		s.leases.NoteTick(s.clock-millis, s.clock)
+	}
 }
 
 func (s *Store) longestTick() int64 {
@@ -324,9 +328,9 @@ func (s *Store) timeToLive(id, ceiling int64) (_ []byte, found bool) {
 }
 
 // leaseRecords is how many records leasesStage encodes.
-func (s *Store) leaseRecords() int { return s.leases.Len() + s.leases.Displaced() }
+func (s *Store) leaseRecords() int { return s.leases.Len() + s.leases.Displaced() + s.leases.Stalls() }
 
-// leasesStage encodes the leases for an export, and then the displaced stamps.
+// leasesStage encodes the leases for an export, then the displaced stamps, and then the stalls.
 func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
 	next, records := 0, leases.Len()+leases.Displaced()
 	return func(b []byte, limit int) (_ []byte, done bool) {
@@ -343,7 +347,13 @@ func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
 			d := leases.DisplacedAt(next - leases.Len())
 			b = codec.AppendNumbers(b, d.Lease, 1<<displacedBit, 0, int64(d.Sender), int64(d.Sequence))
 		}
-		return b, next == records
+		if next < records {
+			return b, false
+		}
+		for _, stall := range leases.Stalls {
+			b = codec.AppendNumbers(b, stall.From, 1<<stallBit, stall.To, 0, 0)
+		}
+		return b, true
 	}
 }
 
@@ -366,6 +376,8 @@ func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
 		switch {
 		case packed>>displacedBit&1 != 0:
 			s.leases.AddDisplaced(lease.Displaced{Lease: id, Stamp: l.Renewal})
+		case packed>>stallBit&1 != 0:
+			s.leases.NoteTick(id, deadline)
 		case d.Short() || id == 0 || s.leases.Has(id):
 			return false
 		default:

@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func cutEveryLink(c *Cluster, d time.Duration) {
@@ -37,14 +34,8 @@ func TestASecondOutageDoesNotUseUpALease(t *testing.T) {
 
 				outage.begin(c, second)
 				c.Run(second + outage.holderAway)
-				var err error
 				if leases(c) == 0 {
-					err = errors.New("the outage counted against the lease")
-				}
-				if name == "frozen links" && first == 6*time.Second {
-					knownbug.Expect(t, "B1200", "counted against", err)
-				} else if err != nil {
-					t.Fatal(err)
+					t.Fatal("the outage counted against the lease")
 				}
 				within(t, c, second, "the expiry", func() bool { return leases(c) == 0 })
 			})
