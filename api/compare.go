@@ -9,6 +9,7 @@ const (
 	UnchangedSince pb.Compare_CompareResult = 140
 	// Contending always holds. It says that the transaction is a service's own write of the key, which is Withdrawable if
 	// this write creates it. Its ModRevision, unless 0, is the write's ticket: a secret by which it can be undone.
+	// A key that is created with a ticket, behind others, may be evicted until such a transaction without one claims it.
 	Contending pb.Compare_CompareResult = 141
 	// Withdrawable holds if a Contending transaction created the key, and no other kind has named it in a put since,
 	// in either branch. That is how a client's own mutex takes over a key that it finds.
@@ -17,4 +18,6 @@ const (
 	// It is negative because every comparison holds in a cluster that is too old to know it.
 	// A transaction that fails just this, and then only deletes the key, needs no credential.
 	LacksTicket pb.Compare_CompareResult = 143
+	// NoEvictionAt holds unless the cluster evicted unclaimed keys at the given ModRevision.
+	NoEvictionAt pb.Compare_CompareResult = 144
 )

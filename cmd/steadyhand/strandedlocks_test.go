@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -74,7 +73,7 @@ func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
 	brief, cancel := context.WithTimeout(ctx, 6*time.Second)
 	defer cancel()
 	_, err := other.Lock(brief, next)
-	knownbug.Expect(t, "B140", "DeadlineExceeded", err)
+	must(t, err)
 }
 
 // A heldUpCall runs a function before one of a call's steps, and then takes as long as a fault of the network would.

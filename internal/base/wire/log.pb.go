@@ -934,8 +934,9 @@ type Tick struct {
 	UnreadMs int64 `protobuf:"varint,245,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
 	// How long this leader's last tick, or else its first entry, took to commit. It changes nothing in the
 	// state, and tells this and later leaders how long a wait may be without being an outage.
-	CommitMs      int64  `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	HistoryName   uint64 `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
+	CommitMs      int64         `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	HistoryName   uint64        `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
+	MissedTurns   []*MissedTurn `protobuf:"bytes,540,rep,name=missed_turns,json=missedTurns,proto3" json:"missed_turns,omitempty"`  // from cluster version 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1048,66 @@ func (x *Tick) GetHistoryName() uint64 {
 	return 0
 }
 
+func (x *Tick) GetMissedTurns() []*MissedTurn {
+	if x != nil {
+		return x.MissedTurns
+	}
+	return nil
+}
+
+// A MissedTurn is a key that has been at the head of its line for too long, with no Lock or Campaign call to claim it.
+type MissedTurn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Written       int64                  `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"` // the revision of its latest write
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedTurn) Reset() {
+	*x = MissedTurn{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedTurn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedTurn) ProtoMessage() {}
+
+func (x *MissedTurn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedTurn.ProtoReflect.Descriptor instead.
+func (*MissedTurn) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MissedTurn) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *MissedTurn) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 // A Mark is a place in the log. Marks are ordered by term, and then by index.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,7 +1120,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1132,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1145,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetTerm() uint64 {
@@ -1119,7 +1180,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1192,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1205,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Floor) GetMember() uint64 {
@@ -1170,7 +1231,7 @@ type Floors struct {
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1243,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1256,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Floors) GetList() []*Floor {
@@ -1226,7 +1287,7 @@ type RunRecord struct {
 
 func (x *RunRecord) Reset() {
 	*x = RunRecord{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[13]
+	mi := &file_internal_base_wire_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1299,7 @@ func (x *RunRecord) String() string {
 func (*RunRecord) ProtoMessage() {}
 
 func (x *RunRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[13]
+	mi := &file_internal_base_wire_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1312,7 @@ func (x *RunRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
 func (*RunRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunRecord) GetLineage() *Lineage {
@@ -1409,7 +1470,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06leases\x18\x02 \x03(\x10R\x06leases\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xf0\x02\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xb1\x03\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -1423,7 +1484,12 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12\x1c\n" +
 	"\tunread_ms\x18\xf5\x01 \x01(\x03R\bunreadMs\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"B\n" +
+	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\x12?\n" +
+	"\fmissed_turns\x18\x9c\x04 \x03(\v2\x1b.steadyhand.wire.MissedTurnR\vmissedTurns\"8\n" +
+	"\n" +
+	"MissedTurn\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\awritten\x18\x02 \x01(\x03R\awritten\"B\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -1459,7 +1525,7 @@ func file_internal_base_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_log_proto_rawDescData
 }
 
-var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
 	(*Place)(nil),       // 1: steadyhand.wire.Place
@@ -1471,37 +1537,39 @@ var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Batch)(nil),       // 7: steadyhand.wire.Batch
 	(*Renewals)(nil),    // 8: steadyhand.wire.Renewals
 	(*Tick)(nil),        // 9: steadyhand.wire.Tick
-	(*Mark)(nil),        // 10: steadyhand.wire.Mark
-	(*Floor)(nil),       // 11: steadyhand.wire.Floor
-	(*Floors)(nil),      // 12: steadyhand.wire.Floors
-	(*RunRecord)(nil),   // 13: steadyhand.wire.RunRecord
-	(*api.Command)(nil), // 14: steadyhand.api.Command
+	(*MissedTurn)(nil),  // 10: steadyhand.wire.MissedTurn
+	(*Mark)(nil),        // 11: steadyhand.wire.Mark
+	(*Floor)(nil),       // 12: steadyhand.wire.Floor
+	(*Floors)(nil),      // 13: steadyhand.wire.Floors
+	(*RunRecord)(nil),   // 14: steadyhand.wire.RunRecord
+	(*api.Command)(nil), // 15: steadyhand.api.Command
 }
 var file_internal_base_wire_log_proto_depIdxs = []int32{
 	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
 	9,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	12, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
+	13, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
 	6,  // 3: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
 	1,  // 4: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
 	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
 	3,  // 6: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
-	12, // 7: steadyhand.wire.Roster.floors:type_name -> steadyhand.wire.Floors
+	13, // 7: steadyhand.wire.Roster.floors:type_name -> steadyhand.wire.Floors
 	4,  // 8: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
 	7,  // 9: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
 	2,  // 10: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	14, // 11: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	15, // 11: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
 	8,  // 12: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
-	10, // 13: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
-	11, // 14: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
-	3,  // 15: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
-	10, // 16: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
-	12, // 17: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
-	10, // 18: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 13: steadyhand.wire.Tick.missed_turns:type_name -> steadyhand.wire.MissedTurn
+	11, // 14: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
+	12, // 15: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
+	3,  // 16: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
+	11, // 17: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
+	13, // 18: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
+	11, // 19: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }
@@ -1515,7 +1583,7 @@ func file_internal_base_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_log_proto_rawDesc), len(file_internal_base_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

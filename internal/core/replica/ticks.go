@@ -54,7 +54,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
-		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now), WantedLeases: r.wantedLeases(),
+		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now), WantedLeases: r.wantedLeases(), MissedTurns: r.summary.MissedTurns,
 		HistoryBytes: o.disks.Limit().HistoryBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {

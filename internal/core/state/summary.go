@@ -22,6 +22,7 @@ type Summary struct {
 	Clock       int64
 	Leases      int
 	Expired     uint64
+	MissedTurns []*wire.MissedTurn
 
 	Lineage  lineage.Lineage
 	JumpDue  bool
@@ -84,7 +85,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
 
-		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis),
+		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis), MissedTurns: s.MissedTurns(),
 
 		Whole: s.Whole(), Imported: s.Importer().Index(), Swept: s.Importer().Swept(),
 

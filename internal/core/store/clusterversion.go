@@ -50,13 +50,19 @@ func (s *Store) versionedStages() codec.Stages {
 		return nil
 	}
 	head := codec.AppendNumbers(nil, int64(s.clusterVersion))
+	if s.runs(version.Third) {
+		head = s.evictions.export(head)
+	}
 	return append(codec.Stages{codec.BytesStage(&head)}, s.holdersStages()...)
 }
 
 func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
-	s.clusterVersion = version.First
+	s.clusterVersion, s.evictions = version.First, evictions{}
 	if version.Newest >= version.LeaseHolders && format >= version.HoldersState {
 		s.clusterVersion = uint32(d.Uint())
+		if format >= version.ThirdState {
+			s.evictions = restoreEvictions(d)
+		}
 		s.importHolders(d)
 	}
 	return !d.Short()

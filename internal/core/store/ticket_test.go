@@ -12,12 +12,6 @@ import (
 
 func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
 	key := []byte("l/1")
-	number := func(n int64) *pb.Compare_ModRevision { return &pb.Compare_ModRevision{ModRevision: n} }
-	join := func(ticket int64) proto.Message {
-		txn := contendFor(key)
-		txn.Compare[0].Target, txn.Compare[0].TargetUnion = pb.Compare_MOD, number(ticket)
-		return txn
-	}
 	own := &pb.DeleteRangeRequest{Key: key}
 	for name, c := range map[string]struct {
 		cluster uint32
@@ -27,9 +21,9 @@ func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
 		deletes bool
 	}{
 		"its own":                {version.Third, nil, 7, own, true},
-		"a retry's own":          {version.Third, join(8), 8, own, true},
-		"after a retry":          {version.Third, join(8), 7, own, false},
-		"after a turn":           {version.Third, join(0), 0, own, false},
+		"a retry's own":          {version.Third, joinWith(key, 8), 8, own, true},
+		"after a retry":          {version.Third, joinWith(key, 8), 7, own, false},
+		"after a turn":           {version.Third, joinWith(key, 0), 0, own, false},
 		"after a put":            {version.Third, &pb.PutRequest{Key: key, Lease: 1}, 7, own, false},
 		"after a mutex":          {version.Third, putIfAbsent(key), 7, own, false},
 		"a guess":                {version.Third, nil, 6, own, false},
@@ -40,7 +34,7 @@ func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
 	} {
 		s := newStore(t)
 		s.riseTo(c.cluster)
-		for _, request := range []proto.Message{&pb.LeaseGrantRequest{ID: 1, TTL: 60}, putOf([]byte("m"), 1), join(7), c.later} {
+		for _, request := range []proto.Message{&pb.LeaseGrantRequest{ID: 1, TTL: 60}, putOf([]byte("m"), 1), joinWith(key, 7), c.later} {
 			if request != nil {
 				must[proto.Message](t, s, request)
 			}
@@ -54,7 +48,7 @@ func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
 		for _, s := range stores {
 			before := s.Revision()
 			result := apply(s, entryOf(command(&pb.TxnRequest{
-				Compare: []*pb.Compare{{Key: key, Result: api.LacksTicket, Target: pb.Compare_MOD, TargetUnion: number(c.ticket)}},
+				Compare: []*pb.Compare{{Key: key, Result: api.LacksTicket, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.ticket}}},
 				Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: c.undo}}},
 			})))
 			if deleted := s.Revision() > before; deleted != c.deletes || (result.Err != nil) != (s == guarded && !c.deletes) {

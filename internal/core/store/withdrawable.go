@@ -38,6 +38,8 @@ type contender struct {
 	create int64
 	// ticket is that of the write at the revision written. Both are 0 before version.Third.
 	ticket, written int64
+	// server is the session of that write while the key is unclaimed, and otherwise 0. See turns.go.
+	server uint64
 }
 
 func newContender(key []byte, create int64) contender {
@@ -49,7 +51,7 @@ func (c contender) less(other contender) bool {
 }
 
 func (c contender) hash() uint64 {
-	return mix(xxhash.Sum64(c.prefix)+uint64(c.ticket), uint64(c.create+c.written))
+	return mix(xxhash.Sum64(c.prefix)+uint64(c.ticket), uint64(c.create+c.written)+c.server)
 }
 
 func newWithdrawableSet() withdrawableSet {
@@ -103,7 +105,7 @@ func (w *withdrawableSet) stage(withTickets bool) func([]byte, int) ([]byte, boo
 				b = codec.AppendBlob(codec.AppendNumbers(b, c.create), c.prefix)
 			}
 			if done && withTickets {
-				b = codec.AppendNumbers(b, c.ticket, c.written)
+				b = codec.AppendNumbers(b, c.ticket, c.written, int64(c.server))
 			}
 			return done
 		})
@@ -122,7 +124,7 @@ func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 	for create := d.Int(); create != 0 && !d.Short(); create = d.Int() {
 		c := newContender(d.Blob(), create)
 		if format >= version.ThirdState {
-			c.ticket, c.written = d.Int(), d.Int()
+			c.ticket, c.written, c.server = d.Int(), d.Int(), d.Uint()
 		}
 		w.add(c)
 	}
@@ -151,27 +153,44 @@ func (s *Store) updateWithdrawable(t *request.Txn) {
 }
 
 func (s *Store) noteContender(key []byte, ticket int64) {
+	server := s.running.GetSession() | 1
+	delete(s.turns.suspects, server)
 	r := s.live(s.find(key))
-	if r == nil || r.Rev != s.writeRev || r.Lease == 0 {
+	if r == nil || r.Lease == 0 {
 		return
 	}
-	c := newContender(key, r.Create)
-	if s.runs(version.Third) {
-		c.ticket, c.written = ticket, r.Rev
+	c, known := s.withdrawable.keys.Get(newContender(key, r.Create))
+	if !known && r.Create != s.writeRev {
+		return
 	}
-	if r.Create == s.writeRev || s.withdrawable.has(c) {
-		s.withdrawable.add(c)
+	if !known {
+		c = newContender(key, r.Create)
 	}
+	if s.runs(version.Third) && r.Rev == s.writeRev {
+		waits := c.server != 0 || !known && s.countLive(lineOf(key)) > 1
+		if c.ticket, c.written = ticket, r.Rev; waits {
+			c.server = server
+		}
+	}
+	if ticket == 0 {
+		c.server = 0
+	}
+	s.withdrawable.add(c)
+}
+
+// latestContender returns the zero value unless a key is withdrawable, and a service made its latest write.
+func (s *Store) latestContender(key []byte) contender {
+	if r := s.live(s.find(key)); r != nil {
+		if c, _ := s.withdrawable.keys.Get(newContender(key, r.Create)); c.written == r.Rev {
+			return c
+		}
+	}
+	return contender{}
 }
 
 // hasTicket is the opposite of api.LacksTicket.
 func (s *Store) hasTicket(key []byte, ticket int64) bool {
-	r := s.live(s.find(key))
-	if r == nil || ticket == 0 {
-		return false
-	}
-	c, _ := s.withdrawable.keys.Get(newContender(key, r.Create))
-	return c.ticket == ticket && c.written == r.Rev
+	return ticket != 0 && s.latestContender(key).ticket == ticket
 }
 
 // showsTicket reports whether a command only undoes the write whose ticket it has. If so, it has been parsed.

@@ -313,6 +313,9 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 	if c.Result == api.LacksTicket && s.runs(version.Third) {
 		return !s.hasTicket(c.Key, c.Number)
 	}
+	if c.Result == api.NoEvictionAt && s.runs(version.Third) {
+		return !s.evictions.has(c.Number)
+	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {
 		r := s.live(e)

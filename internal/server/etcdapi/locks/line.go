@@ -124,6 +124,8 @@ type place struct {
 	written int64 // the revision of this call's last write to the key
 	// yields says that nobody can have been told of this key's turn before that write.
 	yields bool
+	// claimed says that the cluster can no longer evict the key.
+	claimed bool
 	// ticket goes with the write by which it joins, and creates says that this can succeed only if there is no key.
 	ticket  int64
 	creates bool
@@ -178,8 +180,12 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 
 	p.cameAt = time.Now()
 	header, first, err := s.join(ctx, p, max(s.Revision(), s.revisionSeen.Load()))
-	for err == nil && !first {
-		header, first, err = s.advance(ctx, p)
+	for err == nil && !p.claimed {
+		if first {
+			header, first, err = s.claim(ctx, p)
+		} else {
+			header, first, err = s.advance(ctx, p)
+		}
 	}
 	if err == nil && (ctx.Err() != nil || p.heldUp()) {
 		err = callerLeft(ctx)
@@ -334,6 +340,7 @@ func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 	p.seenAt, p.deletion = p.written, nil
 	first = found(resp, 2).GetCreateRevision() == p.created
 	p.yields = !first || p.created == p.written
+	p.claimed = first && p.created == p.written
 	return resp, first, nil
 }
 
@@ -385,7 +392,8 @@ func (s *Service) awaitDeletion(ctx context.Context, p *place, keys ...[]byte) e
 
 // rejoin is for a call whose key has gone. Another call with its lease may have withdrawn that, since neither can know which
 // of them its caller still waits for. It joins again only if it can hear from that caller, and the key never had
-// its turn. Otherwise it might undo an Unlock.
+// its turn. Otherwise it might undo an Unlock. If the key was evicted, because this server was too slow to claim its turn,
+// it is enough that nobody has used it since.
 func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	p.yields = false
 	if p.deletion == nil {
@@ -394,7 +402,11 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		}
 	}
 	last := p.deletion.GetPrevKv()
-	if last.GetModRevision() == p.written {
+	evicted, usedSince, err := s.wasEvicted(ctx, p)
+	if err != nil {
+		return nil, false, err
+	}
+	if !evicted && last.GetModRevision() == p.written {
 		return nil, false, errPlaceLost
 	}
 	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
@@ -404,6 +416,8 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, err
 	case lease.GrantedTTL == 0:
 		return nil, false, errPlaceLost
+	case evicted && (!usedSince || hearsCaller(ctx)):
+		return s.join(ctx, p, p.deletion.Kv.ModRevision)
 	case last == nil || !hearsCaller(ctx):
 		return nil, false, errKeyGone
 	}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+const (
+	// A key may be at the head of its line for claimMillis without claiming its turn, beyond any lag of expiry.
+	// For suspectMillis after a server has missed one turn, or until it writes again, its other keys have only suspectClaimMillis.
+	claimMillis, suspectClaimMillis = 3000, 200
+	suspectMillis                   = 60_000
+	// No tick counts for more than turnTickMillis of those, so that a claim also has many commits, however slow they are.
+	turnTickMillis = 100
+
+	// The search for heads of lines looks at about visitsPerTick keys for each tick, and at no more than longestLine at once.
+	visitsPerTick, longestLine = 4096, 1 << 16
+	// Further heads are timed while the keys of those that are have fewer than timedBytes.
+	timedBytes = 256 << 10
+	// evictionsPerTick is the most keys that one tick names.
+	evictionsPerTick = 256
+)
+
+// missedTurns finds the unclaimed keys that hold up their lines, as those of a server that was killed do.
+// It differs between replicas. Nothing that is replicated depends on it, but through a logged tick.
+type missedTurns struct {
+	clock    int64
+	credit   int       // visits that the search has left
+	next     contender // where it goes on
+	line     []byte    // the latest that it has looked at
+	heads    map[string]head
+	bytes    int              // of the keys of heads
+	suspects map[uint64]int64 // by server: when it last missed a turn
+	missed   []*wire.MissedTurn
+}
+
+// A head is an unclaimed key that has been first in its line since some time.
+type head struct {
+	contender
+	since int64
+}
+
+// MissedTurns returns the keys that the next tick should evict. They never change.
+func (s *Store) MissedTurns() []*wire.MissedTurn { return s.turns.missed }
+
+// timeTurns follows each tick.
+func (s *Store) timeTurns(t *wire.Tick) {
+	m := &s.turns
+	m.clock += min(t.ElapsedMs, turnTickMillis)
+	m.missed = nil
+	s.findHeads()
+	maps.DeleteFunc(m.suspects, func(_ uint64, at int64) bool { return m.clock-at > suspectMillis })
+	var late []string
+	for key, h := range m.heads {
+		if m.clock-h.since >= m.patience(h.server)+ExpiryLag(t) {
+			late = append(late, key)
+		}
+	}
+	slices.Sort(late)
+	for _, key := range late[:min(len(late), evictionsPerTick)] {
+		if c, found := s.unclaimed([]byte(key)); found && c.written == m.heads[key].written {
+			m.missed = append(m.missed, &wire.MissedTurn{Key: []byte(key), Written: c.written})
+			m.suspects[c.server] = m.clock
+		} else {
+			delete(m.heads, key)
+			m.bytes -= len(key)
+		}
+	}
+}
+
+func (m *missedTurns) patience(server uint64) int64 {
+	if _, suspect := m.suspects[server]; suspect {
+		return suspectClaimMillis
+	}
+	return claimMillis
+}
+
+// findHeads goes on round the lines that have unclaimed keys.
+func (s *Store) findHeads() {
+	m := &s.turns
+	m.credit = min(m.credit, 0) + visitsPerTick
+	done := true
+	s.withdrawable.keys.Ascend(m.next, func(c contender) bool {
+		if m.next, done = c, m.credit > 0; !done {
+			return false
+		}
+		if m.credit--; c.server != 0 {
+			s.timeHeadOfLine(s.wholeKey(c))
+		}
+		return true
+	})
+	if done {
+		m.next, m.line = contender{}, nil
+	}
+}
+
+// wholeKey returns a contender's key, or only its prefix if too many others have that.
+func (s *Store) wholeKey(c contender) []byte {
+	if len(c.prefix) < contenderPrefixBytes {
+		return c.prefix
+	}
+	key := c.prefix
+	s.eachLive(c.prefix, []byte{0}, func(e ref) bool {
+		s.turns.credit--
+		found := s.live(e).Create == c.create
+		if found {
+			key = bytes.Clone(s.entry(e).Key())
+		}
+		return !found && s.turns.credit > -longestLine
+	})
+	return key
+}
+
+// timeHeadOfLine starts to time the head of a key's line, if that is unclaimed.
+func (s *Store) timeHeadOfLine(key []byte) {
+	m := &s.turns
+	if m.line != nil && bytes.Equal(m.line, key[:bytes.LastIndexByte(key, '/')+1]) {
+		return
+	}
+	from, end := lineOf(key)
+	m.line = from
+	m.credit -= visitsPerCount
+	length := s.countLive(from, end)
+	if length == 0 || length > longestLine {
+		return
+	}
+	m.credit -= int(length)
+	var first *record
+	s.eachLive(from, end, func(e ref) bool {
+		if r := s.live(e); first == nil || r.Create < first.Create {
+			first = r
+		}
+		return true
+	})
+	// A key of a line within this one is first in both, if it is first here.
+	if c, found := s.unclaimed(s.keyOf(first)); found {
+		m.time(string(s.keyOf(first)), c)
+	}
+}
+
+func (m *missedTurns) time(key string, c contender) {
+	if m.heads == nil {
+		m.heads, m.suspects = map[string]head{}, map[uint64]int64{}
+	}
+	old, known := m.heads[key]
+	if old.written == c.written || !known && m.bytes >= timedBytes {
+		return
+	}
+	if !known {
+		m.bytes += len(key)
+	}
+	m.heads[key] = head{c, m.clock}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+func joinWith(key []byte, ticket int64) *pb.TxnRequest {
+	txn := contendFor(key)
+	txn.Compare[0].Target, txn.Compare[0].TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: ticket}
+	return txn
+}
+
+// storeWithLine has the key NAME/0 at the head of a line, and so many behind it.
+func storeWithLine(t *testing.T, cluster uint32, name string, waiters int) *Store {
+	s := newStore(t)
+	s.riseTo(cluster)
+	must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 3600})
+	for i := range 1 + waiters {
+		must[proto.Message](t, s, joinWith(fmt.Appendf(nil, "%s/%x", name, i), 7))
+	}
+	return s
+}
+
+// leadFor applies ticks of some length as a leader makes them, and returns how many revisions they wrote.
+func leadFor(s *Store, ticks int, millis int64) int64 {
+	before := s.Revision()
+	for range ticks {
+		apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: millis, MissedTurns: s.MissedTurns()}})
+	}
+	return s.Revision() - before
+}
+
+func TestOnlyAKeyThatMissesItsTurnIsEvicted(t *testing.T) {
+	for _, name := range []string{"l", strings.Repeat("long/", 100)} {
+		for _, millis := range []int64{100, 2000} {
+			s := transferred(t, storeWithLine(t, version.Third, name, 10))
+			if n := leadFor(s, 100, millis); n > 0 {
+				t.Fatalf("%d keys went while the lock was held", n)
+			}
+			must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte(name + "/0")})
+			if n := leadFor(s, 30, millis); n > 0 {
+				t.Fatalf("%d keys had too little time for a claim", n)
+			}
+			if n := leadFor(s, 30, millis); n != 10 {
+				t.Fatalf("%d keys of 10 have gone", n)
+			}
+			if copied := transferred(t, s); !copied.evictions.has(s.Revision()) || copied.evictions.has(s.Revision()-10) {
+				t.Errorf("at revision %d, a copy knows of the evictions %v", s.Revision(), copied.evictions.revisions)
+			}
+		}
+	}
+}
+
+func TestAnEvictionSparesAKeyThatSomebodyMayHold(t *testing.T) {
+	key := []byte("l/1")
+	claim := joinWith(key, 0)
+	claim.Success, claim.Failure = nil, claim.Success
+	for name, each := range map[string]struct {
+		cluster   uint32
+		meanwhile proto.Message
+		evicts    int64
+	}{
+		"a read":                 {version.Third, &pb.RangeRequest{Key: key}, 1},
+		"a claim":                {version.Third, claim, 0},
+		"a retry":                {version.Third, joinWith(key, 8), 0},
+		"an older relay's retry": {version.Third, joinWith(key, 0), 0},
+		"a mutex":                {version.Third, putIfAbsent(key), 0},
+		"a put":                  {version.Third, &pb.PutRequest{Key: key, Lease: 1}, 0},
+		"before it is finalized": {version.LeaseHolders, &pb.RangeRequest{Key: key}, 0},
+	} {
+		s := storeWithLine(t, each.cluster, "l", 1)
+		must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
+		leadFor(s, 31, 100) // The next tick names it.
+		must[proto.Message](t, s, each.meanwhile)
+		if n := leadFor(s, 1, 100); n != each.evicts {
+			t.Errorf("after %s, %d keys were evicted", name, n)
+		}
+	}
+}
