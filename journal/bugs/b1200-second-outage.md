@@ -1,6 +1,6 @@
-# B1200, B1201: a second outage used up leases (partly open)
+# B1200, B1201: a second outage used up leases
 
-**Found by** reading ([K30](../admitted-faults.md)), and then staged in the simulator. It was not tried on real processes.
+**Found by** reading ([K30](../admitted-faults.md)), and then staged in the simulator.
 
 **How it showed.** All disks hung for 3 s or more. A lease of 6 s was renewed, and 3.5 s later they hung for 9 s. The lease was gone within 2 s of their return. Frozen links did the same after a first freeze of 6 s.
 
@@ -10,10 +10,18 @@
 - It lasted 2.5 s. A holder that was cut off too has backed off, and may need as long as the stall took.
 - B1201: the next tick replaced it, if that too was over 500 ms. After ticks of 4 s and 0.6 s the lag was 0.1 s.
 
-**Fix.** The lag also goes in the tick's other field, whose cap is 30 s. The highest that has not lapsed counts. Only the leader's choice changes, so no cluster version is needed. A leader that runs `cae2f07e` behaves as before.
+**Two attempts with a lag for all leases.** The first raised its cap to 9.5 s, which weakened promise 6. The second also made it last as long as the stall.
+Seed 1339 of `sim.TestSeeds` then found an abandoned lease of 2 s alive after 6.1 s with a healthy quorum. A lag cannot do both jobs, since it also prolongs leases from which the stall took nothing. Both are undone.
 
-**Undone, and so still open.** The lag was also made to last as long as the stall's excess. Seed 1339 of `sim.TestSeeds` then found an abandoned lease of 2 s alive after 6.1 s with a healthy quorum.
-It lasts 2.5 s again, so a holder that takes longer to come back can still lose its lease. One case of the test below is expected to fail.
+**Fix.** From cluster version 3 the store remembers each long tick for as long again, and at least 2.5 s (`lease.Stall`). Meanwhile a lease that was last renewed before it, and has run out only by its excess, is reprieved.
+
+- A holder has what its lease had left when the stall began, or as long as the stall took, whichever is less.
+- An abandoned lease regains no more than the stall took, so it never has more time with a healthy quorum than any other.
+- A lease whose end is further off regains nothing, so lateness does not grow with the TTL. It is that of "a few commits", which promise 6 always allowed.
+
+The lag is again at most 5 s. For B1201, the highest that has not lapsed counts.
+
+A holder that misses the gap between two stalls that both count is still charged with the first. It sent nothing that could be committed when others could, and so looks just like a dead one. To spare it is the rule below.
 
 **Tried, and dropped.** Every silence of over 2.5 s was taken for an outage. That kept the lease too, but lateness grew with the TTL.
 
@@ -23,9 +31,11 @@ It lasts 2.5 s again, so a holder that takes longer to come back can still lose 
 | 10 s, with round trips of 0.8 s and a move of the leader asked for every 3 s | 8.2 s | 8.2 s | 15.1 s |
 | 60 s, likewise | 11.6 s | 11.6 s | 11.6 s |
 
-**Cost.** For 2.5 s after a recurring stall, expiry can lag by up to 9.5 s, where it was 5.
+**Cost.** A lease that runs out in a recurring stall, or within as long again, ends later by up to that stall's length, as after any outage. Before the upgrade is finalized, B1200 is as at `cae2f07e`.
 
-**Tests.** `sim.TestASecondOutageDoesNotUseUpALease` and `lease.TestASlowTickDoesNotCutShortTheGraceAfterALongOne`. Both fail without the fix.
+**Tests.** `sim.TestASecondOutageDoesNotUseUpALease` and `lease.TestASlowTickDoesNotCutShortTheGraceAfterALongOne` fail without the fix. `store.TestAStallGivesBackOnlyWhatItTookAndOnlyForAsLongAgain` holds the limits.
+
+Three real replicas had their disk frozen for 3 s, and then for 9 s. A lease of 6 s was granted 1.5 s before the second. It lasted 4.3 to 5.5 s after it in eleven runs, and 1.0 to 1.5 s in five at `cae2f07e`.
 
 ## Other doubts about leases
 

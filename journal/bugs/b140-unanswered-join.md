@@ -1,4 +1,4 @@
-# B140: a Lock whose write ran, but timed out, left its key in the line (partly open)
+# B140: a Lock whose write ran, but timed out, left its key in the line
 
 **Found by** reading the code that mended [B11](b11-late-join.md).
 
@@ -43,9 +43,31 @@ The comparison is negative, `api.LacksTicket`, because an older cluster lets eve
 
 **Test.** `TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey` now passes, and fails without the fix. `TestACallWhoseWriteIsNeverAnsweredCannotReleaseItsRetrysLock` and `store.TestATicketUndoesItsOwnWriteAndNothingElse` check its safety.
 
-**Still open.** The key stays if its server is killed or stops without a quorum, or if the answer is lost. For a key that has its turn, the argument above shows that nothing can be done.
-One that was still waiting could be evicted by the next in line, if every turn were claimed by a further write within some time. That costs a commit at each hand-over, evicts waiters whose replica is merely slow, and does nothing when the next is a `concurrency.Mutex`. It was not built.
-`TestAWaiterWhoseReplicaIsKilledLeavesNoKey` is expected to fail.
-
 **An independent attempt to break it** saw no two holders, and no holder lose its key, in 57,000 grants under faults. But the fix had changed the bytes of a Proclaim's and a Resign's transaction, on which a named call's identity depends,
 so one that was repeated across an upgrade ran twice. The bytes are as they were, and `steadyhand.TestANamedProclaimRunsOnceAcrossAnUpgrade` fails otherwise.
+
+## A turn is claimed in the log
+
+That left the key of a waiter whose replica or relay was killed, or stopped without a quorum. It took the lock, and kept it for as long as its lease was renewed.
+"No fix is possible" was true only of the instant of the answer. A wait can last for hours, and nothing in the log said that it was still a wait.
+
+**Fix.** From cluster version 3, a key that the service creates behind others is *unclaimed*. The service logs a claim before it gives a caller the turn. So nobody holds a lock by an unclaimed key, and to delete one is safe at any time.
+A Mutex that takes the key, a Proclaim and a plain put also end that state. A claim makes no revision and no event.
+
+Each store looks for unclaimed keys at the heads of lines. Once one has been there for 3 s, and for thirty ticks, the leader names it in a tick, which evicts it unless it has been claimed or written since.
+Further keys of that server get 0.2 s each, until it writes again. A waiter whose server was only frozen finds out that its key was evicted (`api.NoEvictionAt`), and joins the end of the line.
+
+| Not built | Why |
+|---|---|
+| Delete a run's keys once it is known to be over | That is never known of a machine that loses power, or of a relay behind another. And a caller that asks again would have lost its place. |
+| A logged heartbeat for each server | A pause would cost all its waiters their places, and not only those who hold up a line. |
+| The next in line evicts | It may be a `concurrency.Mutex`, or there may be only observers. |
+
+**What is impossible.** Let the server die just before its answer leaves, or just after. The log is the same, and so is all that the client sends, since etcd's API has no acknowledgement. In the second case the client holds the lock, so the key must stay in both.
+The first caller gets an unknown outcome, as from any write whose answer is lost. That window was the whole wait, and is now from the last write until the answer.
+
+**Cost.** A contended lock takes two commits to change hands, where it took one. Nine callers of three replicas, on an overloaded machine, got 141, 97 and 117 turns a second, against 157, 172 and 194 at `cae2f07e` in alternate runs.
+A free lock and the `concurrency` package cost what they did. A waiter whose server stalls for 3 s just when its turn has come loses its place.
+
+**Test.** `steadyhand.TestAWaiterWhoseReplicaIsKilledLeavesNoKey` failed until this fix. It passed ten runs of ten, as did `TestAFrozenRelayKeepsItsHolderAndHoldsUpNoLine` and `TestAWaiterWhoseClaimComesTooLateJoinsAgain`.
+`store.TestOnlyAKeyThatMissesItsTurnIsEvicted` and `TestAnEvictionSparesAKeyThatSomebodyMayHold` check the rule.
