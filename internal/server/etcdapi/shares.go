@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -63,6 +64,10 @@ func (s *Server) recognize(ctx context.Context) share.Holder {
 		service.RequireUser(ctx, s.backend, credential)
 	}
 	return s.holderOf(ctx)
+}
+
+func (s *Server) hasBadToken(ctx context.Context) bool {
+	return bytes.Equal(s.credentialOf(ctx), service.BadToken())
 }
 
 // expiredInstead gives the better reason for a stranger's call that was refused for want of room, if its token has

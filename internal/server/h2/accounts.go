@@ -2,6 +2,7 @@ package h2
 
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 
 	"github.com/quarrystone/steadyhand/internal/base/share"
@@ -235,4 +236,21 @@ func (s *Stream) refuse(why string) {
 		return
 	}
 	s.fail(codes.ResourceExhausted, why)
+}
+
+// hasExpiredToken needs the connection's mutex.
+func (s *Stream) hasExpiredToken() bool {
+	return s.holder.Party == share.Strangers && s.method.Expired != nil && s.method.Expired(s.Values())
+}
+
+// turnAway ends a call that was not admitted. It needs c.mu.
+func (c *conn) turnAway(s *Stream) {
+	s.stats.End(refusedOutcome)
+	if !s.hasExpiredToken() {
+		c.reset(s.id, http2.ErrCodeRefusedStream)
+		return
+	}
+	// A second refusal would fail a write, which its client does repeat after a login.
+	c.control = c.appendHeaders(c.control, s.id, http2.FlagHeadersEndStream, responseHeaders, trailersOf(rpctypes.ErrGRPCInvalidAuthToken))
+	c.reset(s.id, http2.ErrCodeNo)
 }

@@ -240,28 +240,6 @@ func TestAGreedyConnectionDoesNotKeepThePoller(t *testing.T) {
 	}
 }
 
-func TestWaitingStrangersShareALimitOnWhatWasRead(t *testing.T) {
-	const limit, connections = 1 << 20, 100
-	limits := testLimits
-	limits.Bytes, limits.Strangers = share.NewLimit(limit), new(share.Allowance)
-	limits.Identify = func(context.Context) share.Holder { return share.Holder{Party: share.Strangers} }
-	bubbled(t, limits, func(t *testing.T, f *fixture) {
-		limits.Strangers.Spend(time.Now(), 1<<30)
-		s := opening()
-		for len(s) < 64<<10 {
-			s = s.frame(http2.FramePing, http2.FlagPingAck, 0, make([]byte, 8))
-		}
-		for range connections {
-			_, far := net.Pipe()
-			f.Serve(Socket{Conn: far, Received: s})
-		}
-		synctest.Wait()
-		if n := f.Conns(); n == 0 || n*len(s) > limit {
-			t.Errorf("%d connections wait with %d bytes each", n, len(s))
-		}
-	})
-}
-
 func TestUnreadAcknowledgementsShareALimit(t *testing.T) {
 	const limit, connections = 1 << 20, 20
 	limits := testLimits

@@ -68,7 +68,7 @@ func (c *conn) polled(in poll.Input) {
 // readBlocking serves a connection that the poller cannot.
 func (c *conn) readBlocking() {
 	defer c.close()
-	for buffer, opened := make([]byte, 4<<10), new([]byte); ; {
+	for buffer, opened := make([]byte, poll.SipBytes), new([]byte); ; {
 		n, err := c.plain.Read(buffer)
 		if !c.receiveSealed(buffer[:n], opened) || !c.catchUp() || err != nil {
 			return
@@ -124,6 +124,7 @@ func (c *conn) receive(data []byte) (open bool) {
 	default:
 		c.partial = append([]byte(nil), data...)
 	}
+	c.raw.Sip(c.holder.Party == share.Strangers)
 	c.runSteps()
 	return true
 }

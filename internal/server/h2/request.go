@@ -118,8 +118,7 @@ func (c *conn) open(r *request) (started *Stream) {
 	s.stats = method.Stats.Begin(c.serial)
 	passOn := c.passesOn(s)
 	if passOn && method.Renews || !c.admit(s, r.decoded) {
-		s.stats.End(refusedOutcome)
-		c.reset(s.id, http2.ErrCodeRefusedStream)
+		c.turnAway(s)
 		return nil
 	}
 	if passOn {

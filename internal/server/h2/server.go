@@ -48,6 +48,8 @@ type Method struct {
 	// once, by itself, on the client's next connection, or on this one if it has no other. It must not block.
 	// Unless the method Renews, the refusal waits for the first request.
 	PassOn func(*Stream) bool
+	// Expired, unless nil, says whether a stranger's call is sure to be refused for its token, given its Values. It must be quick.
+	Expired func(context.Context) bool
 	// Stats, unless nil, counts its calls.
 	Stats *callstats.Method
 }

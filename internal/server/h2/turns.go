@@ -71,21 +71,14 @@ func (c *conn) recognize(identify func(context.Context) share.Holder) bool {
 	return true
 }
 
-// awaitAllowance waits until a stranger's turn is paid for, unless it is recognized. It reports false if the server has
-// closed, or if strangers have no room for the input that the connection would hold meanwhile.
+// awaitAllowance waits until a stranger's turn is paid for, unless it is recognized. It reports false if the server has closed.
+// A stranger's socket is sipped, so it holds about a frame meanwhile at most, as any connection may.
 func (c *conn) awaitAllowance() bool {
 	limits := &c.server.limits
 	if c.recognize(limits.Identify) {
 		return true
 	}
-	if held := int64(len(c.partial)); held > smallMessageBytes {
-		if !limits.Bytes.Take(c.holder, held) {
-			return false
-		}
-		defer limits.Bytes.Release(c.holder, held)
-	} else {
-		c.partial = bytes.Clone(c.partial) // It may be the end of a large array.
-	}
+	c.partial = bytes.Clone(c.partial) // It may be the end of a larger array.
 	if c.recognize(limits.Recognize) {
 		return true
 	}

@@ -31,8 +31,20 @@ type Socket struct {
 	control syscall.RawConn
 	fd      int32
 
+	sipped      atomic.Bool
 	established atomic.Bool
 	firstRead   time.Duration // by its poller's clock, or 0
+}
+
+// SipBytes is the most that is read at a time from a socket that is sipped.
+const SipBytes = 4 << 10
+
+// Sip says whether to read little at a time. It is for a connection that may have to wait with what was read, so that
+// its backlog stays in the kernel.
+func (s *Socket) Sip(on bool) {
+	if s != nil {
+		s.sipped.Store(on)
+	}
 }
 
 // AnswerUrgency is Prompt, unless the socket is so new that it may be one of a crowd that is connecting.

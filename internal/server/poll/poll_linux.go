@@ -204,7 +204,7 @@ func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
 	}
 	e.socket.firstRead = cmp.Or(e.socket.firstRead, now)
 	data, ok := r.read(e.socket)
-	mayHaveMore := len(data) == len(r.buffer)
+	mayHaveMore := len(data) == len(r.offered)
 	if mayHaveMore || e.socket.established.Load() {
 		p.makeLevelTriggered(e)
 	}
@@ -260,6 +260,7 @@ func (p *Poller[C]) Close() {
 // A reader holds what all of a poller's reads share.
 type reader struct {
 	buffer, scratch []byte
+	offered         []byte           // of buffer, to the latest read
 	attempt         func(fd uintptr) // made once, since a closure for each read would be allocated
 	n               int
 	errno           syscall.Errno
@@ -268,7 +269,7 @@ type reader struct {
 
 func newReader() *reader {
 	r := &reader{buffer: make([]byte, readBytes)}
-	r.attempt = func(fd uintptr) { r.n, r.errno = dial.Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
+	r.attempt = func(fd uintptr) { r.n, r.errno = dial.Transfer(unix.SYS_RECVFROM, fd, r.offered, 0) }
 	return r
 }
 
@@ -283,9 +284,12 @@ func (r *reader) resize(took time.Duration) {
 
 // read reports false if there was nothing to read after all.
 func (r *reader) read(s *Socket) (data []byte, ok bool) {
-	r.n, r.errno = 0, 0
+	r.n, r.errno, r.offered = 0, 0, r.buffer
+	if s.sipped.Load() {
+		r.offered = r.buffer[:min(len(r.buffer), SipBytes)]
+	}
 	_ = s.control.Control(r.attempt) // A closed socket reads as ended.
-	r.filled = r.filled || r.n == len(r.buffer)
+	r.filled = r.filled || r.n == len(r.offered)
 	return r.buffer[:r.n], r.errno != unix.EAGAIN && r.errno != unix.EINTR
 }
 
