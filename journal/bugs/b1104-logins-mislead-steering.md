@@ -1,4 +1,4 @@
-# B1104, B1105: steering by logins harmed two kinds of client (the second is open)
+# B1104, B1105: steering by logins harmed two kinds of client
 
 **Found by** an independent attempt to break [the change that brought them](../fewer-guesses.md).
 
@@ -18,6 +18,19 @@
 
 **Cause.** Every replica passes on a login of a client that opens no streams, so one login can be bounced by several in a row.
 
-**Not fixed.** To pass on only the logins for renewals would leave watches at a cut-off endpoint. The change stays, since B201 cost leases.
+| Option | Verdict |
+|---|---|
+| Pass no login on; the cut-off replica sends GOAWAY, after which the client's turns begin at random | Each attempt has an even chance, so a short lease would often expire. |
+| Pass logins on only while a member has a verdict | Nobody has one on a removed member, or on a relay. |
+| Go back to guessing at the cut-off replica | That is [B229](b229-sent-away-in-outage.md). |
+| **Chosen:** pass on only the logins of a stuck `KeepAlive` | It is the one stream that gRPC never repeats. Only this was built. |
 
-**Test.** `etcdapi.TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt` is expected to fail.
+**Fix.** A login is passed on only if it requires a leader and has no deadline, as `KeepAlive`'s do, and follows another such by 0.4 s with no stream or command between them, serializable reads aside.
+Other streams need no healthy replica's help. One that cannot serve refuses every other new watch, and bounces a first renewal with a refusal too, so gRPC takes those to the next endpoint with no login.
+
+**What no rule can tell apart.** A program that only calls `Authenticate`, with `WithRequireLeader` and no deadline, shows a replica the very calls of a stuck `KeepAlive`. With one attempt it can still have one fail. That is listed with [B126](b126-crowd-fails-calls.md).
+
+**Cost.** A client that has made a command since its last login gets past a cut-off replica half a second later. On real processes none of 180 leases of 3 to 5 s was lost so, with users on or off, and with one member of three or two of five cut off.
+
+**Test.** `etcdapi.TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt` fails without the fix, and `TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe` without the refusals.
+The tests of [B201](b201-renewals-in-step.md) now open their streams as `KeepAlive` does: with no deadline, requiring a leader, and half a second apart.

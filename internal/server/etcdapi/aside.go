@@ -4,18 +4,21 @@ import (
 	"cmp"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 // etcd's Go client with a password logs in before each stream and after each refused token, and deals its calls out in turn. So
-// every login can reach one replica, and every stream the next. Three rules put it out of step:
-//   - A server that gets a client's logins and none of its streams passes one on. So the next learns that it has a password.
-//   - One that cannot serve never takes two logins of a client in a row, so that some reach a server that can.
+// every login can reach one replica, and every stream the next. Four rules put it out of step:
+//   - A server that gets only the logins for a client's renewals passes one on. So the next learns that it has a password.
+//   - One that cannot serve refuses any other stream now and then, which gRPC repeats at the next endpoint with no login.
+//   - It never takes two logins of a client in a row, so that some reach a server that can.
 //   - It leaves the rotation of such a client once a stream shows that one has: see stepsAside.
 var alternating = []string{pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
 
@@ -32,11 +35,12 @@ type visit struct {
 	host    netip.Addr
 	invited bool // see Server.invite, whose mutex guards it
 
-	mu       sync.Mutex
-	loginAt  time.Time // when the latest came, if any has
-	lone     int       // logins since the latest stream
-	passedAt time.Time // when one was last passed on
-	sentOn   sendings
+	// loneSince is when a login for renewals came, if nothing but more of those has since. Otherwise it is nil.
+	loneSince atomic.Pointer[time.Time]
+
+	mu      sync.Mutex
+	loginAt time.Time // when the latest came, if any has
+	sentOn  sendings
 
 	token    uint64 // the hash of the latest stream's
 	refusals int    // of that token, since the latest login: see secondChance
@@ -50,7 +54,8 @@ func visitOf(s *h2.Stream) *visit { return s.Note().(*visit) }
 // passesLoginOn is shown each login, and reports whether it has ended it. One that is for a stream of renewals requires a leader,
 // and its client would rest after a refusal. So a server that has no leader refuses it only once it has been round the other endpoints.
 func (g *generation) passesLoginOn(s *h2.Stream) bool {
-	cameBack, inStep := visitOf(s).sawLogin()
+	forRenewals := s.Deadline().IsZero() && requiresLeader(s.Values())
+	cameBack, inStep := visitOf(s).sawLogin(), visitOf(s).isInStep(forRenewals)
 	switch cannotServe := g.cannotServe.Load(); {
 	case !s.EtcdClient() || g.keepsClients.Load():
 	case cannotServe && !cameBack && g.streamLeader.isLost() && requiresLeader(s.Values()):
@@ -63,29 +68,37 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 	return false
 }
 
-// sawLogin reports whether a login follows another at once, and whether the streams seem to be going elsewhere.
-// A new client logs in twice before its first, and one that opens many at once logs in for each.
-func (v *visit) sawLogin() (cameBack, inStep bool) {
+// sawLogin reports whether a login follows another at once.
+func (v *visit) sawLogin() (cameBack bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	now := time.Now()
-	cameBack = now.Sub(v.loginAt) < loginRound
-	inStep = (v.lone > 1 || v.lone == 1 && !cameBack) && now.Sub(v.passedAt) >= loginRound
-	v.loginAt, v.lone, v.refusals = now, v.lone+1, 0
-	if inStep {
-		v.passedAt, v.lone = now, 0
+	cameBack = time.Since(v.loginAt) < loginRound
+	v.loginAt, v.refusals = time.Now(), 0
+	return cameBack
+}
+
+// isInStep is shown each login, and reports whether it is for a second attempt at renewals, of which nothing else has come here.
+func (v *visit) isInStep(forRenewals bool) bool {
+	first := cmp.Or(v.loneSince.Swap(nil), new(time.Now()))
+	inStep := forRenewals && time.Since(*first) >= loginRound
+	if forRenewals && !inStep {
+		v.loneSince.Store(first)
 	}
-	return cameBack, inStep
+	return inStep
+}
+
+// sawCommand is for any but a login. One that a server without a quorum would bounce puts its client out of step.
+func (v *visit) sawCommand(op api.Op, body []byte) {
+	if v.loneSince.Load() != nil && !needsNoQuorum(op, body) {
+		v.loneSince.Store(nil)
+	}
 }
 
 // noteStreams is for every streaming method, since a login comes before each call.
 func noteStreams(m h2.Method) h2.Method {
 	start := m.Start
 	m.Start = func(s *h2.Stream) {
-		v := visitOf(s)
-		v.mu.Lock()
-		v.lone = 0
-		v.mu.Unlock()
+		visitOf(s).loneSince.Store(nil)
 		start(s)
 	}
 	return m
@@ -114,7 +127,12 @@ func (g *generation) stepsAside(s *h2.Stream) bool {
 // outOfStep is for the methods in alternating. Where the server may not step aside, it refuses half of their streams unread.
 func (g *generation) outOfStep(m h2.Method) h2.Method {
 	start := m.Start
-	m.PassOn = func(*h2.Stream) bool { return !g.cannotServe.Load() && g.usersMayBeOld() }
+	m.PassOn = func(s *h2.Stream) bool {
+		if g.cannotServe.Load() { // The usher bounces renewals.
+			return !m.Renews && !s.Proxied() && !visitOf(s).logsIn() && !g.holdsPlace(s)
+		}
+		return g.usersMayBeOld() // and no stance is adopted, since clients are to be kept
+	}
 	m.Start = func(s *h2.Stream) {
 		visitOf(s).sawToken(tokenOf(s.Values()))
 		if g.stepsAside(s) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.uber.org/zap"
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -141,34 +141,9 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T)
 	healthy, cutOff := start(t), start(t)
 	healthy.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled})
 	cutOff.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused})
-	cutOff.keepAdopting(t, CutOff)
-	cli, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{healthy.address, cutOff.address}, Username: "u", Password: "p", Logger: zap.NewNop(),
-	})
-	if err != nil {
-		t.Fatal(err)
+	if err := renewalsGetPast(t, cutOff, healthy.address, cutOff.address); err != nil {
+		t.Error(err)
 	}
-	defer cli.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	// Once a call has reached the member that is cut off, both are connected.
-	for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != cutOff.address && ctx.Err() == nil; {
-		_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Peer(reached))
-	}
-	const attempts = 6
-	for range attempts {
-		stream, err := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == healthy.address {
-			return
-		}
-		// As etcd's client does, open the next only when this one has ended. Otherwise all may be open before the member has read any.
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
-		_, _ = stream.Recv()
-	}
-	t.Errorf("%d streams in a row went to the member that is cut off", attempts)
 }
 
 func TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff(t *testing.T) {
@@ -202,23 +177,75 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberThatHasSeenNoLogin(t *testing.
 	}
 }
 
-func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
-	t.Parallel()
+// keepLoggingIn returns the first error of clients that have one attempt and three healthy endpoints.
+func keepLoggingIn(ctx context.Context, t *testing.T, alsoPut bool) (err error) {
 	replicas := []*fixture{start(t), start(t), start(t)}
 	for _, f := range replicas {
-		f.answerAll(t, tokenAnswer("confirmed"))
+		f.answerAll(t, service.Answer{})
 	}
-	var err error
-	// It takes replicas that pass logins on in step, which depends on how a client's first ones fell.
-	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); {
-		cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
-		cli.SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
-		for i := 0; i < 12 && err == nil; i++ {
-			time.Sleep(loginRound / 4)
-			_, err = cli.Authenticate(t.Context(), "u", "p")
+	clients := make([]*clientv3.Client, 10)
+	for i := range clients {
+		clients[i] = configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
+		clients[i].SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
+	}
+	for _, cli := range slices.Repeat(clients, 24) {
+		time.Sleep(loginRound / 25)
+		if _, err = cli.Authenticate(ctx, "u", "p"); err == nil && alsoPut {
+			_, err = cli.Put(ctx, "k", "v")
+		}
+		if err != nil {
+			break
 		}
 	}
-	knownbug.Expect(t, "B1105", "no connection available", err)
+	return err
+}
+
+func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
+	t.Parallel()
+	requiringLeader := clientv3.WithRequireLeader(t.Context())
+	if err := errors.Join(keepLoggingIn(t.Context(), t, false), keepLoggingIn(requiringLeader, t, true)); err != nil {
+		t.Error(err)
+	}
+	// These are the very calls of a client whose renewals are stuck at its next endpoint.
+	knownbug.Expect(t, "B126", "no connection available", keepLoggingIn(requiringLeader, t, false))
+}
+
+func TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe(t *testing.T) {
+	t.Parallel()
+	streams := map[string]func(context.Context, *clientv3.Client){
+		"one renewal": func(ctx context.Context, cli *clientv3.Client) { _, _ = cli.KeepAliveOnce(ctx, 1) },
+		"watch":       func(ctx context.Context, cli *clientv3.Client) { <-cli.Watch(ctx, "k") },
+	}
+	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+		for kind, open := range streams {
+			t.Run(state+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				healthy, useless := start(t), start(t)
+				useless.answerAll(t, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+				go func() { (<-healthy.calls).Done(tokenAnswer("confirmed")) }()
+				cli := inStepWith(t, healthy.address, useless.address)
+				useless.update(func(s *service.Status) { s.Serving = stance == CutOff })
+				useless.server.Adopt(stance)
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				go open(ctx, cli)
+				for {
+					select {
+					case <-healthy.watches:
+						return
+					case call := <-healthy.calls:
+						if call.Command.Op != api.Op_OP_AUTHENTICATE {
+							call.Done(service.Answer{Err: context.Canceled})
+							return
+						}
+						call.Done(tokenAnswer("confirmed"))
+					case <-ctx.Done():
+						t.Fatal("no stream reached the healthy member")
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestAWatchOutlastsALoginThatFindsNoRoom(t *testing.T) {

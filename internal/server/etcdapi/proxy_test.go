@@ -27,6 +27,10 @@ import (
 
 // balance starts a proxy that deals calls to servers in turn, and returns its address.
 func balance(t *testing.T, servers ...*fixture) string {
+	return balanceOver(t, new(http.Transport), servers...)
+}
+
+func balanceOver(t *testing.T, upstream *http.Transport, servers ...*fixture) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +38,7 @@ func balance(t *testing.T, servers ...*fixture) string {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
 	var turn atomic.Int64
-	upstream := &http.Transport{Protocols: &protocols}
+	upstream.Protocols = &protocols
 	front := &http.Server{Protocols: &protocols, ReadHeaderTimeout: time.Minute, Handler: &httputil.ReverseProxy{
 		Transport: upstream, ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -62,6 +66,22 @@ func TestASlowReplicaKeepsNoProxyInItsLobby(t *testing.T) {
 		if _, err := cli.Get(ctx, fmt.Sprint(n)); err != nil {
 			t.Fatalf("%v, with %d in the lobby", err, slow.inLobby())
 		}
+	}
+}
+
+func TestASlowReplicaServesAProxyThatConnectsAnewForEachAttempt(t *testing.T) {
+	t.Parallel()
+	slow := start(t)
+	slow.refuseBadTokens(t)
+	cli := stockClient(t, &fixture{address: balanceOver(t, &http.Transport{DisableKeepAlives: true}, slow)})
+	slow.keepAdopting(t, Slow)
+	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience)
+	defer cancel()
+	if _, err := cli.Put(ctx, "k", "v"); err != nil {
+		t.Error("a put:", err)
+	}
+	if _, err := cli.KeepAliveOnce(ctx, 1); ctx.Err() != nil {
+		t.Error("a renewal:", err)
 	}
 }
 
@@ -103,22 +123,31 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberBehindAProxy(t *testing.T) {
 	knownbug.Expect(t, "B233", "went to the member that is cut off", renewalsGetPast(t, cutOff, balance(t, healthy), balance(t, cutOff)))
 }
 
-// renewalsGetPast gives etcd's client a password and two endpoints, and cuts off the member behind the second as a stream of renewals
-// ends there. It opens the next few as that client does, and returns nil once one goes to the first endpoint.
-func renewalsGetPast(t *testing.T, cutOff *fixture, first, second string) error {
+// inStepWith returns etcd's client with a password and two endpoints, whose next call goes to the first.
+func inStepWith(t *testing.T, first, second string) *clientv3.Client {
 	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{first}, Username: "u", Password: "p", Logger: zap.NewNop()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cli.Close()
+	t.Cleanup(func() { cli.Close() })
 	cli.SetEndpoints(first, second)
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(t.Context()), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for _, endpoint := range []string{second, first, second} {
 		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != endpoint && ctx.Err() == nil; {
 			_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, new(healthpb.HealthCheckRequest), grpc.Peer(reached))
 		}
 	}
+	return cli
+}
+
+// renewalsGetPast cuts off the member behind the second endpoint as a stream of renewals ends there. It opens the next few as
+// etcd's client does, and returns nil once one goes to the first endpoint.
+func renewalsGetPast(t *testing.T, cutOff *fixture, first, second string) error {
+	cli := inStepWith(t, first, second)
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(t.Context()))
+	defer cancel()
+	defer time.AfterFunc(time.Minute, cancel).Stop()
 	cutOff.keepAdopting(t, CutOff)
 	const attempts, rest = 3, 500 * time.Millisecond
 	for range attempts {

@@ -44,7 +44,11 @@ var holdersCalls = map[string]bool{
 // offer makes a handler available to the transport.
 func (g *generation) offer(name string, m method) h2.Method {
 	if op, ok := everydayCommands[name]; ok {
-		return h2.Method{ResponseBytes: promisedBytes, Start: func(s *h2.Stream) { g.startCommand(op, s) }}
+		command := h2.Method{ResponseBytes: promisedBytes, Start: func(s *h2.Stream) { g.startCommand(op, s) }}
+		if op != api.Op_OP_AUTHENTICATE { // which may carry the token that it is to replace
+			command.Expired = g.hasBadToken
+		}
+		return command
 	}
 	if name == pb.Lease_LeaseKeepAlive_FullMethodName {
 		return h2.Method{Streaming: true, Renews: true, Start: g.startRenewals}
@@ -159,9 +163,12 @@ func (g *generation) startCommand(op api.Op, s *h2.Stream) {
 		s.Finish(err)
 		return
 	}
-	if op != api.Op_OP_AUTHENTICATE || !g.passesLoginOn(s) {
-		g.submitRequest(remoteRequest{op: op, body: body}, s)
+	if op != api.Op_OP_AUTHENTICATE {
+		visitOf(s).sawCommand(op, body)
+	} else if g.passesLoginOn(s) {
+		return
 	}
+	g.submitRequest(remoteRequest{op: op, body: body}, s)
 }
 
 // submitRequest makes one attempt at a command. It does not block.

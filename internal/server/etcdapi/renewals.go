@@ -102,11 +102,15 @@ func (r *renewals) fail(a service.Answer) {
 	r.failed = true
 	if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
 		if rest, given := secondChance(r.stream); given {
-			time.AfterFunc(rest, r.bounce)
+			time.AfterFunc(rest, func() { r.stream.Finish(errTryElsewhere) })
 			return
 		}
 	}
-	r.stream.Finish(clientError(a))
+	if err := clientError(a); errors.Is(err, errTryElsewhere) {
+		r.bounce()
+	} else {
+		r.stream.Finish(err)
+	}
 }
 
 // hasRoom charges the stream for its pipeline, and reports whether that may grow.
@@ -154,7 +158,7 @@ func (r *renewals) submitRenewals(c *api.Command, done func(service.Answer)) {
 	})
 }
 
-func (r *renewals) bounce() { r.stream.Finish(errTryElsewhere) }
+func (r *renewals) bounce() { r.stream.Bounce(errTryElsewhere) }
 
 func (r *renewals) enter() {
 	r.post(func() {

@@ -193,7 +193,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 
 // triesBeforehand reports whether a call is to be bounced only to learn if its client has other endpoints. It needs u.mu.
 func (u *usher) triesBeforehand(t *ticket) bool {
-	if !t.unary || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() {
+	if !t.unary || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() || t.stream.Proxied() {
 		return false
 	}
 	b := u.bouncesOf(t, t.since)
@@ -222,10 +222,18 @@ func (t *ticket) mayBounce(b *bounces) bool {
 	return false
 }
 
-// bouncesOf takes the same request from the same connection for the same call. It needs u.mu.
+// sender is what stays the same when a call comes back. A proxy may use another connection for each attempt.
+func (t *ticket) sender() uint64 {
+	if t.stream != nil && t.stream.Proxied() {
+		return uint64(AddressOf(t.stream.Values()))
+	}
+	return t.client
+}
+
+// bouncesOf takes the same request from the same sender for the same call. It needs u.mu.
 func (u *usher) bouncesOf(t *ticket, now time.Duration) *bounces {
 	const remembered, hashedBytes = 1 << 14, 4 << 10
-	hash := maphash.Bytes(u.seed, t.body[:min(len(t.body), hashedBytes)]) ^ t.client
+	hash := maphash.Bytes(u.seed, t.body[:min(len(t.body), hashedBytes)]) ^ t.sender()
 	b := cmp.Or(u.bounced[hash], u.bouncedEarlier[hash])
 	if b == nil || now-b.last >= bouncesFade {
 		b = &bounces{hash: hash}

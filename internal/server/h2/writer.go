@@ -170,10 +170,12 @@ func (s *Stream) takeTurn(b []byte) []byte {
 	} else {
 		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, headers, s.trailers)
 	}
-	if s.bounced && s.halfClosed {
+	if s.bounced && !s.headersSent {
 		b = appendRefusal(b, s.id)
 	} else if !s.halfClosed {
 		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
+	}
+	if !s.halfClosed {
 		c.lastReset = max(c.lastReset, s.id)
 	}
 	if s.id == c.trial.stream {
