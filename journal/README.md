@@ -611,7 +611,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1101](bugs/b1101-burst-after-expiry.md): a burst of puts failed if the client's token had expired while it was idle.
 - [B1102](bugs/b1102-token-after-outage.md): after an outage, a token that was in use is called invalid (open).
 - [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client lets some open streams end with their JWT (open).
-- [B1104 and B1105](bugs/b1104-logins-mislead-steering.md), the latter open: steering by logins harmed two kinds of client.
+- [B1104 and B1105](bugs/b1104-logins-mislead-steering.md): steering by logins harmed two kinds of client.
 - [B1180](bugs/b1180-event-before-creation.md): a relay before a mixed cluster showed an event from before its watch.
 - [B1053](bugs/b1053-forwarded-renewal-twice.md): a renewal that was forwarded counted twice.
 - [B1080](bugs/b1080-old-users-see-new-calls.md): a cut-off replica showed later keys and users to a deleted administrator.
@@ -626,6 +626,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1162](bugs/b1162-refused-login-ends-watch.md): a login that found no room ended the watches of etcd's Go client.
 - [B1163](bugs/b1163-poller-stays.md): a client that keeps making one request never leaves a slow replica (open).
 - [B1164](bugs/b1164-expired-jwt-sent-away.md): a slow replica sends away a client whose only credential is an expired JWT (open).
+- [B1300](bugs/b1300-proxy-reconnects.md): behind nginx, a slow replica bounced every attempt of a call.
 - [B1166](bugs/b1166-busy-client-stays.md): by chance, a busy client stayed at a slow replica for over five seconds.
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
