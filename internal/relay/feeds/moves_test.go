@@ -106,6 +106,29 @@ func TestAWatchFromNowShowsNoEventFromBelowAFloorThatItsReplicaIgnores(t *testin
 	}
 }
 
+func TestNoNoticeComesFromBelowAFloorThatTheReplicaIgnores(t *testing.T) {
+	const floor = 3
+	b := newBench(t, 0)
+	b.settle()
+	b.Shown(floor)
+	c := b.watchFrom(0)
+	b.settle()
+	c.Request(progressRequest)
+	early, _ := proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: floor - 1}, WatchId: wholeStream})
+	for range 2 { // The relay has asked for one of its own, too.
+		for _, o := range b.outlets {
+			o.Send(early, nil)
+		}
+		b.carry()
+	}
+	for range floor {
+		b.put("other")
+	}
+	if b.settle(); len(c.responses) != 2 || c.responses[1].Header.Revision < floor {
+		t.Errorf("got %v", c.responses)
+	}
+}
+
 func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack(t *testing.T) {
 	b := newBench(t, 0)
 	b.Shown(1000)

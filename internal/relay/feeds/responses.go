@@ -180,6 +180,10 @@ func (f *feed) takeProgress(r *response) {
 		if s.feed != f || s.owed == 0 {
 			continue
 		}
+		if s.beganAfter(r.Revision) { // A replica of cluster version 2 ignores the floor.
+			f.asking = append(f.asking, s)
+			continue
+		}
 		s.owed--
 		if s.leavesWithoutNotice() {
 			s.leave(api.ErrNotServing)
@@ -191,4 +195,14 @@ func (f *feed) takeProgress(r *response) {
 		f.mergeTopics()
 		f.set.pools.consider(f)
 	}
+}
+
+// beganAfter reports whether any of the stream's watches was told that it begins after a later revision.
+func (s *stream) beganAfter(revision int64) bool {
+	for _, w := range s.watches {
+		if !w.topic.ended && w.topic.cursor.Floor > revision {
+			return true
+		}
+	}
+	return false
 }
