@@ -18,11 +18,12 @@
 //   - A client follows its endpoints to a restored cluster, and never mixes the two histories:
 //     watches, and writes in doubt, end with [ErrHistoryChanged].
 //
-// Four things differ. etcd's client buffers an unread watch without limit. Here a watch runs
+// Three things differ. etcd's client buffers an unread watch without limit. Here a watch runs
 // about a megabyte ahead of its reader and then waits; if the cluster trims what it needs
 // meanwhile, it ends with rpctypes.ErrCompacted. In an overload a call may end with
 // rpctypes.ErrTooManyRequests before its deadline. gRPC's options reach only some calls: see [New].
-// And a load balancer must pass plain TCP: see [ErrNotNative].
+//
+// All this holds behind a proxy that passes only gRPC, too: see package tunnel, and [ErrNotNative].
 package client
 
 import (
@@ -48,17 +49,20 @@ const (
 //
 // Maintenance and Auth use gRPC as etcd's client does, on connections that exist only while they are in
 // use. So do clientv3.NewKV, NewLease and NewWatcher, which therefore gain nothing from this package.
-// The configuration's DialOptions, keep-alive and retry settings apply to those connections alone.
+// The configuration's DialOptions, keep-alive and retry settings apply to those connections alone,
+// except that the DialOptions also apply to a tunnel through a proxy.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
-	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime, allCalls: &processCalls})
+	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime, allCalls: &processCalls, tunnelOptions: slices.Clone(cfg.DialOptions)})
 }
 
-// options are for tests and experiments.
+// options are what tests and experiments may vary.
 type options struct {
 	dial      dialFunc
 	noHedging bool
 	cpuTime   func() time.Duration // see pacer
 	allCalls  *atomic.Int64
+
+	tunnelOptions []grpc.DialOption
 }
 
 func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -37,6 +38,8 @@ type link struct {
 	socket net.Conn // for writing; beneath secure, if there is that
 	secure *tlsconn.Conn
 	eager  *eagerWriter
+	// asStranger says that it is a tunnel whose stream named no valid token.
+	asStranger bool
 
 	// Guarded by router.mu.
 	closed      bool
@@ -73,16 +76,14 @@ func (l *link) unreadFor(now time.Duration) (time.Duration, bool) {
 
 // run connects, and reads until the connection ends.
 func (l *link) run(ctx context.Context) {
-	conn, err := l.endpoint.address.connect(ctx, l.router.dial)
+	conn, first, err := l.connect(ctx)
 	if err == nil {
-		l.input, l.socket = dial.QuietReader(conn), conn
+		l.input, l.socket = io.MultiReader(bytes.NewReader(first), dial.QuietReader(conn)), conn
 		if l.secure, _ = conn.(*tlsconn.Conn); l.secure != nil {
 			l.socket = l.secure.Socket()
 		}
 		l.eager = newEagerWriter(l.socket)
-		prompt := time.AfterFunc(promptAfter, l.promptHTTP)
 		err = l.readFrames()
-		prompt.Stop()
 		l.lookIfOwed()
 	}
 	l.router.broken(l, err)
@@ -92,9 +93,7 @@ func (l *link) run(ctx context.Context) {
 func (l *link) Read(p []byte) (int, error) {
 	l.lookIfOwed()
 	n, err := l.input.Read(p)
-	if l.received.Add(int64(n)) == int64(n) && isHTTP(p[:n]) {
-		return 0, ErrNotNative
-	}
+	l.received.Add(int64(n))
 	l.heard.Store(int64(time.Since(l.router.clock.epoch)))
 	return n, err
 }

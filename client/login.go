@@ -50,6 +50,7 @@ type accountOwner struct {
 	unlock func() // the router's
 	// authenticate is a read like any other: hedged, and retried elsewhere.
 	authenticate func(*pb.AuthenticateRequest) (*pb.AuthenticateResponse, error)
+	tokenInUse   func([]byte, time.Time)
 	calls        *callTable
 	scheduler    *scheduler
 }
@@ -101,10 +102,14 @@ func tokenIn(md metadata.MD) string {
 // credentialFor returns the token to send for a call that brought its own, or an empty one. As in clientv3,
 // the client's comes first, then the call's, and then the certificate.
 func (a *account) credentialFor(given string, now time.Time) []byte {
-	if own := a.credential(now); len(own) > 0 || given == "" {
-		return own
+	token := a.credential(now)
+	if len(token) == 0 && given != "" {
+		token = []byte(given)
 	}
-	return []byte(given)
+	if len(token) > 0 {
+		a.tokenInUse(token, now)
+	}
+	return token
 }
 
 // logInFirst waits for as long as timeout, or without end if that is zero.

@@ -28,6 +28,10 @@ type endpoint struct {
 	failure  error       // of its latest connection, until another has brought a notice
 	route    *route
 	link     *link
+
+	// See tokenInUse.
+	reopenedAt     time.Time
+	reopenedLogins int
 }
 
 // A pool holds a client's connections, and what their notices have told of the cluster. Package routing decides which
@@ -44,10 +48,11 @@ type pool struct {
 	clock  clock
 	owner  poolOwner
 
-	names     []string // as configured
-	directory api.Directory
-	endpoints []*endpoint
-	links     []*link
+	names       []string // as configured
+	directory   api.Directory
+	endpoints   []*endpoint
+	links       []*link
+	latestToken []byte // of any call or watch, for tunnels
 
 	history  api.History  // zero until a replica has been heard serving
 	ancestry api.Ancestry // of that

@@ -2,41 +2,162 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
+	"net"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tunnel"
 )
 
-// ErrNotNative ends calls, and new watches, while every endpoint answers the native protocol in HTTP.
+// ErrNotNative ends calls, and new watches, while no endpoint takes the native protocol, either directly or in a gRPC stream.
 var ErrNotNative = status.Error(codes.FailedPrecondition, // the code that clientv3 gives any watch's error
-	"steadyhand: the endpoint speaks only HTTP, as a gRPC proxy or etcd does; "+
-		"client.New needs plain TCP to a replica or a relay, so pass that through, or use clientv3.New")
+	"steadyhand: the endpoint speaks only HTTP, and does not pass the gRPC stream "+tunnel.FullMethod+
+		" to a replica or a relay that knows it; pass that or plain TCP through, or use clientv3.New")
 
-// An HTTP server may wait for the end of a line, or for 24 bytes, before it objects. So it is sent both if it has said nothing for promptAfter.
-const promptAfter = 200 * time.Millisecond
+const (
+	// An HTTP server may wait for the end of a line, or for 24 bytes, before it objects. So it is sent both if it has said nothing for promptAfter.
+	promptAfter = 200 * time.Millisecond
+	// reopenRest is the least time between two attempts to have an endpoint count its tunnel as a user's.
+	reopenRest = 10 * time.Second
+)
 
-// promptHTTP sends them in a ping, which is harmless to a replica.
-func (l *link) promptHTTP() {
-	l.router.mu.Lock()
-	defer l.router.unlock()
-	if l.received.Load() == 0 {
-		l.enqueue(api.Kind_KIND_PING, &api.Request{Command: &api.Command{Body: bytes.Repeat([]byte("\r\n"), 8)}})
+// connect returns a connection to a replica or a relay, and what has been read from it. It tunnels if the endpoint is a proxy.
+func (l *link) connect(ctx context.Context) (net.Conn, []byte, error) {
+	conn, first, err := l.connectDirectly(ctx)
+	// Some proxies hang up without a word.
+	hungUp := conn != nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET))
+	if !hungUp && !errors.Is(err, ErrNotNative) {
+		return conn, first, err
 	}
+	_ = conn.Close()
+	stream, streamErr := l.openTunnel(ctx)
+	switch {
+	case streamErr != nil && hungUp:
+		return nil, nil, err
+	case streamErr != nil: // Either it knows no gRPC, or it has just stopped.
+		return l.connectDirectly(ctx)
+	}
+	conn, first, streamErr = l.enterTunnel(ctx, stream)
+	// An older replica knows no tunnel either, but it hangs up only when it is full or stopping.
+	isOlderReplica := hungUp && strings.HasPrefix(status.Convert(streamErr).Message(), "steadyhand:")
+	if status.Code(streamErr) == codes.Unimplemented && !isOlderReplica {
+		return nil, nil, ErrNotNative
+	}
+	return conn, first, streamErr
 }
 
-// isHTTP reports whether the first bytes from a server are a status line, or HTTP/2's SETTINGS or GOAWAY. In
+// connectDirectly returns the connection even with an error, if the preface was sent.
+func (l *link) connectDirectly(ctx context.Context) (net.Conn, []byte, error) {
+	conn, err := l.endpoint.address.connect(ctx, l.router.dial)
+	if err != nil {
+		return nil, nil, err
+	}
+	prompted := make(chan struct{})
+	prompt := time.AfterFunc(promptAfter, func() {
+		defer close(prompted)
+		harmless := &api.Request{Command: &api.Command{Body: bytes.Repeat([]byte("\r\n"), 8)}}
+		_, _ = conn.Write(api.AppendFrame(nil, api.Kind_KIND_PING, harmless)) // The read reports any failure.
+	})
+	first := make([]byte, len(statusLine))
+	if _, err = io.ReadFull(conn, first); err == nil && isHTTP(first) {
+		err = ErrNotNative
+	}
+	if !prompt.Stop() {
+		<-prompted
+	}
+	return conn, first, err
+}
+
+const statusLine = "HTTP/"
+
+// isHTTP reports whether the first bytes from a server begin a status line, or HTTP/2's SETTINGS or GOAWAY. In
 // either of those the place of a native frame's kind has zero, which is no kind.
 func isHTTP(first []byte) bool {
 	const settings, goAway = "\x04\x00", "\x07\x00"
-	return len(first) >= 5 && (string(first[:5]) == "HTTP/" || string(first[3:5]) == settings || string(first[3:5]) == goAway)
+	return string(first) == statusLine || string(first[3:]) == settings || string(first[3:]) == goAway
 }
 
-// onlyHTTP reports whether every endpoint's latest connection was answered in HTTP.
+// openTunnel opens a stream on a gRPC connection of its own, which is closed when ctx ends.
+func (l *link) openTunnel(ctx context.Context) (grpc.ClientStream, error) {
+	r, a := l.router, l.endpoint.address
+	security, authority := insecure.NewCredentials(), a.target
+	if a.tls != nil {
+		security = credentials.NewTLS(a.tls)
+	}
+	if a.network == "unix" {
+		authority = "localhost"
+	}
+	conn, err := grpc.NewClient("passthrough:///"+authority, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return r.dial(ctx, a.network, a.target) }),
+	}, r.tunnelOptions...)...)
+	if err != nil {
+		return nil, err
+	}
+	r.readers.Go(func() {
+		<-ctx.Done()
+		_ = conn.Close()
+	})
+	r.mu.Lock()
+	token := string(r.pool.latestToken)
+	r.mu.Unlock()
+	var md metadata.MD
+	// It may be one that no header can hold.
+	if token != "" && !strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		md = metadata.Pairs(rpctypes.TokenFieldNameGRPC, token)
+	}
+	return conn.NewStream(metadata.NewOutgoingContext(ctx, md), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, tunnel.FullMethod)
+}
+
+// enterTunnel is connectDirectly within a stream.
+func (l *link) enterTunnel(ctx context.Context, stream grpc.ClientStream) (net.Conn, []byte, error) {
+	_ = stream.SendMsg(wrapperspb.Bytes([]byte(api.Preface))) // RecvMsg reports any failure.
+	var first wrapperspb.BytesValue
+	err := stream.RecvMsg(&first)
+	if l.asStranger = err == nil && len(first.Value) == 0; l.asStranger {
+		err = stream.RecvMsg(&first)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	outer, inner := net.Pipe()
+	context.AfterFunc(ctx, func() { _ = inner.Close() })
+	l.router.readers.Go(func() { tunnel.Send(stream, outer) })
+	l.router.readers.Go(func() { tunnel.Receive(stream, outer) })
+	return inner, first.Value, nil
+}
+
+// tokenInUse has tunnels name a token from now on, and opens afresh those that count as a stranger's.
+func (r *router) tokenInUse(token []byte, now time.Time) {
+	r.pool.latestToken = token
+	for _, e := range r.pool.endpoints {
+		if l := e.link; l == nil || !l.ready() || !l.asStranger {
+			continue
+		}
+		if now.Sub(e.reopenedAt) >= reopenRest || e.reopenedLogins != r.account.logins {
+			e.reopenedAt, e.reopenedLogins = now, r.account.logins
+			r.pool.reset(e.link)
+			r.schedulePlan(now)
+		}
+	}
+}
+
+// onlyHTTP reports whether every endpoint's latest connection ended with ErrNotNative.
 func (p *pool) onlyHTTP() bool {
 	mayBeNative := func(e *endpoint) bool { return !errors.Is(e.failure, ErrNotNative) }
 	return len(p.endpoints) > 0 && !slices.ContainsFunc(p.endpoints, mayBeNative)

@@ -77,17 +77,18 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 	r.retries = newRetries(&r.scheduler)
 	r.admission = admission{scheduler: &r.scheduler, calls: &r.calls, policy: r.policy}
 	r.pool = pool{
-		cli: cli, config: &r.config, policy: r.policy, clock: r.clock,
+		cli: cli, config: &r.config, policy: r.policy, clock: r.clock, latestToken: r.account.token,
 		owner: poolOwner{dial: r.newLink, bornRefreshed: r.calls.nudgeAll, historyChanged: r.historyChanged},
 	}
 	if main != nil {
 		r.isBypass = true
 		r.pool.history, r.pool.ancestry, r.pool.ledAt = main.pool.history, main.pool.ancestry, main.pool.ledAt
-		r.account = main.account
+		r.account, r.pool.latestToken = main.account, main.pool.latestToken
 		r.account.pending = nil
 	}
 	r.account.accountOwner = accountOwner{
-		cli: cli, mu: &r.mu, unlock: r.unlock, authenticate: r.authenticate, calls: &r.calls, scheduler: &r.scheduler,
+		cli: cli, mu: &r.mu, unlock: r.unlock, authenticate: r.authenticate, tokenInUse: r.tokenInUse,
+		calls: &r.calls, scheduler: &r.scheduler,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

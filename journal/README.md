@@ -605,6 +605,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B953](bugs/b953-merged-progress-requests.md): ten calls of RequestProgress gave one notice.
 - [B954](bugs/b954-blind-tests.md): tests that never ran, were eased, or did not test what users run.
 - [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
+- [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
 - [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password.

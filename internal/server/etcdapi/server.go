@@ -54,6 +54,8 @@ type Server struct {
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
+	serveTunnel func(net.Conn) // see AcceptTunnels
+
 	ctx        context.Context // ends with Close
 	cancel     context.CancelFunc
 	running    sync.WaitGroup

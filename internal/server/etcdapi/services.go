@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tunnel"
 )
 
 // register lists every call that is implemented. The generated service descriptions are of
@@ -64,6 +65,9 @@ func (g *generation) register() {
 		ServiceName: "grpc.health.v1.Health",
 		Methods:     []grpc.MethodDesc{query(g, "Check", g.checkHealth)},
 		Streams:     []grpc.StreamDesc{g.stream("Watch", false, g.watchHealth)},
+	}, {
+		ServiceName: tunnel.Service,
+		Streams:     []grpc.StreamDesc{g.stream(tunnel.Method, true, g.tunnel)},
 	}} {
 		g.add(desc, nil)
 	}

@@ -23,6 +23,7 @@ func AcceptClients(
 	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
 ) {
 	clients := &headcount{limit: limit, crowded: crowded, native: nativeServer}
+	etcdServer.AcceptTunnels(func(conn net.Conn) { serveTunnel(ctx, conn, clients) })
 	all := clientRoom(limit)
 	all.busy = etcdServer.PutsOffAccepting
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
@@ -57,6 +58,25 @@ func AcceptClients(
 			leave()
 		}
 	})
+}
+
+// serveTunnel takes a connection that came in a gRPC stream. It counts like any other, and may speak only the native protocol.
+func serveTunnel(ctx context.Context, conn net.Conn, clients *headcount) {
+	leave, room := clients.enter()
+	if !room {
+		conn.Close()
+		return
+	}
+	defer leave()
+	switch greeting, err := readGreeting(ctx, conn); {
+	case err == nil && string(greeting) == api.Preface:
+		leave()
+		clients.native.ServeConn(conn)
+	case err == nil && api.IsOtherPreface(greeting):
+		refuseVersion(conn, greeting)
+	default:
+		conn.Close()
+	}
 }
 
 // hangUp closes a connection in order. Closing it with input unread would reset it.

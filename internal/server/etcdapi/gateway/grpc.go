@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api/tunnel"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -38,7 +39,8 @@ func WithGRPC(server *etcdapi.Server, next http.Handler) http.Handler {
 		w.Header().Set("Content-Type", "application/grpc")
 		w.Header().Set("Trailer", "Grpc-Status, Grpc-Message")
 		call := &grpcCall{w: w, control: http.NewResponseController(w), body: r.Body, mostBytes: server.MessageBytes()}
-		if r.URL.Path == pb.Watch_Watch_FullMethodName || r.URL.Path == pb.Lease_LeaseKeepAlive_FullMethodName {
+		switch r.URL.Path {
+		case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, tunnel.FullMethod:
 			call.bothWays = true
 			runBothWays(w)
 		}
