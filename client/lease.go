@@ -89,6 +89,29 @@ type renewing struct {
 	askedAt time.Time
 	running int
 	began   time.Time // the latest, unless one has ended since
+
+	// Each answer has clientv3 rest for a third of its TTL. So it gets one for each time that it asks, and never
+	// an older one after a newer. Otherwise late answers would keep it resting until no renewal was on its way.
+	resting bool
+	newest  time.Time                  // when the latest renewal that has been answered began
+	held    *pb.LeaseKeepAliveResponse // its answer, until clientv3 has had it
+}
+
+// takeAnswer returns the answer that clientv3 should have now, or nil.
+func (l *renewing) takeAnswer() *pb.LeaseKeepAliveResponse {
+	resp := l.held
+	if l.resting || resp == nil {
+		return nil
+	}
+	l.held = nil
+	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
+	age := time.Since(l.newest)
+	if resp.TTL -= int64(max(age-renewalPatience, 0) / time.Second); resp.TTL <= 0 {
+		return nil
+	}
+	l.resting = true
+	l.askedAt = time.Now().Add(min(age, time.Duration(resp.TTL)*time.Second/3)) // It may need those that follow.
+	return resp
 }
 
 type renewalResult struct {
@@ -104,12 +127,16 @@ func (s *keepAliveStream) Send(in *pb.LeaseKeepAliveRequest) error {
 		lease = &renewing{id: in.ID}
 		s.renewing[in.ID] = lease
 	}
-	lease.askedAt = time.Now()
-	if lease.running == maxRenewals || lease.askedAt.Sub(lease.began) < renewalPatience {
+	now := time.Now()
+	lease.askedAt, lease.resting = now, false
+	if resp := lease.takeAnswer(); resp != nil {
+		go s.tell(renewalResult{resp: resp})
+	}
+	if lease.running == maxRenewals || now.Sub(lease.began) < renewalPatience {
 		return nil
 	}
 	lease.running++
-	lease.began = lease.askedAt
+	lease.began = now
 	s.gathered = append(s.gathered, lease)
 	if len(s.gathered) == 1 {
 		time.AfterFunc(gatherFor, s.sendGathered)
@@ -184,30 +211,47 @@ func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 
 // end tells clientv3 of one renewal's outcome, if that is of any use to it.
 func (s *keepAliveStream) end(lease *renewing, began time.Time, resp *pb.LeaseKeepAliveResponse, err error) {
-	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
-	usedUp := false
-	if delay := time.Since(began) - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
-		resp.TTL -= int64(delay / time.Second)
-		usedUp = resp.TTL <= 0
-	}
-	// It acts on the lack of a leader. After any other error it simply asks again.
-	isNews := !usedUp && (err == nil || errors.Is(err, rpctypes.ErrNoLeader))
-	if isNews {
-		select {
-		case s.results <- renewalResult{resp, err}:
-		case <-s.ctx.Done():
+	s.mu.Lock()
+	if resp.GetTTL() > 0 {
+		if began.After(lease.newest) {
+			lease.newest, lease.held = began, resp
 		}
+		resp = lease.takeAnswer()
+	} else if err == nil {
+		lease.held = nil // The lease has ended.
+	}
+	s.mu.Unlock()
+	// It acts on the lack of a leader. After any other error it simply asks again.
+	if err == nil && resp != nil || errors.Is(err, rpctypes.ErrNoLeader) {
+		s.tell(renewalResult{resp, err})
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isNews {
-		lease.askedAt = time.Now() // It is about to stop asking, but may need those that follow.
-	}
 	lease.began = time.Time{} // Whatever it asks for next is due.
-	lease.running--
-	if lease.running == 0 {
+	if lease.running--; lease.running > 0 {
+		return
+	}
+	if held := lease.held; held != nil {
+		time.AfterFunc(time.Duration(held.TTL)*time.Second, func() { s.forget(lease, held) })
+	} else {
 		delete(s.renewing, lease.id)
+	}
+}
+
+// forget drops a lease if clientv3 has never asked for an answer that was held for it.
+func (s *keepAliveStream) forget(lease *renewing, held *pb.LeaseKeepAliveResponse) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lease.held == held {
+		delete(s.renewing, lease.id)
+	}
+}
+
+func (s *keepAliveStream) tell(result renewalResult) {
+	select {
+	case s.results <- result:
+	case <-s.ctx.Done():
 	}
 }
 
