@@ -98,18 +98,27 @@ func TestHundredsOfLockCallsCanWaitOnOneConnection(t *testing.T) {
 }
 
 func TestAMutexCanJoinAVeryLongLine(t *testing.T) {
+	must(t, joinLineOf(t, "l", 45_000))
+	must(t, joinLineOf(t, strings.Repeat("long", 50), 40_000))
+}
+
+func TestAMutexCanJoinALineOfAnyLength(t *testing.T) {
+	knownbug.Expect(t, "B264", "--max-command-cost", joinLineOf(t, "l", 55_000))
+}
+
+func joinLineOf(t *testing.T, name string, contenders int) error {
 	ctx, cli, _ := startSmall(t)
-	for batch := range 160 {
+	for batch := range contenders / 100 {
 		var puts []clientv3.Op
 		for i := range 100 {
-			puts = append(puts, clientv3.OpPut(fmt.Sprintf("l/%08x%08x", batch, i), ""))
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("%s/%08x%08x", name, batch, i), ""))
 		}
 		_, err := cli.Txn(ctx).Then(puts...).Commit()
 		must(t, err)
 	}
-	err := concurrency.NewMutex(sessionWith(t, cli, lockRequest(t, cli).Lease), "l").TryLock(ctx)
+	err := concurrency.NewMutex(sessionWith(t, cli, lockRequest(t, cli).Lease), name).TryLock(ctx)
 	if errors.Is(err, concurrency.ErrLocked) {
-		err = nil
+		return nil
 	}
-	knownbug.Expect(t, "B264", "--max-command-cost", err)
+	return err
 }

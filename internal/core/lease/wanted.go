@@ -67,6 +67,9 @@ func (t *Table) want(id int64) {
 	}
 }
 
+// FewWanted reports whether fewer than half of MaxWanted are.
+func (t *Table) FewWanted() bool { return len(t.wanted.ids) < MaxWanted/2 }
+
 // Wanted returns those that are still there, or nil.
 func (t *Table) Wanted() []int64 { return append([]int64(nil), t.wanted.ids...) }
 

@@ -156,7 +156,7 @@ func (l *Loop) serve(now time.Duration, deliver func(Results)) (next time.Durati
 	l.flush(deliver)
 
 	if l.store.ExpiryBacklogged() && l.store.Leases() < leases {
-		l.watched.Next(l.watches, watchedKeysBudget, l.store.WantKey)
+		l.watched.Next(l.watches, watchedKeysBudget, l.store.WantKeys)
 	}
 	unsifted := l.store.SiftLeases(siftBudget + commands)
 	// Watchers see each change before its record can be freed.

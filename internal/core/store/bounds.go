@@ -75,7 +75,7 @@ func (s *Store) checkReach(o *request.Operation) error {
 func (s *Store) withinReach(o *request.Operation, left *int64) bool {
 	t := o.Txn
 	if t == nil {
-		return s.spend(o.Key, o.End, left)
+		return s.picksFromLine(o) || s.spend(o.Key, o.End, left)
 	}
 	for i := range t.Compares {
 		if !s.spend(t.Compares[i].Key, t.Compares[i].End, left) {

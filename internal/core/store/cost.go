@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
@@ -203,11 +204,12 @@ type selection struct {
 	sortedBytes int64 // in the field that they are sorted by
 }
 
+func (s *selection) sizeOf(keyBytes, valueBytes int64) int64 {
+	return visitCost + keyBytes + boolInt(!s.o.KeysOnly)*valueBytes
+}
+
 func (s *selection) add(keyBytes, valueBytes int64) {
-	size := visitCost + keyBytes
-	if !s.o.KeysOnly {
-		size += valueBytes
-	}
+	size := s.sizeOf(keyBytes, valueBytes)
 	s.keys++
 	s.bytes += size
 	s.largest = max(s.largest, size)
@@ -245,6 +247,11 @@ func (e *estimate) ranging(o *request.Operation) {
 	e.charge(found.cost())
 }
 
+// picksFromLine reports whether an operation is a range that is charged only for a look at each key, and is bounded by nothing else.
+func (s *Store) picksFromLine(o *request.Operation) bool {
+	return o.Kind == request.OpRange && o.PicksFromLine() && s.runs(version.Third)
+}
+
 func (e *estimate) presentRange(o *request.Operation, found *selection) {
 	if o.CountOnly {
 		return
@@ -253,7 +260,13 @@ func (e *estimate) presentRange(o *request.Operation, found *selection) {
 	if o.FirstKeysSuffice() && !o.Filtered() {
 		enough = min(o.Limit, e.liveKeys) + e.removed + 1
 	}
+	picks := e.picksFromLine(o)
 	e.eachLive(o.Key, o.End, func(at ref) bool {
+		if picks && found.keys > maxSortAtOnce { // It is not sorted: see ranging.take.
+			found.largest = max(found.largest, found.sizeOf(e.entry(at).Size(), e.live(at).Size()))
+			found.bytes = max(found.bytes, found.largest)
+			return e.charge(visitCost)
+		}
 		found.add(e.entry(at).Size(), e.live(at).Size())
 		return e.charge(visitCost+e.entry(at).Size()) && found.keys < enough
 	})

@@ -87,11 +87,17 @@ func (s *Store) ExpiryBacklogged() bool { return s.leases.Backlogged() }
 // WantedLeases returns those of that backlog that this replica's clients have asked about, for a tick to name.
 func (s *Store) WantedLeases() []int64 { return s.leases.Wanted() }
 
-// WantKey is told of a key that a client is watching. The store itself notices those that are read or compared.
-func (s *Store) WantKey(key string) {
-	if r := s.live(s.find([]byte(key))); r != nil {
-		s.leases.Want(r.Lease)
+// WantKeys is told of a key or range that a client is watching. The store itself notices those that are read or compared.
+// A range counts only if it is as small as a lock's line, and leaves room for the keys that are asked about singly.
+func (s *Store) WantKeys(key, end string) {
+	const shortLine = lease.MaxWanted / 4
+	if end != "" && (!s.leases.FewWanted() || s.countLive([]byte(key), []byte(end)) > shortLine) {
+		return
 	}
+	s.eachLive([]byte(key), []byte(end), func(e ref) bool {
+		s.leases.Want(s.live(e).Lease)
+		return true
+	})
 }
 
 // SiftLeases does a slice of the work that a coming tick would otherwise do at once, and reports whether there is more.

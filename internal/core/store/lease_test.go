@@ -82,7 +82,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 	}
 }
 
-// A watch of a range sees this one end, but does not count as asking about it.
+// A watch of the whole crowd sees this one end, but does not count as asking about it.
 func TestALeaseThatNobodyAsksAboutEndsInTime(t *testing.T) {
 	ticksAmid := func(crowd int) (ticks int) {
 		for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {

@@ -191,10 +191,26 @@ func (r *ranging) visitKey(e ref, enough bool, budget *int) (done bool) {
 	}
 	r.count++
 	if !enough && admits(&r.o.RangeOptions, r.s.record(version)) {
-		r.found.add(version)
-		r.sortBytes += r.s.sortBytes(r.o.Target, version)
+		r.take(version)
 	}
 	return true
+}
+
+// take adds a record to those that are found. Of the rest of a long line it keeps only the best.
+func (r *ranging) take(at ref) {
+	if r.found.len <= maxSortAtOnce || !r.o.PicksFromLine() {
+		r.found.add(at)
+		r.sortBytes += r.s.sortBytes(r.o.Target, at)
+	} else if best := r.found.at(maxSortAtOnce); r.sign()*r.s.compareBy(r.o.Target, at, *best) < 0 {
+		*best = at
+	}
+}
+
+func (r *ranging) sign() int {
+	if r.o.Order == pb.RangeRequest_DESCEND {
+		return -1
+	}
+	return 1
 }
 
 // sortBytes is the most that comparing a record with another goes over.
@@ -237,10 +253,7 @@ func (r *ranging) sort(budget *int) (done bool) {
 	if r.o.InKeyOrder() || r.found.len < 2 {
 		return true
 	}
-	s, target, sign := r.s, r.o.Target, 1
-	if r.o.Order == pb.RangeRequest_DESCEND {
-		sign = -1
-	}
+	s, target, sign := r.s, r.o.Target, r.sign()
 	if r.found.len <= maxSortAtOnce && r.sortBytes <= maxSortBytesAtOnce {
 		slices.SortFunc(r.found.first, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
 		*budget -= r.found.len

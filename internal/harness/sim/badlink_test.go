@@ -29,10 +29,12 @@ func (e *eventCounter) Send(_, events []byte) bool {
 
 func (e *eventCounter) End(err error) { e.ended = err }
 
-func watchKey(m *Machine, key []byte) *eventCounter {
+func watchKey(m *Machine, key []byte) *eventCounter { return watchRange(m, key, nil) }
+
+func watchRange(m *Machine, key, end []byte) *eventCounter {
 	counter := new(eventCounter)
 	p := m.process
-	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key, RangeEnd: end}}
 	p.onStateLoop(func(loop *state.Loop) {
 		stream := loop.OpenWatch(counter)
 		if stream != nil {

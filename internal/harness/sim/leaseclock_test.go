@@ -283,7 +283,13 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 	within(t, c, (ttl+1+5)*time.Second, "the expiry", func() bool { return leases(c) == 0 })
 }
 
-func TestAWatchedLockEndsAheadOfItsCrowd(t *testing.T) {
+func TestAWatchedLockEndsAheadOfItsCrowd(t *testing.T) { checkWatchedLock(t, nil) }
+
+func TestALockInAWatchedRangeEndsAheadOfItsCrowd(t *testing.T) {
+	checkWatchedLock(t, []byte("crowd/020001"))
+}
+
+func checkWatchedLock(t *testing.T, rangeEnd []byte) {
 	const crowd, lock = 40_000, 20_000
 	c, name := founded(t, Config{Replicas: 3}), func(id int64) []byte { return fmt.Appendf(nil, "crowd/%06d", id) }
 	slowDisks(c, 5*ms)
@@ -301,7 +307,7 @@ func TestAWatchedLockEndsAheadOfItsCrowd(t *testing.T) {
 	for set := range slices.Chunk(ids, 1000) { // so that all run out together
 		offer(c, c.Leader(), service.Call{Command: service.RenewalOf(set...)})
 	}
-	waiter := watchKey(followers(c)[0], name(lock))
+	waiter := watchRange(followers(c)[0], name(lock), rangeEnd)
 	within(t, c, 15*time.Second, "the lock's end", func() bool { return waiter.responses > 0 })
 	if left := leases(c); left < crowd/2 {
 		t.Errorf("it waited until only %d leases were left", left)

@@ -42,6 +42,11 @@ func (o *RangeOptions) FirstKeysSuffice() bool {
 	return o.Limit > 0 && (o.InKeyOrder() || o.Order == pb.RangeRequest_NONE && !o.Filtered())
 }
 
+// PicksFromLine reports whether only the oldest or the newest key is wanted, as it is by a contender for a lock.
+func (o *RangeOptions) PicksFromLine() bool {
+	return o.Limit == 1 && o.Target == pb.RangeRequest_CREATE && o.Order != pb.RangeRequest_NONE
+}
+
 // InKeyOrder reports whether the keys need no sorting.
 func (o *RangeOptions) InKeyOrder() bool {
 	return o.Target == pb.RangeRequest_KEY && o.Order != pb.RangeRequest_DESCEND
