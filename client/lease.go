@@ -92,9 +92,10 @@ type renewing struct {
 
 	// Each answer has clientv3 rest for a third of its TTL. So it gets one for each time that it asks, and never
 	// an older one after a newer. Otherwise late answers would keep it resting until no renewal was on its way.
-	resting bool
-	newest  time.Time                  // when the latest renewal that has been answered began
-	held    *pb.LeaseKeepAliveResponse // its answer, until clientv3 has had it
+	resting  bool
+	restedAt time.Time                  // until then it counts as asking, since it may need the renewals that are on their way
+	newest   time.Time                  // when the latest renewal that has been answered began
+	held     *pb.LeaseKeepAliveResponse // its answer, until clientv3 has had it
 }
 
 // takeAnswer returns the answer that clientv3 should have now, or nil.
@@ -110,7 +111,7 @@ func (l *renewing) takeAnswer() *pb.LeaseKeepAliveResponse {
 		return nil
 	}
 	l.resting = true
-	l.askedAt = time.Now().Add(min(age, time.Duration(resp.TTL)*time.Second/3)) // It may need those that follow.
+	l.restedAt = time.Now().Add(min(age, time.Duration(resp.TTL)*time.Second/3))
 	return resp
 }
 
@@ -204,7 +205,7 @@ func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, lease := range set {
-		left = max(left, renewalPatience-time.Since(lease.askedAt))
+		left = max(left, renewalPatience-time.Since(lease.askedAt), renewalPatience-time.Since(lease.restedAt))
 	}
 	return left
 }
