@@ -663,5 +663,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1151, and B1152](bugs/b1151-limit-no-longer-shared.md), which is open: a leader was kept for a limit that the other links no longer shared.
 - [B1153](bugs/b1153-busy-replicas-swamped.md): busy replicas refused nearly everything for a slow one's renewals, or a brief stall.
 - [B1200, B1201](bugs/b1200-second-outage.md): a second outage used up leases.
+- [B1260](bugs/b1260-late-answers-end-keepalive.md): with slow commits, KeepAlive gave up leases that it had just renewed.
 - [B1202](bugs/b1202-unread-oversized-response.md): one unread response failed others' large reads for over a minute.
 - [B1203](bugs/b1203-waiters-stay-strangers.md): waiters with tokens from elsewhere filled a relay's share for strangers.

@@ -73,5 +73,5 @@ The loads differ, so that shows little more than that bystanders are not stalled
 ## Still open
 
 - The loop's speed bounds expiry. A lock amid more than about 750,000 leases with keys of the same user can still be over 5 s late.
-- A relay reports a wait only with a renewal that it sends, so expiry does not wait for one that gets none through.
+- A relay reports a wait only with a renewal that it sends, so expiry does not lag for one that gets none through. [Its leases are reprieved instead](held-up-renewals.md).
 - This module's client sends a call for each lease, which a relay does not join, and a connection has 1,024 calls to a commit.

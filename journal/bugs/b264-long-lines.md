@@ -26,3 +26,13 @@ An independent test of that fix found a holder still refused if it let go with a
 
 **Test.** `steadyhand.TestAHolderCanLetGoThoughItsWaitersHaveTakenAllTheRoom` and `TestAConnectionCanWriteThoughItsWaitersHaveTakenAllTheRoom`, which fail without the fixes.
 `TestHundredsOfLockCallsCanWaitOnOneConnection` and `TestAMutexCanJoinAVeryLongLine` show what is open, and are expected to fail.
+
+## The head of a line needs no sort
+
+Two thirds of a join's charge were for sorting keys of which one is returned. Beyond the first 1,024, a range that wants only the oldest or newest key now keeps just the best so far.
+From cluster version 3 each such key costs one look, whatever its length, and that range does not count against `--max-write-keys`. So a line can have about 49,000 contenders, which is more than a fleet of 40,000 has workers.
+
+**Cost.** Joining a line of 45,000 took 15 ms on a busy machine. It is rationed like any costly command.
+
+**Test.** `TestAMutexCanJoinAVeryLongLine` failed with 16,000, and passes with 45,000. `store.TestTheKeyThatIsPickedFromALongLineIsTheOneThatSortsFirst` checks the answers.
+`TestAMutexCanJoinALineOfAnyLength` is expected to fail. To pass it takes an index by creation, for which every key would pay. The limit on waiting calls was left as it is.

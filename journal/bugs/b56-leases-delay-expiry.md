@@ -64,3 +64,11 @@ One user's million leases, with a random key each, run out within one second on 
 | Shared with other work | 0.93 s | 2.8 s | 19 ms |
 
 So the lock is no later than if it were alone, and at a million the whole crowd ends within the 5 s too. Expiry itself was not made cheaper: in a profile of `BenchmarkFleetExpiry` it takes 2.9 µs, of which the trees and deleting the key are about a third each.
+
+## Watched ranges, and what no order can do
+
+A watched range of up to 16 keys now counts as asking about them all, which covers a watch of a lock's or a service's prefix. Ranges are heeded only while under half of the 64 places are taken, so they cannot crowd out a lock that is read.
+No replicated rule changes. `sim.TestALockInAWatchedRangeEndsAheadOfItsCrowd` fails without that.
+
+The rest cannot be mended. Each lease's end is a revision with an event, which takes every replica some least time. So the last of *n* ends after *n* times that, in any order, and a watch of the whole crowd sees it.
+Only refusing leases could bound that, and it would fail calls that succeed on etcd. Promise 6 therefore says that a crowd ends as fast as its keys can be deleted.

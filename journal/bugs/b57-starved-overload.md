@@ -163,3 +163,8 @@ These were tried on `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease`, wi
 So more than half of the wait comes from the client's own remedies, and most of that from its dials. But for the first moments a flood looks just like two frozen replicas, which those dials are for.
 The last row is the design that would hold, and was built only in the simulator. On real sockets every holder would need a second connection at all times, since one that is dialled in the flood waits behind it.
 That halves the workers that a relay can hold. Nor would it shorten the 30 s of promise 6, which is for etcd's clients, whose renewals share a TCP stream with their writes.
+
+Two more changes to the client were tried on that test, and left all 1,490: no second dial beside one that is slow, and with that, no write once a probe is out and no connection is seen to be read.
+[B1260](b1260-late-answers-end-keepalive.md) may have added to the losses of this module's client on real replicas. Those runs were not repeated.
+
+One design is left that needs no second connection. The way *to* a client is free in a flood, so a replica could tell it unasked that no lease will end before some time. The leader would have to commit itself to that in the log. It was not built, and could not help etcd's clients.

@@ -25,3 +25,6 @@ On real processes built with a table of 20,000 sessions, beside 70,000 new ones 
 **What stays open.** To run a write that may have run, the store must know that it has never seen that session. Without users, a new client looks just like one of the flood, so that takes memory for every session of the last five minutes: 24 million at this rate.
 Floors divided by a session's hash were weighed. A flood of random sessions raises 65,536 of them within a few seconds. The answer is true, and nothing runs twice.
 `store.TestWithoutUsersAFloodOfSessionsSparesANewClientsRetry` is expected to fail.
+
+No bounded state can close that. Two floods that differ in one session must leave different states, since a copy from that session must be refused after one and run after the other. So the state grows with the flood, unless new sessions are refused.
+Promise 2 names the limit, and the answer that a retry beyond it gets.
