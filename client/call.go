@@ -60,6 +60,7 @@ type call struct {
 	notUntil time.Time // no further copy before this
 	paid     bool      // the next copy is the first, or the retry budget has allowed it
 	queued   bool      // waiting in a lane for that
+	heldBack bool      // that lane is heldBackLane
 	held     bool      // waiting for room in a throttle
 	turn     turn
 	place    int // in the scheduler's agenda, from 1; 0 if it is looked at only when nudged

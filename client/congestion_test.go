@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -147,23 +148,32 @@ func refusePuts(c *fakeCluster) (refusals *atomic.Int64) {
 	return refusals
 }
 
-func TestARetryOfAReadDoesNotWaitBehindRefusedPuts(t *testing.T) {
-	simulate(t, func(t *testing.T, c *fakeCluster) {
-		cli := c.client(withoutHedging)
-		c.connected(cli)
-		var reads atomic.Int64
-		c.follow(func(call *service.Call) {
-			if op := call.Command.Op; op == api.Op_OP_PUT || op == api.Op_OP_RANGE && reads.Add(1)%2 == 1 {
-				call.Done(refusal)
-				return
+func TestARetryDoesNotWaitBehindRefusedPuts(t *testing.T) {
+	for op, retried := range map[api.Op]clientv3.Op{
+		api.Op_OP_RANGE:        clientv3.OpGet("k"),
+		api.Op_OP_DELETE_RANGE: clientv3.OpDelete("k"),
+		api.Op_OP_TXN:          clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete("k")}, nil),
+	} {
+		simulate(t, func(t *testing.T, c *fakeCluster) {
+			cli := c.client(withoutHedging)
+			c.connected(cli)
+			var copies atomic.Int64
+			c.follow(func(call *service.Call) {
+				if call.Command.Op == api.Op_OP_PUT || call.Command.Op == op && copies.Add(1)%2 == 1 {
+					call.Done(refusal)
+					return
+				}
+				c.serveAfter(fakeLatency)(call)
+			})
+			if _, err := cli.Do(within(t, 2*time.Second), retried); err != nil {
+				t.Fatalf("without puts, %v ended with %v", op, err)
 			}
-			c.serveAfter(fakeLatency)(call)
+			defer offer(cli, 50, 20*time.Millisecond, 10*time.Second)()
+			for range 10 {
+				if _, err := cli.Do(within(t, 2*time.Second), retried); err != nil {
+					t.Errorf("%v ended with %v", op, err)
+				}
+			}
 		})
-		if _, err := cli.Get(within(t, 2*time.Second), "k"); err != nil {
-			t.Fatalf("without puts, the read ended with %v", err)
-		}
-		defer offer(cli, 50, 20*time.Millisecond, 10*time.Second)()
-		_, err := cli.Get(within(t, 2*time.Second), "k")
-		knownbug.Expect(t, "B1138", "deadline exceeded", err)
-	})
+	}
 }

@@ -301,7 +301,7 @@ func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
 	if refusedForLoad(a) && c.class != renewal {
 		c.paid = c.route.Copies() == 0 // The throttle paces it, and keeps it ahead of younger calls.
 	} else {
-		r.retries.failed(c, now)
+		r.retries.failed(c, a, now)
 	}
 
 	pause := time.Duration(a.RetryAfterMs) * time.Millisecond

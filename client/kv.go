@@ -110,13 +110,18 @@ func (s kvStub) Txn(ctx context.Context, in *pb.TxnRequest, _ ...grpc.CallOption
 }
 
 func mayWrite(txn *pb.TxnRequest) bool {
-	writes := func(op *pb.RequestOp) bool {
+	return anyOp(txn, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil })
+}
+
+// anyOp looks in both branches, and inside nested transactions.
+func anyOp(txn *pb.TxnRequest, matches func(*pb.RequestOp) bool) bool {
+	has := func(op *pb.RequestOp) bool {
 		if nested := op.GetRequestTxn(); nested != nil {
-			return mayWrite(nested)
+			return anyOp(nested, matches)
 		}
-		return op.GetRequestRange() == nil
+		return matches(op)
 	}
-	return slices.ContainsFunc(txn.Success, writes) || slices.ContainsFunc(txn.Failure, writes)
+	return slices.ContainsFunc(txn.Success, has) || slices.ContainsFunc(txn.Failure, has)
 }
 
 // streamBase is the part of grpc.ClientStream for which clientv3 has little or no use.

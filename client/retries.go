@@ -3,12 +3,18 @@ package client
 import (
 	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // retries keeps the calls that have no copy out, and must wait for a budget before they get another. Each is nudged when it may.
 type retries struct {
 	scheduler *scheduler
-	lanes     [laneCount]lane
+	lanes     [heldBackLane + 1]lane
 }
 
 func newRetries(m *scheduler) retries {
@@ -25,6 +31,10 @@ const (
 	renewalLane
 	laneCount
 )
+
+// heldBackLane is for puts that have been refused for want of room. A short disk refuses those
+// again and again, and nothing else, so they would use up the retries of reads and deletes.
+const heldBackLane = laneCount
 
 // A lane is a retry budget and the calls that wait for it, oldest first. Each of those is a
 // blocked caller, which is what bounds the queue.
@@ -47,7 +57,12 @@ func (l *lane) leave(c *call) {
 	}
 }
 
-func (q *retries) laneOf(c *call) *lane { return &q.lanes[c.lane()] }
+func (q *retries) laneOf(c *call) *lane {
+	if c.heldBack {
+		return &q.lanes[heldBackLane]
+	}
+	return &q.lanes[c.lane()]
+}
 
 // release lets as many calls retry as the budget allows.
 func (q *retries) release(l *lane, now time.Time) {
@@ -83,6 +98,11 @@ func (q *retries) began(c *call, now time.Time) {
 	l := q.laneOf(c)
 	l.budget.earn(1)
 	q.release(l, now)
+	if c.class == write {
+		l = &q.lanes[heldBackLane]
+		l.budget.earn(1)
+		q.release(l, now)
+	}
 }
 
 // join has c paid for, now or later. It reports whether a probe must be scheduled.
@@ -98,4 +118,21 @@ func (q *retries) join(c *call, now time.Time) (first bool) {
 
 func (q *retries) leave(c *call) { q.laneOf(c).leave(c) }
 
-func (q *retries) failed(c *call, now time.Time) { q.laneOf(c).budget.failed(now) }
+// failed is told of an answer for which c needs a retry.
+func (q *retries) failed(c *call, a *api.Answer, now time.Time) {
+	heldBack := a.Failure.GetCode() == uint32(codes.ResourceExhausted) && (c.heldBack || mayAdd(&c.command))
+	if heldBack != c.heldBack {
+		q.leave(c)
+		c.heldBack = heldBack
+	}
+	q.laneOf(c).budget.failed(now)
+}
+
+// mayAdd reports whether a command can add to the state.
+func mayAdd(c *api.Command) bool {
+	if c.Op != api.Op_OP_TXN {
+		return c.Op == api.Op_OP_PUT || c.Op == api.Op_OP_LEASE_GRANT
+	}
+	var txn pb.TxnRequest
+	return proto.Unmarshal(c.Body, &txn) == nil && anyOp(&txn, func(op *pb.RequestOp) bool { return op.GetRequestPut() != nil })
+}
