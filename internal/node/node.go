@@ -79,6 +79,8 @@ type node struct {
 	starvation *starvation
 	hedges     hedge.Gate
 
+	canOverflow func() bool // whether the store has room on the disk; nil if it never has
+
 	loading atomic.Bool // the data folder is being read
 	looping atomic.Bool // the loop is running, so what is asked of it will be done
 	writer  *writer
@@ -384,12 +386,14 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	}
 }
 
-// shedHistory keeps a start within the budget. With other members it takes what the machine can spare,
-// since their leader may have a larger budget, and may never trim what would be shed.
+// shedHistory keeps a start within the budget. With other members it takes what the machine can spare, and
+// then the overflow file, since their leader may have a larger budget, and may never trim what would be shed.
 func (n *node) shedHistory(st *store.Store) {
 	spareBytes := n.cfg.Budget.SpareBytes
 	if len(n.cluster.roster.GetMembers()) == 1 && len(st.Roster().GetMembers()) <= 1 {
 		spareBytes = 0
+	} else if n.canOverflow != nil && n.canOverflow() {
+		return
 	}
 	replica.ShedHistory(st, &n.cfg.Budget.Limits, spareBytes)
 }

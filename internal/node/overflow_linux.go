@@ -26,8 +26,17 @@ type overflowFile struct {
 // overflowToDisk lets the store outgrow the memory. Call closeFile after the store's last use.
 func (n *node) overflowToDisk(st *store.Store) (closeFile func()) {
 	f := &overflowFile{dir: n.cfg.DataDir, log: n.log}
+	if !inMemory(f.dir) {
+		n.canOverflow = func() bool { return !f.failing }
+	}
 	st.OverflowTo(f, n.cfg.Budget.MostStoreBytes()+n.cfg.Budget.SpareBytes)
 	return func() { _ = f.file.Close() } // It holds nothing that is needed, and may be nil.
+}
+
+// inMemory reports whether a folder's files may take as much memory as they save.
+func inMemory(dir string) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(dir, &disk) != nil || disk.Type == unix.TMPFS_MAGIC || uint32(disk.Type) == unix.RAMFS_MAGIC
 }
 
 func (f *overflowFile) Push(page []byte) bool {

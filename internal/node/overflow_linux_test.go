@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -109,10 +108,13 @@ func TestAFollowerShedsNoHistoryThatItsOverflowFileHolds(t *testing.T) {
 	n := &node{cluster: &cluster{roster: &wire.Roster{Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}}}
 	limits := &n.cfg.Budget.Limits
 	limits.HistoryBytes, limits.Memory.ArenaBytes = smallMemoryBytes/8, smallMemoryBytes/2
+	n.canOverflow = func() bool { return !w.overflow.failing }
 	n.shedHistory(w.small)
-	var outcome error
 	if revision := w.small.Shedder().TrimTo(); revision != 0 {
-		outcome = fmt.Errorf("it waits for a trim to revision %d", revision)
+		t.Errorf("it waits for a trim to revision %d", revision)
 	}
-	knownbug.Expect(t, "B1137", "waits for a trim", outcome)
+	w.overflow.failing = true
+	if n.shedHistory(w.small); w.small.Shedder().TrimTo() == 0 {
+		t.Error("it sheds nothing though the disk is full too")
+	}
 }
