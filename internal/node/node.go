@@ -309,6 +309,7 @@ func (n *node) startServices(running context.Context, others *sync.WaitGroup) {
 	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
 	others.Go(func() { n.keepEndorsements(running) })
 	others.Go(func() { n.runBackups(running) })
+	others.Go(func() { n.recallLoans(running) })
 }
 
 func (n *node) acceptPeers(ctx context.Context, listeners []net.Listener, started <-chan struct{}) {

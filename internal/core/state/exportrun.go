@@ -45,3 +45,6 @@ func (e *ExportRun) nextBuffer() []byte {
 	}
 	return make([]byte, 0, e.ChunkBytes)
 }
+
+// EndStalledExports is the store's.
+func (l *Loop) EndStalledExports() { l.store.EndStalledExports() }

@@ -14,6 +14,8 @@ const (
 	// nobody has asked for its next part in so much logged time. Its importer then starts another.
 	maxSmallExports       = 12
 	smallExportIdleMillis = 30_000
+	// stalledExportMillis takes the place of that when memory is short.
+	stalledExportMillis = 1000
 )
 
 // A smallExport encodes the small state as it was at one moment, a part at a time, while entries
@@ -97,6 +99,11 @@ func (x *exporter) keepSmall(e *smallExport) {
 
 func (x *exporter) expire(clock int64) {
 	x.endSmall(func(e *smallExport) bool { return clock-e.usedAt > smallExportIdleMillis })
+}
+
+// EndStalledExports frees the leases and results that have been set aside for those.
+func (s *Store) EndStalledExports() {
+	s.exporter.endSmall(func(e *smallExport) bool { return s.clock-e.usedAt > stalledExportMillis })
 }
 
 func (x *exporter) endSmall(ends func(*smallExport) bool) {

@@ -29,20 +29,22 @@ type Limits struct {
 	// until the sink has room again or has written it. What a sink takes before that is its server's to limit. One
 	// lane may use three quarters, so that is also the largest response.
 	EventBytes int
-	// WatcherBytes is for the watchers themselves. It is divided among parties, and so is a quarter
-	// as much again for the responses without events that wait for a full sink.
+	// WatcherBytes is for the watchers themselves. It is divided among parties.
 	WatcherBytes int
 }
 
 // DefaultLimits suit a memory budget of 5 GiB.
 func DefaultLimits() Limits { return Limits{EventBytes: 160 << 20, WatcherBytes: 80 << 20} }
 
+// WaitingBytes is for the responses without events that wait for a full sink. It is divided among parties.
+func (l Limits) WaitingBytes() int { return min(l.WatcherBytes/4, 64<<20) }
+
 func (l Limits) laneBytes() int { return l.EventBytes / 4 * 3 }
 
 // Limit replaces the default limits. It must come before any stream is opened.
 func (h *Hub) Limit(l Limits) {
 	h.limits, h.watcherBytes = l, share.NewLedger(int64(l.WatcherBytes))
-	h.waitingBytes = share.NewLedger(int64(l.WatcherBytes / 4))
+	h.waitingBytes = share.NewLedger(int64(l.WaitingBytes()))
 }
 
 // hasRoom keeps the last quarter for lanes that hold little, or two with unread streams would leave nothing.

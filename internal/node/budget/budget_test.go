@@ -1,10 +1,8 @@
 package budget
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
@@ -63,20 +61,18 @@ func TestEverythingFullFitsTheBudget(t *testing.T) {
 	}
 }
 
-func TestWhatLiesBeyondTheQueuesFitsTheBudget(t *testing.T) {
-	p, err := Share(Wishes{Total: 5 << 30, LinkMbit: 1000})
-	if err != nil {
-		t.Fatal(err)
+// What native clients leave unread beyond their share, and the longer tail for a peer, are loans: see node.recallLoans.
+func TestWhatCannotBeTakenBackFitsTheBudget(t *testing.T) {
+	for total := int64(Least); total < 100<<30; total += total / 10 {
+		p, err := machine{}.share(Wishes{Total: total, LinkMbit: 1000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		held := int64(liveBytes(p) + p.Limits.Watches.WaitingBytes())
+		if limit := p.RuntimeLimit(p.Limits.Memory.ArenaBytes + p.Limits.Memory.SlackBytes); held >= limit {
+			t.Errorf("%d: the heap may have %d live, under a limit of %d", total, held, limit)
+		}
 	}
-	l := p.Limits
-	beyond := 2*p.UnsentBytes + // writes' results that native clients have not read
-		2*p.UnsentBytes + // others' shares, beside an overdraft
-		l.Watches.WatcherBytes/4 + // replies that wait for full streams
-		l.CatchUpTailBytes - l.TailBytes
-	if limit := p.RuntimeLimit(l.Memory.ArenaBytes + l.Memory.SlackBytes); int64(liveBytes(p)+beyond) >= limit {
-		err = fmt.Errorf("the heap may have %d live and %d more, under a limit of %d", liveBytes(p), beyond, limit)
-	}
-	knownbug.Expect(t, "B129", "the heap may have", err)
 }
 
 // liveBytes is the heap with every queue full.
