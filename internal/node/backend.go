@@ -190,7 +190,7 @@ func (w *watchStream) whileOpen(bytes int, do func()) task {
 }
 
 func (w *watchStream) Request(request *pb.WatchRequest) {
-	w.offer(service.WatchRequestBytes(request), func() { w.stream.Request(request) })
+	w.offer(service.WatchRequestBytes(request), func() { w.stream.Request(w.marked(request)) })
 }
 
 func (w *watchStream) RequestAs(credential []byte, request *pb.WatchRequest) {
@@ -200,7 +200,15 @@ func (w *watchStream) RequestAs(credential []byte, request *pb.WatchRequest) {
 		return
 	}
 	credential = bytes.Clone(credential)
-	w.offer(service.WatchRequestBytes(request)+len(credential), func() { w.stream.RequestAs(credential, request) })
+	w.offer(service.WatchRequestBytes(request)+len(credential), func() { w.stream.RequestAs(credential, w.marked(request)) })
+}
+
+// marked runs on the state loop, where the history cannot change meanwhile.
+func (w *watchStream) marked(request *pb.WatchRequest) *pb.WatchRequest {
+	if request.GetCreateRequest() == nil {
+		return request
+	}
+	return w.node.movedWatches.mark(request, w.sink, w.stream.History())
 }
 
 func (w *watchStream) offer(bytes int, do func()) {

@@ -79,6 +79,8 @@ type node struct {
 	starvation *starvation
 	hedges     hedge.Gate
 
+	movedWatches movedWatches
+
 	canOverflow func() bool // whether the store has room on the disk; nil if it never has
 
 	loading atomic.Bool // the data folder is being read

@@ -34,6 +34,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		late := restFromSteering(ctx, n.cfg.Idle, server)
 		now := time.Now()
 		status, _ := n.Status()
+		n.movedWatches.observe(status, n.monitor.servers.Load().native.ARelayIsTroubled(), now)
 		server.ReadLessWhenSlow(!status.Lesser)
 		if n.cfg.KeepStockClients {
 			server.KeepClients()

@@ -166,3 +166,6 @@ func (h *Hub) notifyIdle() {
 		st.notifyIdle()
 	}
 }
+
+// History is the ID of the store's.
+func (st *Stream) History() uint64 { return st.hub.store.Lineage().ID() }

@@ -29,6 +29,7 @@ type stream struct {
 	set     *streamSet // that it is in
 	history uint64     // of its sources
 	watches watches
+	partial partial
 	full    bool  // the sink is
 	charged int64 // to the Switch's requestRoom
 }
@@ -120,12 +121,15 @@ func (st *stream) request(r *pb.WatchRequest) {
 	if st.leg == nil {
 		return
 	}
-	st.leg.source.Request(st.watches.ask(r))
+	st.ask(st.watches.ask(r))
 	st.sendAll(st.watches.takeReplies())
-	if !st.charge(st.watches.unansweredBytes) {
+	if !st.charge(st.waitingBytes()) {
 		st.end(api.ErrNotServing)
 	}
 }
+
+// waitingBytes is what the stream's requests hold. It needs st.mu.
+func (st *stream) waitingBytes() int64 { return st.watches.unansweredBytes + st.partial.deferredBytes }
 
 // charge replaces what the stream has of the room for requests, and reports whether it could. It needs st.mu.
 func (st *stream) charge(bytes int64) bool {
@@ -170,17 +174,17 @@ func (st *stream) moveTo(to Source, set *streamSet) {
 		return
 	}
 	status, _ := to.Status()
-	otherHistory := st.watches.anyCreated() && status.HistoryID != st.history
-	if otherHistory || st.watches.fragmenting {
+	if st.watches.anyCreated() && status.HistoryID != st.history {
 		st.end(api.ErrNotServing)
 		return
 	}
 	again, unanswered := st.watches.restart()
 	st.shut()
 	st.open(to, set)
+	again = st.resendPartial(again)
 	st.sendAll(st.watches.takeReplies())
 	for _, r := range again {
-		st.leg.source.Request(r)
+		st.ask(r)
 	}
 	for _, r := range unanswered {
 		st.request(r)
@@ -229,7 +233,11 @@ func (l *leg) Send(head, events []byte) (room bool) {
 		return true
 	case show:
 	}
-	st.charge(st.watches.unansweredBytes)
+	head, events, worthShowing := st.followFragments(id, head, events)
+	if !worthShowing {
+		return true
+	}
+	st.charge(st.waitingBytes())
 	st.owner.floor.raise(response.Revision)
 	room = st.sink.Send(head, events)
 	st.full = !room

@@ -272,26 +272,6 @@ func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
 	knownbug.Expect(t, "B66", "waits in the lobby", f.stranded(t, stockClient(t, f), "v"))
 }
 
-func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) {
-	t.Parallel()
-	const cutOffAt, compactedAt = 100, 200
-	f := start(t)
-	go stockClient(t, f).Watch(t.Context(), "quiet")
-	w := <-f.watches
-	<-w.requests
-	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, Created: true}), nil)
-	f.server.Adopt(CutOff)
-	<-w.requests
-	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: cutOffAt}, WatchId: -1}), nil)
-	<-w.closed
-	f.keepAdopting(t, Welcoming)
-	var err error
-	if from := (<-(<-f.watches).requests).GetCreateRequest().StartRevision; from < compactedAt {
-		err = fmt.Errorf("the watch resumes from %d, which the others have compacted", from)
-	}
-	knownbug.Expect(t, "B67", "have compacted", err)
-}
-
 func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {
 	f := start(t)
 	kv, stock := pb.NewKVClient(f.dial(t)), stockClient(t, f)

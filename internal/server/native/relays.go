@@ -125,6 +125,19 @@ func (l *relayList) judged(now time.Time) (reports []*api.RelayReport) {
 	return api.FreshestReports(reports)
 }
 
+// ARelayIsTroubled reports whether one may be sending its clients away. It can find itself cut off before it counts as silent here.
+func (s *Server) ARelayIsTroubled() bool {
+	l, soon := &s.listed, time.Now().Add(relaySilentAfter/2)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.relays {
+		if r.verdict(soon) != "" || r.report.Stopping {
+			return true
+		}
+	}
+	return false
+}
+
 // Relays describes the relays that report to this server.
 func (s *Server) Relays() []*api.RelayReport { return s.listed.judged(time.Now()) }
 

@@ -1,0 +1,80 @@
+package forward
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing/watching"
+)
+
+// B1280.
+func TestAStreamThatMovesAmidFragmentsLooksUnbroken(t *testing.T) {
+	for seed := range uint64(12) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		fragmented, other := int64(seed%2), int64(1-seed%2)
+		want := map[int64][]string{other: {"other"}, 2: {"late"}}
+		for i := range 8 {
+			want[fragmented] = append(want[fragmented], fmt.Sprint("k", i))
+			r.apply(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, "k", i), Value: make([]byte, 1<<20)})
+			r.revision++
+		}
+		for id := range int64(2) {
+			if id == other {
+				r.watch("other")
+				continue
+			}
+			create := &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true}
+			r.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+		}
+		r.replica.step(allTasks)
+		r.full = true
+		r.apply(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+		r.revision++
+		read := func(responses int) {
+			for range responses {
+				r.stream.Resume()
+				r.replica.step(allTasks)
+				r.peers.step(allTasks)
+			}
+		}
+		read(1 + random.IntN(3))
+		if !r.responses[len(r.responses)-1].Fragment {
+			t.Fatal("no response is incomplete")
+		}
+		r.put("other")
+		r.replica.hub.EndAll(api.ErrNotServing)
+		r.setBehind(true)
+		r.watch("late")
+		r.put("late")
+		r.stream.Request(watching.ProgressRequest)
+		read(random.IntN(3))
+		r.setBehind(seed%3 > 0)
+		read(40)
+		for id, keys := range want {
+			if got := r.keysOf(t, id); !slices.Equal(got, keys) || r.ended != nil {
+				t.Fatalf("seed %d: watch %d got %v; the stream's end: %v", seed, id, got, r.ended)
+			}
+		}
+	}
+}
+
+// keysOf also requires that nothing has come between two fragments.
+func (r *rig) keysOf(t *testing.T, id int64) (keys []string) {
+	t.Helper()
+	for i, response := range r.responses {
+		if i > 0 && r.responses[i-1].Fragment && (response.WatchId != r.responses[i-1].WatchId || len(response.Events) == 0) {
+			t.Fatalf("a response for watch %d follows another's fragment", response.WatchId)
+		}
+		for _, e := range response.Events {
+			if response.WatchId == id {
+				keys = append(keys, string(e.Kv.Key))
+			}
+		}
+	}
+	return keys
+}
