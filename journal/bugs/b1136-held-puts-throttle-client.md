@@ -17,7 +17,12 @@ With all three disks short, 57 reads and 17 deletes had failed. Now at most one 
 
 ## B1138: a retry waits behind the refused puts
 
-This is open, and was found by reading the fix. The puts now use up the retry budget, which serves the oldest first. A read or delete that itself needs a retry, as when it is refused too, waits behind them and can time out. Renewals have their own budget.
-Letting reads go first was considered, but one that always fails could then starve the writes. A budget for such puts needs a refusal that the client can tell from the others. Neither was tried, for lack of time.
+It was found by reading the fix. The puts used up the retry budget, which serves the oldest first. A read or delete that itself needed a retry waited behind them, and could time out.
 
-**Test.** `client.TestARetryOfAReadDoesNotWaitBehindRefusedPuts` is expected to fail. It has not been shown on real processes.
+**Fix** (`client/retries.go`). A put, a grant or a transaction with a put that is refused for want of room waits in a lane of its own, with its own budget. No message changes.
+Letting reads go first was considered, but one that always fails could then starve the writes.
+
+**Cost.** While such writes are refused, a client may make one more retry a second, and one more for every twenty writes.
+
+**Test.** `client.TestARetryDoesNotWaitBehindRefusedPuts` was expected to fail, and now also covers deletes. The bug was never shown on real processes.
+In nine runs of the case above after the fix, two reads and two deletes timed out after 2 s, of some 2,300 calls. The logs stop for about that long.

@@ -1,6 +1,6 @@
 # B129: four fixes let a replica hold memory that its budget does not set aside
 
-**Found by** a review of the fixes of B8, B32, B35 and B58. It is **still open**.
+**Found by** a review of the fixes of B8, B32, B35 and B58. The last section has the fix, and the others the attempts before it.
 
 **How it showed.** At first only by arithmetic; the last section has it in a real process. A replica of 512 MiB with its keys at their limit, and six addresses leaving native and gRPC answers of 6 and 20 MB unread,
 peaked at 358 MiB, and at 388 when it was full of leases. No peer was copying from it.
@@ -25,7 +25,7 @@ Until then, leave the machine a fifth more memory than the budget, as the defaul
 
 **Cost.** None.
 
-**Test.** `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget` is expected to fail.
+**Test.** A test of the arithmetic was expected to fail.
 
 **Under a real limit.** A lone replica in a cgroup of 512 MiB, with its keys at or near their limit, peaked at 307 MiB under large writes, large reads and 300 unread watches over gRPC. With 16,000 TLS clients it peaked at 407 MiB.
 Each ran once. Unread native answers beside a stalled copy were not tried, so the arithmetic stands.
@@ -45,5 +45,23 @@ A profile showed a holder that the arithmetic lacks. The heap had 139 MB of resu
 **Change** (`node.awaitRoomFor`). Every response of 1 MiB or more now asks the measured heap, and not only an oversized one. If over seven eighths of the runtime's limit stay live for 2 s, the read gets "too many requests".
 That is the cost. `node.TestAResponseWithinItsShareStillNeedsRoomInTheHeap` fails without it.
 
-**Still open.** This bounds only what can be refused. Results of writes that have run, and the log for a peer, cannot be, so the sum can still pass the budget.
+**What was left.** This bounds only what can be refused. Results of writes that have run, and the log for a peer, cannot be, so the sum can still pass the budget.
 Keeping fewer results on small budgets was considered. It would weaken what retries are promised, and was not built.
+
+## Loans that can be taken back
+
+Every attempt above assumed that what has been queued must stay. But all of it can go, at a price far below that of a killed replica: a client whose connection closes retries, and a peer's copy begins again.
+
+**Fix** (`node/loans.go`). When over fifteen sixteenths of the runtime's limit is live, the replica
+
+- closes the native connections with most unread, until the rest are within their share;
+- cuts the log in memory to its usual tail;
+- ends the exports that nobody has asked about for a second, with the results that they hold.
+
+What cannot be taken back now fits by arithmetic. Trying that at every budget showed that the replies for full watch streams did not, from 20 GiB. They are now limited to 64 MiB.
+The few things that docs/overload.md lists as having no share are as they were, such as the results of an export that is getting on.
+
+**Cost.** Nothing until the heap is that full. A closed client can then lose a result that was too large for the cluster to keep, and gets `ErrResultDropped`.
+
+**Tests.** `budget.TestWhatCannotBeTakenBackFitsTheBudget` replaces the expected failure, which added up the loans too. It fails without the limit on replies.
+`native.TestARecallClosesOnlyTheClientsBeyondTheLimit` and `sim.TestTheLogThatIsKeptForALaggardCanBeTakenBack` show each loan return.

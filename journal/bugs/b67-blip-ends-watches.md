@@ -9,8 +9,7 @@
 **Fix.** A stream that is to move asks for a progress notice, and ends right behind it. If none comes, because a watch lags, the stream stays. The same holds when a client is sent away, and when the replica sheds, though that
 waits only 0.5 s. A replica that stops serving, to catch up, leave or stop, also ended its streams without a word, and now sends the notice to those that are up to date. A cut-off recalls only the Go client's calls.
 
-What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed. This is open, and
-`etcdapi.TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed` shows it.
+What remained: a watch was still compacted if the others compact past the cut-off replica's revision before it has resumed. The last section has the fix.
 
 The cut-off replica can announce no later revision, since it does not know what it has missed. That leaves two ways, and neither was taken. It could keep the stream, as etcd does, but then the watch is silent for as long as the fault lasts,
 and we promise that it moves. Or the next replica could excuse the compaction, as it does for a watch that our client or a relay has moved. But etcd's client resumes with the very request that begins a new watch, which must end as compacted.
@@ -33,7 +32,7 @@ It forgets them when the history changes, and leaves out a watch that no probe h
 A restore, with a bump or without, still ends the old watches that it ended before.
 
 That costs up to 262,144 hashes, and a new watch of the very same keys and start is served where it would have been told of the compaction. `feeds.TestAWatchThatACutOffRelaySentAwayOutlastsACompaction` fails without it, and
-`TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. **Still open:** a watch that resumes anywhere but at the relay that sent it away.
+`TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. That left a watch that resumes anywhere but at the relay that sent it away.
 
 **After a skip.** That narrowing caused [B268](b268-skip-spares-watch.md).
 
@@ -42,3 +41,17 @@ up to 26 s after the cut had healed, and the places were kept for 10 s. Each is 
 A later cut-off no longer renews the old places, which would otherwise fill the room. None of 30 was lost after cuts of 20, 35 and 70 s. The places still go when the history changes, so [B245](b245-bump-spares-watch.md) does not return.
 The cost is 8 more bytes for each. "TCP tells it late", in the test above, fails without it, and `TestALaterCutOffDoesNotRenewAPlace` guards the room.
 By reading, a client whose connection breaks before it has heard how far its watch had got resumes from an older revision, and may still end as compacted.
+
+## Every watch that may have moved
+
+The attempts above tried to tell a watch that resumes from a new one. That is needless within one history: a new watch that is served in spite of a compaction misses no event either, as after trimming.
+Only a watch from another history must end, and whether one could be mistaken is a fact about the cluster, and not about the request.
+
+**Fix** (`node/movedwatches.go`). From when a member has had a verdict for 200 ms, or a relay is troubled, until 10 s afterwards, a replica takes every watch as resumed that begins after the first revision that it has served in this history.
+The watches of a relay are among them. A restored cluster whose revisions are not from the clock does not do so, which answers the case that sank the third attempt.
+A member that has itself started since the watch's place does not either.
+
+**Cost.** During such a fault, a new watch of a Go client or a relay from a compacted revision is served if none of its events is gone. On etcd it would be canceled.
+
+**Tests.** `steadyhand.TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed` replaces the expected failure, whose fake backend asked for a later start revision. It runs real replicas, and passed ten times of ten.
+`node.TestWhichWatchesCountAsMoved` guards the exceptions.
