@@ -274,7 +274,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B64](bugs/b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
 - [B65](bugs/b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
 - [B66](bugs/b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
-- [B67](bugs/b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads (partly open).
+- [B67](bugs/b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads.
 - [B68](bugs/b68-moving-streams.md): A relay ended every stream of two watches that had to move.
 - [B69](bugs/b69-second-watch.md): Through a relay, a second watch ended the first.
 - [B70](bugs/b70-fan-out.md): one large write ended half of the watches on its key.
@@ -636,8 +636,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1130](bugs/b1130-lists-kill-relays.md): a few large lists got a relay, or a forwarding replica, killed.
 - [B1131](bugs/b1131-start-holds-results-thrice.md): after a plain restart, kept results got every start killed.
 - [B1132 to B1135](bugs/b1132-small-disks.md), the last open: on small disks a copy lacked the old log's room, leaders changed at every base, the log blamed the wrong limit, and one death can stop the cluster.
-- [B1136 and B1138](bugs/b1136-held-puts-throttle-client.md), the last open: puts that a short disk held back failed their client's other calls.
-- [B1137](bugs/b1137-restart-sheds-what-overflows.md), open: a follower that served from its overflow file stops serving after a restart.
+- [B1136 and B1138](bugs/b1136-held-puts-throttle-client.md): puts that a short disk held back failed their client's other calls.
+- [B1137](bugs/b1137-restart-sheds-what-overflows.md): a follower that served from its overflow file stops serving after a restart.
 - [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes did not fit a start with less memory.
 - [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
 - [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.
@@ -666,3 +666,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1260](bugs/b1260-late-answers-end-keepalive.md): with slow commits, KeepAlive gave up leases that it had just renewed.
 - [B1202](bugs/b1202-unread-oversized-response.md): one unread response failed others' large reads for over a minute.
 - [B1203](bugs/b1203-waiters-stay-strangers.md): waiters with tokens from elsewhere filled a relay's share for strangers.
+- [B1280 and B1281](bugs/b1280-moves-end-watches.md): a move ended a watch amid fragments, or beside a compaction.
