@@ -18,6 +18,7 @@ const (
 	// It is negative because every comparison holds in a cluster that is too old to know it.
 	// A transaction that fails just this, and then only deletes the key, needs no credential.
 	LacksTicket pb.Compare_CompareResult = 143
-	// NoEvictionAt holds unless the cluster evicted unclaimed keys at the given ModRevision.
-	NoEvictionAt pb.Compare_CompareResult = 144
+	// NotEvicted holds unless the key was evicted as it had been written at the given ModRevision, is still absent, and
+	// has not been named by a delete since.
+	NotEvicted pb.Compare_CompareResult = 144
 )

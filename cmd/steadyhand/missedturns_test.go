@@ -1,11 +1,18 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -57,17 +64,52 @@ func TestAFrozenRelayKeepsItsHolderAndHoldsUpNoLine(t *testing.T) {
 	}
 }
 
-// Its steps are a read, the join, a look at the line, and the claim. It has no echo.
 func TestAWaiterWhoseClaimComesTooLateJoinsAgain(t *testing.T) {
 	t.Parallel()
+	must(t, lockWithLateClaim(t, false))
+}
+
+func TestAnEvictedWaiterDoesNotUndoItsCallersUnlock(t *testing.T) {
+	t.Parallel()
+	if lockWithLateClaim(t, true) == nil {
+		t.Error("it took the lock")
+	}
+}
+
+// lockWithLateClaim makes a call without an echo, whose steps are a read, the join, a look at the line, and the claim.
+func lockWithLateClaim(t *testing.T, callerUnlocks bool) error {
 	c := localtest.Start(t, 1)
 	ctx, cli := patient(t), connect(t, c.Endpoints()...)
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
-	evicted := false
-	unlocks := &heldUpCall{connectGRPC(t, c.Endpoints()[0]), 2, func() { must(t, failure(cli.Delete(ctx, "l/holder"))) }}
-	late := &heldUpCall{unlocks, 3, func() { awaitContenders(t, cli, 0); evicted = true }}
-	must(t, failure(locks.New(late).Lock(ctx, lockRequest(t, cli))))
-	if awaitContenders(t, cli, 1); !evicted {
+	req, evicted := lockRequest(t, cli), false
+	freed := &heldUpCall{connectGRPC(t, c.Endpoints()[0]), 2, func() { must(t, failure(cli.Delete(ctx, "l/holder"))) }}
+	late := &heldUpCall{freed, 3, func() {
+		awaitContenders(t, cli, 0)
+		later, err := cli.Put(ctx, "later", "")
+		must(t, err)
+		must(t, failure(cli.Compact(ctx, later.Header.Revision)))
+		if evicted = true; callerUnlocks {
+			must(t, failure(cli.Delete(ctx, fmt.Sprintf("l/%x", req.Lease))))
+		}
+	}}
+	_, err := locks.New(&expiringCall{late, fmt.Appendf(nil, "l/%x", req.Lease), &evicted}).Lock(ctx, req)
+	if !evicted {
 		t.Error("it made no claim")
 	}
+	return err
+}
+
+// An expiringCall refuses the steps that a relay could not make once its caller's JWT had expired.
+type expiringCall struct {
+	grpc.ClientConnInterface
+	key     []byte
+	expired *bool
+}
+
+func (c *expiringCall) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
+	body, _ := proto.Marshal(req.(proto.Message))
+	if *c.expired && !service.MayOutlastToken(&api.Command{Op: api.Op_OP_TXN, Body: body}, api.ScopeOf(c.key)) {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
 }

@@ -55,7 +55,8 @@ That left the key of a waiter whose replica or relay was killed, or stopped with
 A Mutex that takes the key, a Proclaim and a plain put also end that state. A claim makes no revision and no event.
 
 Each store looks for unclaimed keys at the heads of lines. Once one has been there for 3 s, and for thirty ticks, the leader names it in a tick, which evicts it unless it has been claimed or written since.
-Further keys of that server get 0.2 s each, until it writes again. A waiter whose server was only frozen finds out that its key was evicted (`api.NoEvictionAt`), and joins the end of the line.
+Further keys of that server get 0.2 s each, until it writes again. A waiter whose server was only frozen finds out that its key was evicted (`api.NotEvicted`), and joins the end of the line.
+At first it did so even after its caller had given up and called Unlock, which found no key and so left no trace. A delete that names the key now cancels the record of its eviction (`steadyhand.TestAnEvictedWaiterDoesNotUndoItsCallersUnlock`).
 
 | Not built | Why |
 |---|---|
@@ -71,3 +72,6 @@ A free lock and the `concurrency` package cost what they did. A waiter whose ser
 
 **Test.** `steadyhand.TestAWaiterWhoseReplicaIsKilledLeavesNoKey` failed until this fix. It passed ten runs of ten, as did `TestAFrozenRelayKeepsItsHolderAndHoldsUpNoLine` and `TestAWaiterWhoseClaimComesTooLateJoinsAgain`.
 `store.TestOnlyAKeyThatMissesItsTurnIsEvicted` and `TestAnEvictionSparesAKeyThatSomebodyMayHold` check the rule.
+
+**An independent attempt to break the claims** found that undone Unlock too. It also found that an evicted waiter failed if the history had been compacted meanwhile, or if its JWT had expired behind a relay.
+So the record is now by the waiter's own write, and one transaction checks it and puts the key back. A relay's receipt covers that transaction. `TestAWaiterWhoseClaimComesTooLateJoinsAgain` has both cases.

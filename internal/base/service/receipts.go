@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,8 +24,8 @@ type ReceiptKeeper interface {
 }
 
 // MayOutlastToken reports whether a command is one that the lasting call of a scope goes on to send. RangeStream reads
-// at its revision, and Observe the head of its line. A Lock or Campaign deletes its own key or writes it again
-// unchanged, and reads no value. It must follow package locks. LeaseKeepAlive renews.
+// at its revision, and Observe the head of its line. A Lock or Campaign deletes its own key, writes it again
+// unchanged or after its eviction, and reads no value. It must follow package locks. LeaseKeepAlive renews.
 func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 	if len(c.Body) > api.SmallFrameBytes {
 		return false
@@ -53,11 +54,23 @@ func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 	if lease == 0 || !inLine || api.ScopeOf(key) != scope {
 		return false
 	}
+	if undoesEviction(&txn, key) {
+		txn.Failure = txn.Failure[1:]
+	}
 	foreign := func(c *pb.Compare) bool {
 		return !bytes.Equal(c.Key, key) || len(c.RangeEnd) > 0 || c.Target != pb.Compare_CREATE && c.Target != pb.Compare_MOD
 	}
 	return !slices.ContainsFunc(txn.Compare, foreign) &&
 		!slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool { return !isContendersStep(op, name, key) })
+}
+
+// undoesEviction reports whether a transaction fails only if a key has been evicted, and then first puts it back with its lease.
+func undoesEviction(txn *pb.TxnRequest, key []byte) bool {
+	if len(txn.Compare) != 2 || txn.Compare[0].Result != api.NotEvicted || txn.Compare[1].Result != api.Contending || len(txn.Failure) == 0 {
+		return false
+	}
+	put := txn.Failure[0].GetRequestPut()
+	return bytes.Equal(put.GetKey(), key) && bytes.HasSuffix(key, fmt.Appendf(nil, "/%x", put.GetLease())) && put.GetLease() != 0
 }
 
 func isContendersStep(op *pb.RequestOp, name, key []byte) bool {

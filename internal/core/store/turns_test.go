@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -52,8 +53,12 @@ func TestOnlyAKeyThatMissesItsTurnIsEvicted(t *testing.T) {
 			if n := leadFor(s, 30, millis); n != 10 {
 				t.Fatalf("%d keys of 10 have gone", n)
 			}
-			if copied := transferred(t, s); !copied.evictions.has(s.Revision()) || copied.evictions.has(s.Revision()-10) {
-				t.Errorf("at revision %d, a copy knows of the evictions %v", s.Revision(), copied.evictions.revisions)
+			last, written := []byte(name+"/a"), int64(12)
+			for _, want := range []bool{true, false} {
+				if known := transferred(t, s).evictions.has(evictionOf(last, written)); known != want {
+					t.Errorf("a copy knows of the last eviction: %t, want %t", known, want)
+				}
+				must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: last})
 			}
 		}
 	}
@@ -82,6 +87,24 @@ func TestAnEvictionSparesAKeyThatSomebodyMayHold(t *testing.T) {
 		must[proto.Message](t, s, each.meanwhile)
 		if n := leadFor(s, 1, 100); n != each.evicts {
 			t.Errorf("after %s, %d keys were evicted", name, n)
+		}
+	}
+}
+
+func TestACopyForgetsEvictionsWhenItsSourceDoes(t *testing.T) {
+	s, random, revision := storeWithLine(t, version.Third, "l", 0), rand.New(rand.NewPCG(1, 2)), int64(0)
+	for range 5 {
+		copied := transferred(t, s)
+		for range keptEvictions / 2 {
+			revision++
+			evicted, deleted := keyName(random.IntN(2*keptEvictions)), keyName(random.IntN(2*keptEvictions))
+			for _, s := range []*Store{s, copied} {
+				s.evictions.add(evictionOf(evicted, revision))
+				s.evictions.noteDelete(deleted)
+			}
+		}
+		if kept := len(s.evictions.byKey); s.Hash() != copied.Hash() || kept > keptEvictions || kept != len(copied.evictions.byKey) {
+			t.Fatalf("after %d evictions %d count, and %d in the copy", revision, kept, len(copied.evictions.byKey))
 		}
 	}
 }

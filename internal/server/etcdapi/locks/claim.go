@@ -39,18 +39,28 @@ func (s *Service) claim(ctx context.Context, p *place) (_ *pb.ResponseHeader, fi
 	}
 }
 
-// wasEvicted reports whether it was the cluster that deleted a key, for a missed turn, and whether the key has been used since.
-func (s *Service) wasEvicted(ctx context.Context, p *place) (evicted, usedSince bool, _ error) {
-	holds := func(property pb.Compare_CompareResult) (bool, error) {
-		resp, err := s.txn(ctx, &pb.TxnRequest{
-			Compare: []*pb.Compare{hasProperty(p.key, property, p.deletion.GetKv().GetModRevision())},
-			Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})}, // as service.MayOutlastToken requires
-		})
-		return resp.GetSucceeded(), err
+// undoEviction joins the line again, if the key went only because this server was too slow to claim its turn.
+// Otherwise it returns no header. It needs no history, and its steps are as service.MayOutlastToken says.
+func (s *Service) undoEviction(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
+	req := &pb.TxnRequest{
+		Compare: []*pb.Compare{hasProperty(p.key, api.NotEvicted, p.written)},
+		Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})},
 	}
-	if other, err := holds(api.NoEvictionAt); other || err != nil {
-		return false, false, err
+	if resp, err := s.txn(ctx, req); err != nil || resp.Succeeded {
+		return nil, false, err
 	}
-	unchanged, err := holds(api.UnchangedSince)
-	return true, !unchanged, err
+	if err := callerLeft(ctx); err != nil {
+		return nil, false, err
+	}
+	p.ticket, p.creates = newTicket(), true
+	req.Compare = append(req.Compare, hasProperty(p.key, api.Contending, p.ticket))
+	req.Failure = p.writeAndLook(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease})
+	resp, first, err := s.write(ctx, p, req)
+	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		err = errPlaceLost
+	}
+	if err != nil || resp.Succeeded {
+		return nil, false, err
+	}
+	return resp.Header, first, nil
 }

@@ -303,13 +303,22 @@ func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.Respon
 
 // writeIf writes the key and reports whether it is first, or else reads it.
 func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, ticket int64, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
+	return s.write(ctx, p, &pb.TxnRequest{
+		Compare: append(conditions, hasProperty(p.key, api.Contending, ticket)),
+		Success: p.writeAndLook(write),
+		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
+	})
+}
+
+// writeAndLook is the branch of a transaction that writes the key. The other must only read it.
+func (p *place) writeAndLook(write *pb.PutRequest) []*pb.RequestOp {
 	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
-	req := &pb.TxnRequest{
-		Compare: append(conditions, hasProperty(p.key, api.Contending, ticket)),
-		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
-		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
-	}
+	return []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)}
+}
+
+// write runs such a transaction, and reports whether the key that it wrote is first.
+func (s *Service) write(ctx context.Context, p *place, req *pb.TxnRequest) (_ *pb.TxnResponse, first bool, _ error) {
 	answered := make(chan outcome, 1)
 	go func() {
 		// A write abandoned half-way could leave a key that nobody knows to withdraw.
@@ -327,10 +336,10 @@ func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, t
 	}
 }
 
-// note is told the outcome of writeIf's transaction.
+// note is told the outcome of write's transaction.
 func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 	resp, err := o.resp, o.err
-	if p.doubted = unsettled(err); err != nil || !resp.Succeeded {
+	if p.doubted = unsettled(err); err != nil || len(resp.Responses) == 1 {
 		return resp, false, err
 	}
 	if found(resp, 1) == nil {
@@ -392,21 +401,19 @@ func (s *Service) awaitDeletion(ctx context.Context, p *place, keys ...[]byte) e
 
 // rejoin is for a call whose key has gone. Another call with its lease may have withdrawn that, since neither can know which
 // of them its caller still waits for. It joins again only if it can hear from that caller, and the key never had
-// its turn. Otherwise it might undo an Unlock. If the key was evicted, because this server was too slow to claim its turn,
-// it is enough that nobody has used it since.
+// its turn. Otherwise it might undo an Unlock.
 func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	p.yields = false
+	if header, first, err := s.undoEviction(ctx, p); header != nil || err != nil {
+		return header, first, err
+	}
 	if p.deletion == nil {
 		if err := s.awaitDeletion(ctx, p, p.key); err != nil {
 			return nil, false, err
 		}
 	}
 	last := p.deletion.GetPrevKv()
-	evicted, usedSince, err := s.wasEvicted(ctx, p)
-	if err != nil {
-		return nil, false, err
-	}
-	if !evicted && last.GetModRevision() == p.written {
+	if last.GetModRevision() == p.written {
 		return nil, false, errPlaceLost
 	}
 	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
@@ -416,8 +423,6 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, err
 	case lease.GrantedTTL == 0:
 		return nil, false, errPlaceLost
-	case evicted && (!usedSince || hearsCaller(ctx)):
-		return s.join(ctx, p, p.deletion.Kv.ModRevision)
 	case last == nil || !hearsCaller(ctx):
 		return nil, false, errKeyGone
 	}
