@@ -122,7 +122,7 @@ type Testimony struct {
 const (
 	// Freshness is how long testimony counts. Replicas must testify more often than this.
 	Freshness = 300 * time.Millisecond
-	// LastWordStands is how long it counts against the replica that heard it, whose fault may be what keeps newer words away.
+	// LastWordStands is how long it counts against the replica that heard it and that it convicts, whose fault may be what keeps newer words away.
 	LastWordStands = 3 * time.Second
 
 	// An observer that was itself stopped for longer than this cannot tell whose fault a
@@ -150,7 +150,8 @@ const (
 // A Detector is one replica's view of the health of all.
 type Detector struct {
 	self    *member
-	members []*member // the voters, who alone judge and are judged
+	members []*member // the voters, who alone are witnesses and yardsticks
+	judged  []*member // those, and then the learners
 	other   member    // stands in for anyone else
 	quorum  int
 	updated time.Duration
@@ -194,14 +195,14 @@ type member struct {
 // NewDetector returns the detector of replica self, which need not be among the voters.
 func NewDetector(self uint64, voters []uint64, now time.Duration) *Detector {
 	d := &Detector{self: &member{id: self, heardAt: now}, updated: now}
-	d.SetVoters(voters, now)
+	d.SetMembers(voters, nil, now)
 	return d
 }
 
-// SetVoters follows a change of membership, and keeps the evidence on those who stay.
-func (d *Detector) SetVoters(voters []uint64, now time.Duration) {
+// SetMembers follows a change of membership, and keeps the evidence on those who stay.
+func (d *Detector) SetMembers(voters, learners []uint64, now time.Duration) {
 	var members []*member
-	for _, id := range voters {
+	for _, id := range slices.Concat(voters, learners) {
 		m := d.member(id)
 		if id == d.self.id {
 			m = d.self
@@ -210,11 +211,11 @@ func (d *Detector) SetVoters(voters []uint64, now time.Duration) {
 		}
 		members = append(members, m)
 	}
-	d.members, d.quorum = members, len(members)/2+1
+	d.judged, d.members, d.quorum = members, members[:len(voters)], len(voters)/2+1
 }
 
 func (d *Detector) member(id uint64) *member {
-	for _, m := range d.members {
+	for _, m := range d.judged {
 		if m.id == id {
 			return m
 		}
@@ -327,16 +328,24 @@ func (d *Detector) SentTo(id uint64, sent, lost uint64, now time.Duration) {
 }
 
 func (d *Detector) weighLoss(g *lossGauge, sent, lost uint64, now time.Duration) {
+	if len(d.members) >= 3 && sent+lost > 0 {
+		g.observe(float64(sent), float64(lost), d.usualLoss((*lossGauge).longRun), now)
+	}
+}
+
+// usualLoss returns the least share that a quorum is within. This replica, which loses nothing to itself, is one of those.
+func (d *Detector) usualLoss(share func(*lossGauge) float64) float64 {
+	if len(d.members) < 3 {
+		return 0
+	}
 	shares := make([]float64, 0, 8)
 	for _, m := range d.members {
 		if m != d.self {
-			shares = append(shares, m.loss.longRun())
+			shares = append(shares, share(&m.loss))
 		}
 	}
-	if slices.Sort(shares); len(d.members) >= 3 && sent+lost > 0 {
-		// This replica, which loses nothing to itself, is one of the quorum.
-		g.observe(float64(sent), float64(lost), shares[d.quorum-2], now)
-	}
+	slices.Sort(shares)
+	return shares[d.quorum-2]
 }
 
 // Gross reports whether id has a fault that no load could cause. A burst can overflow a replica's own
@@ -392,7 +401,7 @@ func (d *Detector) Paused(length, now time.Duration) {
 	d.updated = now
 	d.self.worstPause.observe(length, noiseWindow, now)
 	d.self.notePause(length, now)
-	for _, m := range d.members {
+	for _, m := range d.judged {
 		m.probes.excuse(length, now)
 		m.silentFrom = min(m.silentFrom+away, now)
 	}
@@ -420,6 +429,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		tail:    max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
 		longest: d.Leeway(),
 	}
+	usualLoss := d.usualLoss((*lossGauge).lately)
 	usualStall := usualPause
 	usualStall.now = d.usual(func(m *member) time.Duration { return m.ifFresh(m.testimony.StateDelay, now) })
 	elapsed := now - d.updated
@@ -430,7 +440,10 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	distance.briefly = d.pairedPaths(queuePatience/briefFraction, func(g *distanceGauge) bool { return g.brief }, now)
 
 	d.accusations = d.accusations[:0]
-	for _, m := range d.members {
+	for i, m := range d.judged {
+		if i >= len(d.members) && (m.testimony.Interval == 0 || d.quorum == 1) {
+			continue // The learner has yet to start, or there is no other link to compare its own with.
+		}
 		m.throttling = throttling(m.testimony.Capacity, usualCapacity)
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
@@ -458,7 +471,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
 		}
-		charge := m.diagnose(usualPause.tail, now)
+		charge := m.diagnose(usualPause.tail, usualLoss, now)
 		charge.LossInward = m.lossInward.tripped(now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
 		if m.charge = charge; charge.Resource != None {
@@ -510,7 +523,7 @@ func (m *member) ifFresh(delay, now time.Duration) time.Duration {
 }
 
 // diagnose names the likeliest cause of whatever this observer holds against m.
-func (m *member) diagnose(usualTail, now time.Duration) Accusation {
+func (m *member) diagnose(usualTail time.Duration, usualLoss float64, now time.Duration) Accusation {
 	charge := func(r Resource, g *gauge) Accusation {
 		return Accusation{Member: m.id, Resource: r, Delay: g.delay, Usual: g.usual, Pause: g == &m.pauses}
 	}
@@ -525,7 +538,7 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return charge(CPU, reply)
 	case m.narrowing.tripped(now):
 		return charge(Narrowed, &m.narrowing)
-	case m.loss.tripped(now):
+	case m.loss.tripped(now) && m.loss.share > 2*usualLoss:
 		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
@@ -543,13 +556,13 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 	return Accusation{}
 }
 
-// judge counts the accusations, and keeps the verdicts to a minority.
+// judge counts the accusations, and keeps the verdicts on voters to a minority.
 func (d *Detector) judge(now time.Duration) (changed []uint64) {
 	slow := 0
-	for _, m := range d.members {
+	for i, m := range d.judged {
 		m.sentence.update(d.majorityCharge(m, now), d.upheld(m, now), now)
 		m.backlogged = m.sentence.Resource != None && (m.backlogged || m.testimony.DiskBacklogged)
-		if m.sentence.Resource != None {
+		if m.sentence.Resource != None && i < len(d.members) {
 			slow++
 		}
 	}
@@ -567,7 +580,7 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 			return cmp.Or(cmp.Compare(a.sentence.accusedAt, b.sentence.accusedAt), blame(a)-blame(b), cmp.Compare(b.sentence.since, a.sentence.since))
 		}).sentence.release(now)
 	}
-	for _, m := range d.members {
+	for _, m := range d.judged {
 		if m.announced != m.sentence.Resource {
 			m.announced, changed = m.sentence.Resource, append(changed, m.id)
 		}
@@ -589,7 +602,7 @@ func (d *Detector) upheld(m *member, now time.Duration) bool {
 
 // Convicts returns the members against which there is a verdict.
 func (d *Detector) Convicts() (ids []uint64) {
-	for _, m := range d.members {
+	for _, m := range d.judged {
 		if m.sentence.Resource != None {
 			ids = append(ids, m.id)
 		}
@@ -605,7 +618,8 @@ func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusati
 	accusers := 0
 	for _, witness := range d.members {
 		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
-		stands := witness.fresh(now) || m == d.self && now-witness.heardAt < LastWordStands
+		lastWord := m == d.self && now-witness.heardAt < LastWordStands && slices.Contains(witness.testimony.Convicts, m.id)
+		stands := witness.fresh(now) || lastWord
 		if i < 0 || !stands || witness.testimony.Accusations[i].Resource >= resources {
 			continue
 		}

@@ -102,6 +102,17 @@ func (d *Detector) AllNarrow(id uint64) bool {
 	return narrow >= d.quorum && d.MayAllBeNarrow(id)
 }
 
+// Congested reports whether a quorum's links have lately been full at a slow rate, or its replies queue for over some time.
+func (d *Detector) Congested(queueing, now time.Duration) bool {
+	full := 0
+	for _, m := range d.members {
+		if d.LatelyFull(m.id) && d.Rate(m.id) < slowLink {
+			full++
+		}
+	}
+	return full >= d.quorum || d.UsualQueueing(now) > queueing
+}
+
 // sharedLimit returns the rate at which a link other than m's was full, unless some link has done clearly
 // better. Equal is the least rate that is about the best.
 func (d *Detector) sharedLimit(m *member) (limit, equal int64) {

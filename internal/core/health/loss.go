@@ -49,3 +49,11 @@ func (g *lossGauge) observe(sent, lost, usual float64, now time.Duration) {
 func (g *lossGauge) longRun() float64 { return (g.longLost + 0.5) / (g.longSent + 1) }
 
 func (g *lossGauge) tripped(now time.Duration) bool { return now < g.until }
+
+// lately is the share of the present spell, if that is a pattern. It stands while the link stalls.
+func (g *lossGauge) lately() float64 {
+	if g.level <= lossPatience {
+		return 0
+	}
+	return g.share
+}

@@ -36,9 +36,14 @@ func Find(r *wire.Roster, id uint64) *wire.Member {
 }
 
 // Voters returns the IDs of the members that are not learners.
-func Voters(r *wire.Roster) (ids []uint64) {
+func Voters(r *wire.Roster) []uint64 { return idsOf(r, false) }
+
+// Learners returns those of the rest.
+func Learners(r *wire.Roster) []uint64 { return idsOf(r, true) }
+
+func idsOf(r *wire.Roster, learners bool) (ids []uint64) {
 	for _, m := range r.GetMembers() {
-		if !m.Learner {
+		if m.Learner == learners {
 			ids = append(ids, m.Id)
 		}
 	}

@@ -117,7 +117,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	r.learnRosterFloors()
 	r.meetPeers()
 	r.cfg.Effects.SetRoster(next)
-	r.health.SetVoters(r.voters, r.now)
+	r.health.SetMembers(r.voters, members.Learners(next), r.now)
 	if !slices.Equal(voters, r.voters) {
 		r.leaderState.readRounds.Abandon() // they may await answers that no longer come
 	}

@@ -12,7 +12,8 @@ import (
 //
 // Busy probes and their answers take over half a megabit a second from each peer, which on a narrow link leaves
 // too little for the log. They tell nothing new while many are unanswered, if either end has been found
-// slow. So they then keep the idle pace, unless that would hide a slow leader's silence.
+// slow. So they then keep the idle pace, unless that would hide a slow leader's silence. They also do
+// while most links are congested, which brings nobody a verdict.
 func (r *Replica) paceProbes(p *peer, lane wire.Lane) (interval time.Duration, due bool) {
 	usual, idle := r.gossip.interval, r.limits.IdleProbeEvery
 	periodic := lane == wire.Log && r.gossip.probedAt == r.now
@@ -20,7 +21,8 @@ func (r *Replica) paceProbes(p *peer, lane wire.Lane) (interval time.Duration, d
 		return 0, false
 	}
 	convicted := r.health.Slow(p.ID) || (r.health.Slow(r.cfg.ID) && r.leader != r.cfg.ID)
-	if periodic && convicted && r.health.Reply(p.ID, r.now)-p.path.Distance() > idle {
+	unanswered := convicted && r.health.Reply(p.ID, r.now)-p.path.Distance() > idle
+	if periodic && (unanswered || r.health.Congested(idle, r.now)) {
 		p.probeAt = r.now + idle - usual
 	}
 	return usual + max(p.probeAt-r.now, 0), true
