@@ -30,6 +30,33 @@ var ErrHistoryChanged = status.Error(codes.FailedPrecondition, // the code that 
 // A client uses one history at a time, since a write sent to two would be applied in both, and a watch
 // that moved between them would skip or invent events.
 
+// holdForPoll reports whether a notice must wait until the client has chosen its first cluster.
+func (p *pool) holdForPoll(l *link, n *api.Notice, now time.Time) bool {
+	p.poll.Hear(l.endpoint.name, n, now)
+	if l.polled = nil; p.poll.Open() && n.Serving {
+		l.polled = n
+	}
+	return l.polled != nil
+}
+
+// decidePoll makes that choice if it can, and otherwise returns when to try again, or zero.
+func (r *router) decidePoll(now time.Time) time.Time {
+	p := &r.pool
+	chosen, again := p.poll.Decide(p.names, leastConnections, now)
+	if chosen == nil {
+		return again
+	}
+	if p.history, p.ancestry = chosen.History(), chosen.Ancestry; chosen.Leader != 0 {
+		p.ledAt = now
+	}
+	for _, l := range slices.Clone(p.links) {
+		if l.polled != nil && !l.closed {
+			r.takeNotice(l, l.polled, now)
+		}
+	}
+	return time.Time{}
+}
+
 // checkHistory takes a notice, and returns an error if its link must be closed. If the link shows that
 // the client's history has been replaced, the client moves to the new one, and dials afresh.
 func (p *pool) checkHistory(l *link, n *api.Notice, now time.Time) error {

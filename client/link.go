@@ -44,6 +44,7 @@ type link struct {
 	// Guarded by router.mu.
 	closed      bool
 	notice      *api.Notice          // the latest; the link is ready once it has one
+	polled      *api.Notice          // a later one, while it waits for the pool's poll
 	applied     uint64               // the highest index in that notice and the answers since, if it serves and has a leader
 	awayUntil   [laneCount]time.Time // as asked by the replica
 	inFlight    int                  // every request gets one answer, whether or not its call still waits

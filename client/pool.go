@@ -54,7 +54,8 @@ type pool struct {
 	links       []*link
 	latestToken []byte // of any call or watch, for tunnels
 
-	history  api.History  // zero until a replica has been heard serving
+	poll     api.Poll
+	history  api.History  // zero until that has chosen one
 	ancestry api.Ancestry // of that
 	born     uint64       // the newest log index that the links have lately told of
 	bornAt   time.Time    // by the wall clock, which goes on while the machine sleeps
@@ -190,6 +191,7 @@ func (p *pool) fail(l *link, now time.Time, err error) {
 
 func (p *pool) logFailure(e *endpoint, err error) {
 	e.failure = err
+	p.poll.Hear(e.name, nil, time.Time{})
 	p.changed = p.changed || p.onlyHTTP()
 	if e.route.Failures() == 1 {
 		p.cli.GetLogger().Warn("connection failed", zap.String("endpoint", e.name), zap.Error(err))
@@ -262,6 +264,9 @@ func (p *pool) resetAll() {
 
 // noticed takes a notice, which may close its link.
 func (p *pool) noticed(l *link, n *api.Notice, now time.Time) {
+	if p.holdForPoll(l, n, now) {
+		return
+	}
 	if err := p.checkHistory(l, n, now); err != nil {
 		p.fail(l, now, err)
 	}

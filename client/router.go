@@ -83,6 +83,9 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 	if main != nil {
 		r.isBypass = true
 		r.pool.history, r.pool.ancestry, r.pool.ledAt = main.pool.history, main.pool.ancestry, main.pool.ledAt
+		if !main.pool.poll.Open() {
+			r.pool.poll.Close()
+		}
 		r.account, r.pool.latestToken = main.account, main.pool.latestToken
 		r.account.pending = nil
 	}
@@ -145,11 +148,15 @@ func (r *router) noticed(l *link, n *api.Notice) {
 		return
 	}
 	now := time.Now()
+	r.takeNotice(l, n, now)
+	r.reroute(now)
+}
+
+func (r *router) takeNotice(l *link, n *api.Notice, now time.Time) {
 	r.pool.noticed(l, n, now)
 	if !l.closed {
 		r.account.askReceipt(l, now)
 	}
-	r.reroute(now)
 }
 
 // broken handles the failure of a link's reader or writer.

@@ -23,6 +23,7 @@ func (r *router) reroute(now time.Time) {
 		return
 	}
 	r.pool.adoptEndpoints(r.cli.Endpoints())
+	pollAt := r.decidePoll(now)
 	r.pool.reportHeard()
 	plan := r.policy.Plan(r.clock.read(now))
 	for _, e := range plan.Expired {
@@ -41,7 +42,7 @@ func (r *router) reroute(now time.Time) {
 	for _, e := range plan.Probe {
 		e.Value.link.probe(r.account.token)
 	}
-	next := earlier(r.pool.trackLeader(now), r.retries.releaseAll(now))
+	next := earlier(pollAt, earlier(r.pool.trackLeader(now), r.retries.releaseAll(now)))
 	changed := r.pool.takeChanged()
 	if plan.RouteCalls || changed {
 		r.calls.nudgeAll()

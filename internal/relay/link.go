@@ -83,6 +83,7 @@ type link struct {
 	sideAt   time.Duration // zero until a side link has been left; no other is dialled before this
 	closed   bool
 	notice   *api.Notice // nil until the first
+	polled   *api.Notice // a later one, while it waits for the relay's poll
 	applied  uint64
 	windows  [laneCount]*share.Ledger // see window
 	bookings map[uint64]booking       // by the ID of a call

@@ -33,7 +33,8 @@ type route = routing.Endpoint[*voter]
 type routes struct {
 	voters    []*voter // those configured, and then those found
 	directory api.Directory
-	history   api.History  // zero until a voter has been heard serving
+	poll      api.Poll
+	history   api.History  // zero until that has chosen one
 	ancestry  api.Ancestry // of that history
 	ledAt     time.Time    // when a voter of that history last knew a leader
 	policy    *routing.Router[*voter]
@@ -107,12 +108,41 @@ func (r *Relay) drop(v *voter, why error) {
 		r.watches.Lost(watchLink{r, l})
 	}
 	if why != nil && !v.failing {
+		r.poll.Hear(v.url, nil, r.now)
 		v.failing = true
 		r.cfg.Log.Warn("no connection to a replica", "endpoint", v.url, "error", why)
 	}
 }
 
+// decidePoll chooses the first cluster if it can, and then takes the notices that have waited for that.
+func (r *Relay) decidePoll() {
+	enough := len(r.cfg.Endpoints)
+	if r.cfg.Greet != nil {
+		enough = 1 // A stranger refuses the greeting.
+	}
+	chosen, _ := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each notice.
+	if chosen == nil {
+		return
+	}
+	if r.history, r.ancestry = chosen.History(), chosen.Ancestry; chosen.Leader != 0 {
+		r.ledAt = r.now
+	}
+	for _, v := range slices.Clone(r.voters) {
+		if l := v.link; l != nil && l.polled != nil {
+			if err := r.noticed(l, l.polled); err != nil {
+				r.fail(l, err)
+			}
+		}
+	}
+}
+
 func (r *Relay) noticed(l *link, n *api.Notice) error {
+	r.poll.Hear(l.voter.url, n, r.now)
+	if l.polled = nil; r.poll.Open() && n.Serving {
+		l.polled = n
+		r.reroute()
+		return nil
+	}
 	// A command sent again in another history would be applied in both.
 	switch theirs := n.History(); {
 	case r.history.Differs(theirs) && n.Serving && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry):
@@ -224,6 +254,7 @@ func (r *Relay) followDirectory() {
 
 // reroute carries out the policy's plan, and moves the calls that it affects.
 func (r *Relay) reroute() {
+	r.decidePoll()
 	r.reportHeard()
 	plan := r.policy.Plan(r.clock())
 	for _, e := range plan.Expired {

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
+	serving := func(ancestry ...uint64) *Notice { return &Notice{Serving: true, Leader: 1, Ancestry: ancestry} }
+	ours, stranger, restored, starting := serving(1), serving(2), serving(3, 1), &Notice{Ancestry: []uint64{1}}
+	named := &Notice{Serving: true, Ancestry: []uint64{1}, Members: []*Member{{ClientUrls: []string{"http://b"}}}}
+	type heard = map[string]*Notice
+	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
+	for name, test := range map[string]struct {
+		endpoints []string
+		enough    int
+		heard     heard
+		after     time.Duration
+		want      *Notice
+	}{
+		"one of two":                      {three[:2], 2, heard{"a": ours}, 0, ours},
+		"a stranger among three":          {three, 3, heard{"a": stranger, "b": ours, "c": ours}, 0, ours},
+		"two strangers among five":        {five, 2, heard{"a": stranger, "b": stranger, "c": ours, "d": ours, "e": ours}, 0, ours},
+		"a restored copy among three":     {three, 3, heard{"a": restored, "b": ours, "c": ours}, 0, ours},
+		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
+		"one that advertises another":     {three, 3, heard{"a": named}, 0, named},
+		"the others have failed":          {three, 3, heard{"a": ours, "b": nil}, 0, ours},
+		"the others are silent":           {three, 3, heard{"a": ours}, pollPatience, ours},
+		"the others never come to serve":  {three, 3, heard{"a": stranger, "b": starting, "c": starting}, StrandedAfter, stranger},
+		"the others' backup was restored": {three, 3, heard{"a": restored, "b": starting, "c": starting}, 0, restored},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var p Poll
+			began := time.Unix(1, 0)
+			for endpoint, n := range test.heard {
+				p.Hear(endpoint, n, began)
+			}
+			now := began
+			chosen, again := p.Decide(test.endpoints, test.enough, now)
+			for !again.IsZero() {
+				now = again
+				chosen, again = p.Decide(test.endpoints, test.enough, now)
+			}
+			if chosen != test.want || now.Sub(began) != test.after || p.Open() {
+				t.Errorf("it chose %v after %v", chosen, now.Sub(began))
+			}
+		})
+	}
+}
