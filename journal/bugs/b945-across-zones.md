@@ -52,6 +52,25 @@ Seeds 61201 to 61210 had never been run. Each ran once at `a7750077`, with round
 | 61209 | 18 | 4,850 | 0 | |
 | 61210 | 17 | 600 | 0 | |
 
+## With each replica's figures
+
+These ran at `e33ab5f9`, with every replica's metrics and link sampled each second. The last column is how long the machine's processors waited for their host, in all.
+
+| Workload | Healthy p99 | Longest recovery | Failed | Waited, s |
+|---|--:|--:|--:|--:|
+| Two slow replicas, four times | 36, 24, 24, 26 | 4,750, 550, 550, 1,100 | 0 | 8, 3, 2, 27 |
+| 61201, twice | 21, 20 | **never, never** | **105,549, 4,865** | 38, 81 |
+| 61202 | 29 | **never** | 0 | 28 |
+| 61203 | 16 | 1,800 | 0 | 8 |
+| 61205 | 21 | 850 | 0 | 59 |
+| 61209 | 15 | 100 | 0 | 2 |
+
+**So [B1153](b1153-busy-replicas-swamped.md) was not the cause of 61201's failures.** In both runs the third burst took p99 past 2 s before its faults began, with five healthy replicas.
+In the worst seconds no healthy replica used over 2.4 of its 4 cores, or sent more than about half of what its link carries. The calls at each swung between 2,000 and 60,000 from one second to the next, and came to as much as 130,000 for 100,000 offered.
+The clients and the processes that delay packets share twelve cores, which were not sampled.
+
+In 61202 one spike of 600 ms came 8 s into a fault. Spikes of 130 to 360 ms also came several times with no fault under way.
+
 ## On ideal links
 
 One run of each build, with no failed command.
