@@ -17,7 +17,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -112,6 +111,7 @@ func TestACutOffReplicaDoesNotCallATokenInUseInvalid(t *testing.T) {
 	c := localtest.Start(t, 3, shortTokens...)
 	s, only := enableUsers(t, c, 1), c.Endpoints()[:1]
 	byPassword := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Username: "root", Password: "root"})
+	reader := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Username: "root", Password: "root"})
 	token := s.addAdministrator("app")
 	s.settle()
 	fixed := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Token: token})
@@ -129,7 +129,8 @@ func TestACutOffReplicaDoesNotCallATokenInUseInvalid(t *testing.T) {
 		return failure(byPassword.MemberList(patient(t), clientv3.WithSerializable()))
 	})
 	isSentElsewhere()
-	knownbug.Expect(t, "B1087", badToken, failure(fixed.Get(patient(t), "k", clientv3.WithSerializable())))
+	says(t, "a read with the fixed token", failure(fixed.Get(patient(t), "k", clientv3.WithSerializable())), "auth store is old")
+	s.do(reader.Get(patient(t), "k", clientv3.WithSerializable()))
 }
 
 func TestAForwardingReplicaHonoursAnAdministratorWhoIsNewToIt(t *testing.T) {

@@ -2,7 +2,9 @@ package etcdapi
 
 import (
 	"cmp"
+	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
@@ -35,8 +39,9 @@ type visit struct {
 	host    netip.Addr
 	invited bool // see Server.invite, whose mutex guards it
 
-	// loneSince is when a login for renewals came, if nothing but more of those has since. Otherwise it is nil.
+	// loneSince is when a login for renewals came, unless a stream or another kind of login has since. It is then nil.
 	loneSince atomic.Pointer[time.Time]
+	busy      atomic.Bool // since the latest login: see sawCommand
 
 	mu      sync.Mutex
 	loginAt time.Time // when the latest came, if any has
@@ -55,7 +60,10 @@ func visitOf(s *h2.Stream) *visit { return s.Note().(*visit) }
 // and its client would rest after a refusal. So a server that has no leader refuses it only once it has been round the other endpoints.
 func (g *generation) passesLoginOn(s *h2.Stream) bool {
 	forRenewals := s.Deadline().IsZero() && requiresLeader(s.Values())
-	cameBack, inStep := visitOf(s).sawLogin(), visitOf(s).isInStep(forRenewals)
+	v := visitOf(s)
+	cameBack, busy := v.sawLogin(), v.busy.Swap(false)
+	// Beside a member in trouble, a short lease has no time for a further attempt to show that its client has gone quiet.
+	inStep := v.isInStep(forRenewals, busy && !g.anyMember(hasVerdict))
 	switch cannotServe := g.cannotServe.Load(); {
 	case !s.EtcdClient() || g.keepsClients.Load():
 	case cannotServe && !cameBack && g.streamLeader.isLost() && requiresLeader(s.Values()):
@@ -68,6 +76,18 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 	return false
 }
 
+func (g *generation) anyMember(is func(service.Member) bool) bool {
+	st, _ := g.backend.Status()
+	return slices.ContainsFunc(st.Members, is)
+}
+
+func hasVerdict(m service.Member) bool { return m.Slow != "" }
+
+// passesNoLogins reports whether a member runs a program that is too old for passesLoginOn.
+func passesNoLogins(m service.Member) bool {
+	return m.Vitals != nil && m.Vitals.GetBuild().GetNewestVersion() < version.Third
+}
+
 // sawLogin reports whether a login follows another at once.
 func (v *visit) sawLogin() (cameBack bool) {
 	v.mu.Lock()
@@ -77,10 +97,10 @@ func (v *visit) sawLogin() (cameBack bool) {
 	return cameBack
 }
 
-// isInStep is shown each login, and reports whether it is for a second attempt at renewals, of which nothing else has come here.
-func (v *visit) isInStep(forRenewals bool) bool {
+// isInStep is shown each login, and reports whether it is for a second attempt at renewals, whose streams go elsewhere.
+func (v *visit) isInStep(forRenewals, busy bool) bool {
 	first := cmp.Or(v.loneSince.Swap(nil), new(time.Now()))
-	inStep := forRenewals && time.Since(*first) >= loginRound
+	inStep := forRenewals && !busy && time.Since(*first) >= loginRound
 	if forRenewals && !inStep {
 		v.loneSince.Store(first)
 	}
@@ -89,8 +109,8 @@ func (v *visit) isInStep(forRenewals bool) bool {
 
 // sawCommand is for any but a login. One that a server without a quorum would bounce puts its client out of step.
 func (v *visit) sawCommand(op api.Op, body []byte) {
-	if v.loneSince.Load() != nil && !needsNoQuorum(op, body) {
-		v.loneSince.Store(nil)
+	if v.loneSince.Load() != nil && !v.busy.Load() && !needsNoQuorum(op, body) {
+		v.busy.Store(true)
 	}
 }
 
@@ -121,7 +141,12 @@ func (v *visit) logsIn() bool {
 // stepsAside reports whether a new stream's client is to be sent away, so that its next goes elsewhere. One that logs in has
 // just done so. Unless its token is marked, that was at an endpoint with a quorum: no other says that users are off.
 func (g *generation) stepsAside(s *h2.Stream) bool {
-	return g.cannotServe.Load() && s.EtcdClient() && !s.Proxied() && visitOf(s).logsIn() && !isUnconfirmed(s.Values()) && !g.holdsPlace(s)
+	return g.mayBeStuck(s) && visitOf(s).logsIn()
+}
+
+// mayBeStuck reports whether a new stream might do better at another endpoint, if its client could be put out of step.
+func (g *generation) mayBeStuck(s *h2.Stream) bool {
+	return g.cannotServe.Load() && s.EtcdClient() && !s.Proxied() && !isUnconfirmed(s.Values()) && !g.holdsPlace(s)
 }
 
 // outOfStep is for the methods in alternating. Where the server may not step aside, it refuses half of their streams unread.
@@ -129,7 +154,7 @@ func (g *generation) outOfStep(m h2.Method) h2.Method {
 	start := m.Start
 	m.PassOn = func(s *h2.Stream) bool {
 		if g.cannotServe.Load() { // The usher bounces renewals.
-			return !m.Renews && !s.Proxied() && !visitOf(s).logsIn() && !g.holdsPlace(s)
+			return !m.Renews && g.mayBeStuck(s) && !visitOf(s).logsIn()
 		}
 		return g.usersMayBeOld() // and no stance is adopted, since clients are to be kept
 	}
@@ -140,6 +165,9 @@ func (g *generation) outOfStep(m h2.Method) h2.Method {
 				go endWatches(s, time.Now(), cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
 				return
 			}
+		} else if m.Renews && g.mayBeStuck(s) && g.anyMember(passesNoLogins) {
+			// The client connects again at once, and then takes its turns from a random endpoint. So a login soon comes here.
+			s.DismissClient(func(net.Addr, bool) {})
 		}
 		start(s)
 	}

@@ -210,6 +210,22 @@ func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
 	knownbug.Expect(t, "B126", "no connection available", keepLoggingIn(requiringLeader, t, false))
 }
 
+func TestRenewalsWithAPasswordGetPastACutOffMemberInTheMiddleOfARoll(t *testing.T) {
+	t.Parallel()
+	older, cutOff := start(t), start(t)
+	older.server.KeepClients() // so that it passes no login on
+	older.answerAll(t, tokenAnswer("confirmed"))
+	cutOff.answerAll(t, tokenAnswer("old"))
+	cli := inStepWith(t, older.address, cutOff.address)
+	cutOff.update(func(s *service.Status) {
+		s.Members = []service.Member{{ID: 1, Vitals: &api.Vitals{Build: &api.Build{NewestVersion: 2}}}}
+	})
+	cutOff.keepAdopting(t, CutOff)
+	if err := renewalsReach(t, cli, older.address, 30); err != nil { // Each has an even chance.
+		t.Error(err)
+	}
+}
+
 func TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe(t *testing.T) {
 	t.Parallel()
 	streams := map[string]func(context.Context, *clientv3.Client){

@@ -10,8 +10,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -103,23 +105,29 @@ func (s *Server) usersMayBeOld() bool {
 	return isReplica && !st.Serving && !st.Forwarding
 }
 
+// errUsersAreOld says nothing of the token, and yet etcd's Go client logs in again on hearing it.
+var errUsersAreOld = status.Error(codes.Unavailable, rpctypes.ErrAuthOldRevision.Error())
+
 // explainDoubt turns api.ErrDoubtedToken into what etcd's Go client acts on. A server that is cut off is left only with
-// those that have nowhere better to go, and they log in again only if their token is called invalid.
-func (s *Server) explainDoubt(err error, etcdClient bool) error {
-	if !etcdClient || !errors.Is(err, api.ErrDoubtedToken) {
+// calls that have nowhere better to go, whose clients must log in again if they can.
+func (s *Server) explainDoubt(err error, call *h2.Stream) error {
+	if !call.EtcdClient() || !errors.Is(err, api.ErrDoubtedToken) {
 		return err
 	}
-	if st, _ := s.backend.Status(); st.CutOff && !s.usersMayBeOld() {
+	switch st, _ := s.backend.Status(); {
+	case !st.CutOff || s.usersMayBeOld():
+		return errTryElsewhere
+	case call.EtcdVersion() < "3.6": // Those have no Config.Token, and may know no other reason to log in.
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
-	return errTryElsewhere
+	return errUsersAreOld
 }
 
 // response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a
 // token only to etcd's Go client, which wants one before the call that would tell it why the replica does not serve.
 func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) ([]byte, error) {
 	if op != api.Op_OP_AUTHENTICATE {
-		return a.Body, s.explainDoubt(commandError(a, named), etcdClient)
+		return a.Body, commandError(a, named)
 	}
 	st, _ := s.backend.Status()
 	var login pb.AuthenticateResponse

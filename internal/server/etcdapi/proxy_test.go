@@ -145,17 +145,21 @@ func inStepWith(t *testing.T, first, second string) *clientv3.Client {
 // etcd's client does, and returns nil once one goes to the first endpoint.
 func renewalsGetPast(t *testing.T, cutOff *fixture, first, second string) error {
 	cli := inStepWith(t, first, second)
+	cutOff.keepAdopting(t, CutOff)
+	return renewalsReach(t, cli, first, 3)
+}
+
+func renewalsReach(t *testing.T, cli *clientv3.Client, healthy string, attempts int) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(t.Context()))
 	defer cancel()
 	defer time.AfterFunc(time.Minute, cancel).Stop()
-	cutOff.keepAdopting(t, CutOff)
-	const attempts, rest = 3, 500 * time.Millisecond
+	const rest = 500 * time.Millisecond
 	for range attempts {
 		stream, err := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == first {
+		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == healthy {
 			return nil
 		}
 		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})

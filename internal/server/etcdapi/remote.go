@@ -71,7 +71,7 @@ func (g *generation) offer(name string, m method) h2.Method {
 		}
 		response, err := m.unary(m.service, s.ctx, func(into any) error { return decodeRequest(body, into) }, nil)
 		if err != nil {
-			return g.explainDoubt(err, s.stream.EtcdClient())
+			return g.explainDoubt(err, s.stream)
 		}
 		return s.SendMsg(response)
 	}
@@ -192,15 +192,15 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	if err == nil {
 		err = g.admitBy(ctx, g.leaderFor(op))
 	}
-	switch {
+	switch servable := g.usher.stance() == CutOff && needsNoQuorum(op, body); {
 	case err != nil:
 		s.Finish(err)
 	case op == api.Op_OP_AUTHENTICATE && s.EtcdClient() && g.usersMayBeOld() && s.EveryOther(): // see alternating
 		s.Finish(errTryElsewhere)
-	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
+	case !s.EtcdClient() || servable && !service.IsDoubtedToken(c.command.Credential):
 		c.enter()
 	default:
-		login := op == api.Op_OP_AUTHENTICATE
+		login := op == api.Op_OP_AUTHENTICATE || servable // which leads to one, unless another endpoint knows its token
 		g.usher.receive(ticket{applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write, login: login})
 	}
 }
@@ -285,7 +285,7 @@ func (c *remoteCommand) done(a service.Answer) {
 		return
 	}
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {
-		c.stream.Finish(a.Err)
+		c.stream.Finish(c.generation.explainDoubt(a.Err, c.stream))
 		return
 	}
 	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)

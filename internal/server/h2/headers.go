@@ -34,6 +34,7 @@ type request struct {
 	malformed bool // by RFC 9113, sections 8.2 and 8.3
 
 	method, path, timeout, encoding string
+	etcdVersion                     string
 	grpc, etcdClient                bool
 	hasLength                       bool
 	length                          int64
@@ -85,7 +86,7 @@ func (r *request) addRegular(name, value string) {
 	case "grpc-encoding":
 		r.encoding = value
 	case rpctypes.MetadataClientAPIVersionKey:
-		r.etcdClient = true
+		r.etcdClient, r.etcdVersion = true, value
 	case "te":
 		r.malformed = !strings.EqualFold(value, "trailers")
 	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":

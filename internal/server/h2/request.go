@@ -114,7 +114,7 @@ func (c *conn) open(r *request) (started *Stream) {
 	if s.changed.L = &c.mu; timeout > 0 {
 		s.deadline = time.Now().Add(timeout)
 	}
-	s.hasLength, s.lengthLeft = r.hasLength, r.length
+	s.hasLength, s.lengthLeft, s.etcdVersion = r.hasLength, r.length, r.etcdVersion
 	s.stats = method.Stats.Begin(c.serial)
 	passOn := c.passesOn(s)
 	if passOn && method.Renews || !c.admit(s, r.decoded) {

@@ -36,13 +36,14 @@ var errEnded = status.Error(codes.Canceled, context.Canceled.Error())
 
 // A Stream is one call. Its methods are safe for concurrent use.
 type Stream struct {
-	conn       *conn
-	id         uint32
-	method     Method
-	metadata   metadata.MD
-	deadline   time.Time
-	etcdClient bool
-	caller     share.Holder
+	conn        *conn
+	id          uint32
+	method      Method
+	metadata    metadata.MD
+	deadline    time.Time
+	etcdClient  bool
+	etcdVersion string
+	caller      share.Holder
 
 	// The connection's mutex guards the rest.
 	changed           sync.Cond
@@ -86,6 +87,9 @@ type Stream struct {
 
 // EtcdClient reports whether the caller says that it is etcd's Go client.
 func (s *Stream) EtcdClient() bool { return s.etcdClient }
+
+// EtcdVersion is the release that such a caller names, as in "3.6".
+func (s *Stream) EtcdVersion() string { return s.etcdVersion }
 
 // Proxied reports whether the connection is not one of gRPC's for Go, which unlike others never mentions server push. A call of
 // etcd's client has then come through a proxy. That would put calls on its next connection without waiting for a handshake.
