@@ -18,7 +18,7 @@ func (s *Switch) Submit(call *service.Call) {
 	switch to, diverted := s.ready.Load(), s.diverted.Load(); {
 	case to != nil:
 		c.forward(to)
-	case diverted != nil && c.isEverydayWrite():
+	case diverted != nil && (c.isEverydayWrite() || c.cannotAwaitLog()):
 		c.divert(diverted)
 	case status.Serving && !status.Forwarding:
 		if c.mayBeLent(status) {
@@ -222,11 +222,40 @@ func (shard *callShard) takeRepeatable() (taken []*localCall) {
 	defer shard.mu.Unlock()
 	for _, c := range shard.calls {
 		c.slot = unlisted
-		c.takenBack = c.mayRunTwice()
-		if c.takenBack {
+		if !c.takenBack && c.mayRunTwice() {
+			c.takenBack = true
 			taken = append(taken, c)
 		}
 	}
 	shard.calls = nil
+	return taken
+}
+
+// cannotAwaitLog reports whether a call that may run twice is better off with the peers of a replica that lags.
+func (c *localCall) cannotAwaitLog() bool {
+	if c.command.Op == api.Op_OP_RANGE {
+		return c.owner.starved.Load() && c.mayRunTwice() && linearizable(&c.command) == nil
+	}
+	return service.IsRenewal(&c.command)
+}
+
+// divertWaiting takes such calls back from the replica.
+func (l *localCalls) divertWaiting(to Source) {
+	for i := range l {
+		for _, c := range l[i].takeWaiting() {
+			c.divert(to)
+		}
+	}
+}
+
+func (shard *callShard) takeWaiting() (taken []*localCall) {
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	for _, c := range shard.calls {
+		if !c.takenBack && c.cannotAwaitLog() {
+			c.takenBack = true
+			taken = append(taken, c)
+		}
+	}
 	return taken
 }

@@ -1,6 +1,6 @@
 // Package forward lets a replica that is behind answer its clients from its peers. A Switch stands between the server of
 // etcd's API and the replica. While the replica is behind it runs a relay, and sends calls and watches there.
-// Writes go there sooner, while it only lags.
+// Writes and renewals go there sooner, while it only lags, and so do linearizable reads if it is starved of CPU.
 //
 // Invariants:
 //   - A write goes to one side only, unless that has refused it, which says that it went no further, or both copies have one identity.
@@ -70,6 +70,7 @@ type Switch struct {
 	ready      atomic.Pointer[runningRelay] // nil unless the replica is behind, and the relay can serve
 	stranded   atomic.Bool
 	lagging    atomic.Bool
+	starved    atomic.Bool
 	diverted   atomic.Pointer[runningRelay] // nil unless the replica lags, and the relay can serve
 	lagChanged chan struct{}
 	// undecided has the calls and streams that wait for a source. The servers limit those.
@@ -109,7 +110,7 @@ func New(cfg Config) *Switch {
 // Stranded reports whether the replica is behind, and its peers have proved of no use.
 func (s *Switch) Stranded() bool { return s.stranded.Load() }
 
-// DivertWrites says whether the replica lags. New writes then go to the peers, unless those cannot serve yet. It does not block.
+// DivertWrites says whether the replica lags. New writes, and renewals, then go to the peers, unless those cannot serve yet. It does not block.
 func (s *Switch) DivertWrites(lagging bool) {
 	if s.lagging.Swap(lagging) != lagging {
 		select {
@@ -118,6 +119,10 @@ func (s *Switch) DivertWrites(lagging bool) {
 		}
 	}
 }
+
+// DivertReads says whether linearizable reads go where the writes do. They do not unless the replica is starved,
+// since their answers would only add to what a narrow link has to carry.
+func (s *Switch) DivertReads(starved bool) { s.starved.Store(starved) }
 
 // Run follows the replica's status until ctx ends.
 func (s *Switch) Run(ctx context.Context) {
@@ -160,6 +165,7 @@ func (s *Switch) review(ctx context.Context, status *service.Status, waiters []w
 	if lagging && s.relay != nil && s.relay.canServe() {
 		s.diverted.Store(s.relay)
 		s.calls.hedge(s.relay)
+		s.calls.divertWaiting(s.relay)
 	} else {
 		s.diverted.Store(nil)
 	}
