@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -41,8 +40,5 @@ func TestAWaitOutlivesItsJWTBehindTwoRelays(t *testing.T) {
 	must(t, err)
 	defer root.Close()
 	must(t, failure(root.Delete(ctx, "l/holder")))
-	if err = <-ended; err != nil {
-		awaitContenders(t, root, 0)
-	}
-	knownbug.Expect(t, "B1064", "invalid auth token", err)
+	must(t, <-ended)
 }

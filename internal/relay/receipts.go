@@ -12,7 +12,7 @@ const (
 	// A call asks for a receipt, or shows one, only within receiptMargin of its token's expiry. The receipt
 	// for a token's watches or renewals is kept for as long after its last use, since another stream is likely to follow.
 	receiptMargin = time.Minute
-	// A stream or a wait asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
+	// A stream or a wait asks for one up to receiptTries times, or for a JWT without end. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
 	receiptRest  = 200 * time.Millisecond
 	// A receipt is renewed this often, until a voter gives a new one. That is how the voters know that a simple token is in use.
@@ -88,13 +88,21 @@ func (r *Relay) forgetReceipt(p purpose, kept *receipt) {
 	r.receiptsDue.Delete(&kept.due)
 }
 
+// askReceipt first asks one endpoint, and then all. They may be relays, each of which stands in for a JWT's receipt for as long as it is asked.
 func (r *Relay) askReceipt(p purpose, kept *receipt) {
-	if kept.encoded != nil || kept.tries == receiptTries || r.now.Before(kept.askAt) {
+	best := r.bestInformed()
+	if best == nil || kept.tries == receiptTries || r.now.Before(kept.askAt) {
 		return
 	}
-	if l := r.bestInformed(); l != nil {
+	for _, v := range r.voters {
+		if v.link == best || kept.tries > 0 && r.suitable(v.link) {
+			v.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(p.token), WantReceipt: true, WantedScope: p.scope.Bytes()})
+		}
+	}
+	if token, _ := api.ParseToken([]byte(p.token)); token.IsJWT() && kept.tries == receiptTries-1 {
+		kept.askAt = r.now.Add(renewAfter)
+	} else {
 		kept.tries, kept.askAt = kept.tries+1, r.now.Add(receiptRest<<kept.tries)
-		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(p.token), WantReceipt: true, WantedScope: p.scope.Bytes()})
 	}
 }
 

@@ -60,10 +60,7 @@ type conn struct {
 
 	sentRevocations uint64 // also the reader's: their digest
 
-	// Also the reader's; see keepReceipt.
-	keptToken   []byte
-	keptAt      time.Time
-	releaseKept func()
+	standIns standIns
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
 	mu               sync.Mutex
@@ -167,7 +164,7 @@ func (c *conn) close() {
 
 // release returns what a closed connection held.
 func (c *conn) release() {
-	c.dropReceipt()
+	c.dropStandIns()
 	c.renewer.closed()
 	c.server.listed.closed(c.number, time.Now())
 	c.mu.Lock()
@@ -314,12 +311,14 @@ func (c *conn) submit(message []byte, w waiting) error {
 	if err != nil {
 		return err
 	}
-	call.id, call.command.Credential = c.request.Id, c.credential(call.command.Credential, c.request.Receipt, &call.command)
+	presented := call.command.Credential
+	call.id, call.command.Credential = c.request.Id, c.credential(presented, c.request.Receipt, c.request.WantedScope, &call.command)
 	party, err := c.admit(&call.command, len(message), w)
 	if err != nil {
 		return err
 	}
 	if c.request.WantReceipt {
+		c.standIn(presented, c.request.WantedScope)
 		c.sendReceipt(call.command.Credential, c.request.Receipt, c.request.WantedScope)
 	}
 	call.class, call.began = hedge.ClassOf(call.command.Op), c.server.clock()
@@ -349,9 +348,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
 	}
-	if call.command.Op == api.Op_OP_LEASE_RENEW && c.keeps(call.command.Credential) {
-		call.Scope = api.ScopeOfRenewals()
-	}
+	call.Scope, _ = c.standInFor(call.command.Credential, c.request.WantedScope, &call.command)
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
 		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)
 	}

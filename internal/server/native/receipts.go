@@ -10,8 +10,8 @@ import (
 )
 
 // credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
-// step of the call that the receipt was given for. The command is nil for a watch.
-func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
+// step of the call that the receipt was given for. The command is nil for a watch. At a relay a standIn does the same.
+func (c *conn) credential(presented, receipt, wantedScope []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(c.server.backend, presented)
 	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
 	if !service.IsBadToken(credential) {
@@ -20,7 +20,7 @@ func (c *conn) credential(presented, receipt []byte, command *api.Command) []byt
 	if token, ok := api.ParseToken(presented); !ok || !time.Now().Before(token.LastLapse()) {
 		return credential
 	}
-	if c.keeps(presented) && (command == nil || command.Op == api.Op_OP_LEASE_RENEW) {
+	if _, found := c.standInFor(presented, wantedScope, command); found {
 		return presented
 	}
 	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
@@ -40,10 +40,6 @@ func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
 	scope := api.ParseScope(wantedScope)
 	if len(shown) > 0 {
 		scope = api.ScopeOfReceipt(shown)
-	}
-	if keeper, ok := c.server.backend.(service.ReceiptKeeper); ok && scope == api.ScopeOfRenewals() {
-		c.keepReceipt(keeper, credential)
-		return
 	}
 	if status, _ := c.server.backend.Status(); scope.Revision() > status.Revision {
 		return // It would show what is written after the token has expired.
@@ -66,26 +62,4 @@ func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte 
 		return issuer.Receipt(token, lapses, scope)
 	}
 	return nil
-}
-
-// keptAtLeast is how long a connection's token stays before another can take its place. Each change is work for the relay's loop,
-// which nothing else paces. This module's client asks less often.
-const keptAtLeast = api.ReceiptLife / 12
-
-// keepReceipt is how a relay, which can give no receipt, answers a request for one. It keeps its own, and the connection's
-// watches and renewals outlive that token, as a gRPC stream's do. A connection has one such token at a time.
-func (c *conn) keepReceipt(keeper service.ReceiptKeeper, credential []byte) {
-	if _, ok := api.ParseToken(credential); ok && !c.keeps(credential) && time.Since(c.keptAt) >= keptAtLeast {
-		c.dropReceipt()
-		c.keptToken, c.keptAt = bytes.Clone(credential), time.Now()
-		c.releaseKept = keeper.KeepReceipt(c.keptToken, api.ScopeOfRenewals())
-	}
-}
-
-func (c *conn) keeps(token []byte) bool { return c.keptToken != nil && bytes.Equal(token, c.keptToken) }
-
-func (c *conn) dropReceipt() {
-	if c.keptToken != nil {
-		c.releaseKept()
-	}
 }

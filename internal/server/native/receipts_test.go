@@ -168,14 +168,39 @@ func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 		r.server = NewServer(k, slog.New(slog.DiscardHandler))
 		defer r.server.Close()
 		p := r.connect()
-		for round := range int64(2) {
-			for user := range uint32(100) {
-				p.control(&api.WatchControl{Credential: tokenOf(100*uint32(round) + user + 1), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
+		const most = allStandInsBytes / standInBytes
+		for user := range uint32(2 * most) {
+			p.control(&api.WatchControl{Credential: tokenOf(user + 1), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
+		}
+		if k.kept.Load() > most || k.released.Load() > 0 {
+			r.Errorf("%d receipts were kept and %d released", k.kept.Load(), k.released.Load())
+		}
+		if time.Sleep(api.ReceiptLife + time.Second); k.released.Load() != k.kept.Load() || r.server.standInRoom.Total() > 0 {
+			r.Errorf("of %d receipts, %d lapsed", k.kept.Load(), k.released.Load())
+		}
+	})
+}
+
+func TestARelayStandsInOnlyForWhatAConnectionAskedInTime(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server = NewServer(&keeper{backend: r.backend}, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		token, asker, other := unsignedJWT(time.Now().Unix()+1), r.connect(), r.connect()
+		reads := func(write func([]byte), revision, scope int64) bool {
+			command := rangeOf(&pb.RangeRequest{Key: contender, Revision: revision})
+			command.Credential = token
+			write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command, WantReceipt: true, WantedScope: api.ScopeAt(scope).Bytes()}))
+			return bytes.Equal(r.calls[len(r.calls)-1].Command.Credential, token)
+		}
+		reads(asker.write, 5, 5)
+		time.Sleep(2 * time.Second)
+		if !reads(asker.write, 5, 5) || r.calls[len(r.calls)-1].Scope != api.ScopeAt(5) {
+			r.Error("a stream did not outlive its token")
+		}
+		for range 2 {
+			if reads(asker.write, 6, 5) || reads(asker.write, 6, 6) || reads(other.write, 5, 5) {
+				r.Error("an expired token began a read")
 			}
-			if k.kept.Load() != round+1 || k.released.Load() != round {
-				r.Errorf("after round %d, %d receipts were kept and %d released", round, k.kept.Load(), k.released.Load())
-			}
-			time.Sleep(5 * time.Second)
 		}
 	})
 }

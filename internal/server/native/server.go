@@ -76,7 +76,7 @@ type Server struct {
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
 	spareRoom                      *share.Limit // see conn.spare
-	offerRoom                      *share.Limit
+	offerRoom, standInRoom         *share.Limit
 	results                        waitingResults
 	listed                         relayList
 
@@ -103,7 +103,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
 	s.allowances.seed = maphash.MakeSeed()
 	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
-	s.offerRoom = share.NewLimit(offeredBytes)
+	s.offerRoom, s.standInRoom = share.NewLimit(offeredBytes), share.NewLimit(allStandInsBytes)
 	s.LimitRequests(service.DefaultRequestBytes)
 	s.LimitUnsent(defaultUnsentBytes)
 	s.ShareRevocations(func() ([]byte, uint64) { return nil, 0 })

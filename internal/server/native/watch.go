@@ -43,12 +43,13 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	if err := control.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	credential := c.credential(control.Credential, control.Receipt, nil)
+	credential := c.credential(control.Credential, control.Receipt, control.WantedScope, nil)
 	party := c.identify(credential)
 	if err := c.pace(party, len(message), w); err != nil {
 		return err
 	}
 	if control.WantReceipt {
+		c.standIn(control.Credential, control.WantedScope)
 		c.sendReceipt(credential, control.Receipt, control.WantedScope)
 	}
 	request := new(pb.WatchRequest)

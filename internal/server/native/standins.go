@@ -1,0 +1,93 @@
+package native
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// A relay can neither give a receipt nor check one. Asked for one, it keeps its own, which stands in on the connection that asked.
+//
+// Invariants, as for a receipt:
+//   - Only a token that has not expired gets a stand-in for a new scope.
+//   - A stand-in lapses unless it is asked for again within api.ReceiptLife.
+
+// Each costs its token and standInBytes, but for a connection's first. Beyond allStandInsBytes, requests for more are ignored.
+const standInBytes, allStandInsBytes = 512, 4 << 20
+
+type purpose struct {
+	token string
+	scope api.Scope
+}
+
+// standIns are one connection's. Each has a timer that ends it.
+type standIns struct {
+	mu     sync.Mutex
+	lapses map[purpose]*time.Timer
+}
+
+// standIn takes a request for a receipt. It runs on the reader, and does nothing at a replica.
+func (c *conn) standIn(presented, wantedScope []byte) {
+	keeper, isRelay := c.server.backend.(service.ReceiptKeeper)
+	if !isRelay {
+		return
+	}
+	token := bytes.Clone(bytes.TrimSuffix(presented, []byte(service.Unconfirmed)))
+	s, p, holder := &c.standIns, purpose{string(token), api.ParseScope(wantedScope)}, c.holder()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if lapse := s.lapses[p]; lapse != nil {
+		reschedule(lapse, api.ReceiptLife)
+		return
+	}
+	if parsed, ok := api.ParseToken(token); !ok || !service.UseToken(c.server.backend, parsed) {
+		return
+	}
+	cost := int64(len(token) + standInBytes)
+	if len(s.lapses) == 0 {
+		s.lapses, cost = map[purpose]*time.Timer{}, 0
+	} else if !c.server.standInRoom.Take(holder, cost) {
+		return
+	}
+	release := keeper.KeepReceipt(token, p.scope)
+	s.lapses[p] = time.AfterFunc(api.ReceiptLife, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.lapses, p)
+		release()
+		c.server.standInRoom.Release(holder, cost)
+	})
+}
+
+// reschedule never has a timer's function run twice.
+func reschedule(t *time.Timer, by time.Duration) {
+	if t.Stop() {
+		t.Reset(by)
+	}
+}
+
+// standInFor returns the scope of the stand-in that serves a command, or a watch if that is nil.
+func (c *conn) standInFor(token, wantedScope []byte, command *api.Command) (_ api.Scope, found bool) {
+	if command != nil && command.Op != api.Op_OP_LEASE_RENEW && len(wantedScope) == 0 {
+		return api.Scope{}, false
+	}
+	c.standIns.mu.Lock()
+	defer c.standIns.mu.Unlock()
+	for _, scope := range []api.Scope{api.ParseScope(wantedScope), api.ScopeOfRenewals()} {
+		if c.standIns.lapses[purpose{string(token), scope}] != nil && (command == nil || service.MayOutlastToken(command, scope)) {
+			return scope, true
+		}
+	}
+	return api.Scope{}, false
+}
+
+func (c *conn) dropStandIns() {
+	c.standIns.mu.Lock()
+	defer c.standIns.mu.Unlock()
+	for _, lapse := range c.standIns.lapses {
+		reschedule(lapse, 0)
+	}
+}
