@@ -60,6 +60,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 			n.goodbyes.Store(new(server.Goodbyes()))
 		}
 		stance = next
+		n.forwarder.DivertReads(stance == etcdapi.Starved)
 		n.forwarder.DivertWrites(stance == etcdapi.Starved || (status.Lagging && !status.Swamped))
 		n.readiness.observe(status, stance)
 	}

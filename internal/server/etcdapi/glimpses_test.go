@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -113,4 +114,33 @@ func TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost(t *testing.T) {
 	if visits > 1 {
 		t.Errorf("it was let in, and tried, %d times", visits)
 	}
+}
+
+// Each server takes the client to be served by the other. A glimpse that a pause has lengthened then puts off the next.
+func TestALeaseOutlastsTheStarvationOfBothItsClientsEndpoints(t *testing.T) {
+	t.Parallel()
+	const ttl = 5 * time.Second
+	servers := []*fixture{start(t), start(t)}
+	for _, f := range servers {
+		f.refuseBadTokens(t)
+	}
+	cli := stockClient(t, servers...)
+	for _, f := range servers {
+		f.server.Adopt(Deflecting)
+		for n := range 30 {
+			_, _ = cli.Get(t.Context(), fmt.Sprint(n))
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.server.Adopt(Welcoming)
+	}
+	for _, f := range servers {
+		f.server.glimpses.nextAt = time.Now().Add(lobbyPatience)
+		f.keepAdopting(t, Starved)
+	}
+	for began := time.Now(); servers[0].inLobby()+servers[1].inLobby() < 2 && time.Since(began) < ttl; {
+		time.Sleep(time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), ttl)
+	defer cancel()
+	knownbug.Expect(t, "B66", "DeadlineExceeded", renewOnce(ctx, pb.NewLeaseClient(cli.ActiveConnection())))
 }

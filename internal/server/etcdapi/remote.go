@@ -82,7 +82,7 @@ func (g *generation) offer(name string, m method) h2.Method {
 	}
 	few := name == pb.Maintenance_Snapshot_FullMethodName
 	waits := name == v3lockpb.Lock_Lock_FullMethodName || name == v3electionpb.Election_Campaign_FullMethodName
-	return h2.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Releases: holdersCalls[name], Waits: waits, Start: func(s *h2.Stream) {
+	start := func(s *h2.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})
@@ -94,7 +94,9 @@ func (g *generation) offer(name string, m method) h2.Method {
 			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
-	}}
+	}
+	streams := m.stream != nil
+	return h2.Method{Streaming: streams, Unrepeated: streams, HandlerBytes: cost, Few: few, Releases: holdersCalls[name], Waits: waits, Start: start}
 }
 
 // A remoteStream is a call as gRPC's handlers expect it.
@@ -201,7 +203,10 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 		c.enter()
 	default:
 		login := op == api.Op_OP_AUTHENTICATE || servable // which leads to one, unless another endpoint knows its token
-		g.usher.receive(ticket{applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write, login: login})
+		g.usher.receive(ticket{
+			applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write, login: login,
+			tied: service.IsBadToken(c.command.Credential) && g.holdsPlace(s),
+		})
 	}
 }
 

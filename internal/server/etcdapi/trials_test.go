@@ -59,12 +59,20 @@ func (f *fixture) abandonOnceTried(t *testing.T, cli *clientv3.Client, unread fu
 
 func TestARangeStreamThatGRPCWillNotRepeatOutlastsAGoodbye(t *testing.T) {
 	t.Parallel()
+	if err := streamAcrossAGoodbye(t, 1); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "B1165", "no connection available", streamAcrossAGoodbye(t, 0))
+}
+
+// streamAcrossAGoodbye returns the error of a RangeStream that a starved server has not read, after so many earlier ones.
+func streamAcrossAGoodbye(t *testing.T, earlier int) error {
 	healthy, starved := start(t), start(t)
 	healthy.answerAll(t, service.Answer{})
 	starved.answerAll(t, service.Answer{})
 	cli := stockClient(t, healthy, starved)
 	var unread pb.KV_RangeStreamClient
-	starved.abandonOnceTried(t, cli, func() {
+	open := func() {
 		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != starved.address; {
 			var err error
 			if unread, err = pb.NewKVClient(cli.ActiveConnection()).RangeStream(t.Context(), new(pb.RangeRequest)); err != nil {
@@ -72,13 +80,29 @@ func TestARangeStreamThatGRPCWillNotRepeatOutlastsAGoodbye(t *testing.T) {
 			}
 			reached, _ = peer.FromContext(unread.Context()) // gRPC will not repeat it now, as it does not a second time.
 		}
-	})
+	}
+	for range earlier {
+		open()
+	}
+	starved.abandonOnceTried(t, cli, open)
 	_, err := unread.Recv()
-	knownbug.Expect(t, "B1165", "no connection available", err)
+	return err
 }
 
 func TestRenewalsWithAnExpiredTokenOutlastASlowReplica(t *testing.T) {
 	t.Parallel()
+	if err := renewPastExpiry(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRenewalsWithATokenThatExpiredAfterItsClientsTrialOutlastASlowReplica(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "B1164", "invalid auth token", renewPastExpiry(t, true))
+}
+
+// renewPastExpiry makes a server slow once the token of its stream of renewals has expired, and returns why they cannot go on.
+func renewPastExpiry(t *testing.T, triedFirst bool) error {
 	healthy, slow, token := start(t), start(t), api.Token{User: 7, Expires: time.Now().Unix() + 5}
 	healthy.refuseBadTokens(t)
 	slow.refuseBadTokens(t)
@@ -86,6 +110,11 @@ func TestRenewalsWithAnExpiredTokenOutlastASlowReplica(t *testing.T) {
 	leases := pb.NewLeaseClient(cli.ActiveConnection())
 	stream := openRenewals(t.Context(), t, leases)
 	cli.SetEndpoints(healthy.address, slow.address)
+	for n := 0; triedFirst && time.Now().Before(token.Expiry()); n++ {
+		slow.server.Adopt(Deflecting)
+		_, _ = cli.Get(t.Context(), fmt.Sprint("early", n))
+		time.Sleep(50 * time.Millisecond)
+	}
 	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
 	slow.keepAdopting(t, Slow)
 	ended := async(stream.Recv)

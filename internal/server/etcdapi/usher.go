@@ -72,6 +72,7 @@ type ticket struct {
 	write  bool
 	unary  bool // and so repeated at once, if at all
 	login  bool
+	tied   bool // its client has streams that could go on nowhere else, so it is not to be tried
 	since  time.Duration
 }
 
@@ -174,7 +175,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 		return bounce
 	case stance == Welcoming && wary && waited < stuckHold:
 		return hold
-	case stance == Welcoming, stance.deflects() && t.stream != nil && t.stream.InGlimpse():
+	case stance == Welcoming, stance.deflects() && (t.tied || t.stream != nil && t.stream.InGlimpse()):
 		return letIn
 	}
 	b := u.bouncesOf(t, now)
@@ -193,7 +194,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 
 // triesBeforehand reports whether a call is to be bounced only to learn if its client has other endpoints. It needs u.mu.
 func (u *usher) triesBeforehand(t *ticket) bool {
-	if !t.unary || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() || t.stream.Proxied() {
+	if !t.unary || t.tied || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() || t.stream.Proxied() {
 		return false
 	}
 	b := u.bouncesOf(t, t.since)

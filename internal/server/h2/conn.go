@@ -39,6 +39,7 @@ type conn struct {
 
 	etcdClient, seenOff atomic.Bool // see Farewell
 	proxied             atomic.Bool // see Stream.Proxied
+	fragile             atomic.Bool // it has brought a call whose method is Unrepeated
 	tried               atomic.Bool // its trials have reached a finding
 	dismissed           atomic.Bool // set, under mu, with the first GOAWAY
 	glimpse             bool        // see Server.Glimpse

@@ -105,6 +105,9 @@ func (c *conn) open(r *request) (started *Stream) {
 	c.fitProxyWindow()
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
+	if method.Unrepeated {
+		c.fragile.Store(true)
+	}
 	probe, isProbe := c.probeFor(r)
 	if isProbe {
 		method = probe

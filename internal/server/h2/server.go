@@ -38,6 +38,8 @@ type Method struct {
 	Waits bool
 	// Renews says that its calls keep leases alive.
 	Renews bool
+	// Unrepeated says that etcd's Go client leaves it to gRPC to repeat such a call, so that even a bounce may fail it.
+	Unrepeated bool
 	// Postponable says that its Handler's first Step may wait while a crowd connects, whose other calls then come first.
 	Postponable bool
 	// Few says that the method allows so few calls, each with small responses, that none need give way when it is unread.

@@ -37,6 +37,8 @@ const (
 	// settledSpread is added, since a call that every replica bounces comes back to the first.
 	settledAfter, settledSpread = time.Second, 3 * time.Second
 
+	// A starved server goes on reading mostSpared fragile connections. The calls of thousands would time out.
+	mostSpared = 256
 	// With a twentieth of a core, closing unmutedAtOnce connections takes about unmuteEvery.
 	unmutedAtOnce = 64
 	unmuteEvery   = 50 * time.Millisecond
@@ -226,23 +228,26 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 }
 
 // AbandonMobile is DismissMobile for a process that has no CPU to spare. With one cheap system call for each client it also bounces
-// the calls that it has not read. It returns when every socket has been offered its goodbye.
+// the calls that it has not read, but for those of some fragile connections. It returns when every socket has been offered its goodbye.
 // Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
 // while thousands of connections are closed. No call may wait for that: one that has only partly arrived ends with err.
 func (s *Server) AbandonMobile(before Farewell, err error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	var leaving []*conn
-	blind := newBlindBounce(err)
+	blind, spared := newBlindBounce(err), 0
 	for _, c := range s.list(false) {
 		if !c.isMobile() {
 			continue
 		}
-		leaving = append(leaving, c)
 		c.farewell(before)
-		c.goAway()
-		c.bounceUnread(blind)
-		c.endUnstarted(err)
+		if c.goAway(); spared < mostSpared && c.fragile.Load() {
+			spared++
+		} else {
+			leaving = append(leaving, c)
+			c.bounceUnread(blind)
+			c.endUnstarted(err)
+		}
 		c.recall(err, false)
 	}
 	s.shards.AwaitFlushed()

@@ -157,6 +157,8 @@ type keeper struct {
 	kept, released atomic.Int64
 }
 
+func (*keeper) Receipt([]byte, int64, api.Scope) []byte { return nil }
+
 func (k *keeper) KeepReceipt([]byte, api.Scope) func() {
 	k.kept.Add(1)
 	return func() { k.released.Add(1) }
