@@ -27,6 +27,9 @@ const (
 	vouched = 0
 )
 
+// Unconfirmed may follow a token that was given by users which no quorum had confirmed. It is no part of the token.
+const Unconfirmed = "~"
+
 // String returns the token as clients send it.
 func (t Token) String() string {
 	raw := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, t.User), uint32(t.Expires))

@@ -155,9 +155,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	}
 	c.route.Describe(&r.request, &c.command, &c.Fate)
 	r.request.TimeoutMs = timeoutMs(c.ctx, now)
-	if c.class == renewal {
-		r.request.Receipt = r.account.receipt
-	} else {
+	if r.showReceipt(c, now); c.class != renewal {
 		r.request.HeldBack = r.calls.takeHeldBack()
 	}
 	if l.owedSince.IsZero() {

@@ -67,7 +67,7 @@ func (s leaseStub) LeaseLeases(ctx context.Context, in *pb.LeaseLeasesRequest, _
 func (s leaseStub) LeaseKeepAlive(ctx context.Context, _ ...grpc.CallOption) (pb.Lease_LeaseKeepAliveClient, error) {
 	s.r.mu.Lock()
 	defer s.r.unlock()
-	s.r.keepReceipt(time.Now())
+	s.r.keepReceipt()
 	return &keepAliveStream{streamBase: streamBase{ctx}, r: s.r, results: make(chan renewalResult), renewing: map[int64]*renewing{}}, nil
 }
 

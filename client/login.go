@@ -40,7 +40,7 @@ type account struct {
 	pending  *attempt
 
 	keepsReceipt bool
-	receipt      []byte // nil until a replica has given one
+	receipts     *receipts // nil until one is needed
 }
 
 // An accountOwner is what an account needs of its router.

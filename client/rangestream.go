@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -37,6 +38,7 @@ type rangeStream struct {
 	header  *pb.ResponseHeader
 	count   int64
 	history api.History
+	end     context.CancelFunc // nil unless further pages followed
 }
 
 // Recv joins small pages into one chunk. So the stream runs ahead of a slow reader, as gRPC's does by its
@@ -48,6 +50,9 @@ func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
 	chunk := new(pb.RangeResponse)
 	for bytes := 0; s.next != nil && bytes < chunkBytes/2; {
 		part, err := s.readPart()
+		if s.next == nil && s.end != nil {
+			s.end()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -82,10 +87,21 @@ func (s *rangeStream) readPart() (*pb.RangeResponse, error) {
 	if req.Revision <= 0 {
 		req.Revision = s.header.GetRevision()
 	}
+	if s.end == nil {
+		s.outlastToken(req.Revision)
+	}
 	req.Serializable, req.Key = true, slices.Concat(page.Kvs[n-1].Key, []byte{0})
 	api.OmitCount(req)
 	s.next, s.chunkKeys = req, max(1, min(8*n, n*chunkBytes/int64(proto.Size(page))))
 	return chunk, nil
+}
+
+// outlastToken has the further pages show a receipt, which is kept until the stream or its context ends.
+func (s *rangeStream) outlastToken(revision int64) {
+	md, _ := metadata.FromOutgoingContext(s.ctx)
+	p, release := s.kv.r.outlast(tokenIn(md), api.ScopeAt(revision))
+	s.ctx, s.end = context.WithCancel(context.WithValue(s.ctx, purposeKey{}, p))
+	context.AfterFunc(s.ctx, release)
 }
 
 func (s *rangeStream) readPage(req *pb.RangeRequest) (*pb.RangeResponse, error) {

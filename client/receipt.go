@@ -2,45 +2,156 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// Over gRPC, watches and renewals outlive the token of their stream. Here renewals are commands, and watches move. So a client
-// with a Config.Token, which cannot log in again, shows a receipt for it; see api.Receipt. A relay gives none, but remembers
-// the connections that have asked.
+// Over gRPC, a stream outlives its token. Here renewals and pages are commands, and watches move. So a client that cannot log in
+// again shows a receipt for its token; see api.Receipt. A relay gives none, but remembers the connections that keep asking.
 
-// receiptRest is how often each connection is asked for a later receipt.
+// receiptRest is how often each connection is asked for later receipts.
 const receiptRest = api.ReceiptLife / 6
 
-// keepReceipt is told of each watch and each stream of renewals. From the first on, there is a receipt until the client is closed.
-func (r *router) keepReceipt(now time.Time) {
+// A purpose is what a receipt is for.
+type purpose struct {
+	token string
+	scope api.Scope
+}
+
+// purposeKey marks the context of a read that is to show a receipt.
+type purposeKey struct{}
+
+func purposeOf(token string, scope api.Scope) purpose {
+	return purpose{strings.TrimSuffix(token, api.Unconfirmed), scope}
+}
+
+// streamsOf is the purpose that serves a token's watches and renewals.
+func streamsOf(token string) purpose { return purposeOf(token, api.ScopeOfRenewals()) }
+
+// canWait reports whether a stream of keys will most likely be over before it needs its receipt.
+func (p purpose) canWait(now time.Time) bool {
+	token, _ := api.ParseToken([]byte(p.token))
+	return p.scope.Revision() > 0 && (!token.IsJWT() || token.Expiry().Sub(now) > api.ReceiptLife)
+}
+
+// receipts are shared by a router and its bypass. A nil one has none.
+type receipts struct {
+	mu   sync.Mutex
+	kept map[purpose]keptReceipt
+}
+
+type keptReceipt struct {
+	holders int
+	encoded []byte // nil until a replica has given one
+}
+
+// change reports whether nobody held the receipt before. It is dropped if nobody does afterwards.
+func (rs *receipts) change(p purpose, edit func(*keptReceipt)) (isNew bool) {
+	if rs == nil {
+		return false
+	}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	kept, held := rs.kept[p]
+	if edit(&kept); kept.holders > 0 {
+		rs.kept[p] = kept
+	} else {
+		delete(rs.kept, p)
+	}
+	return !held
+}
+
+func (rs *receipts) get(p purpose) (encoded []byte) {
+	rs.change(p, func(kept *keptReceipt) { encoded = kept.encoded })
+	return encoded
+}
+
+func (rs *receipts) purposes() []purpose {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return slices.Collect(maps.Keys(rs.kept))
+}
+
+// keepReceipt is told of each watch and each stream of renewals. From the first on, a Config.Token has a receipt until the client is closed.
+func (r *router) keepReceipt() {
 	if r.config.Token != "" && !r.account.keepsReceipt {
 		r.account.keepsReceipt = true
+		r.holdReceipt(streamsOf(r.config.Token))
+	}
+}
+
+func (r *router) holdReceipt(p purpose) (release func()) {
+	rs := cmp.Or(r.account.receipts, &receipts{kept: map[purpose]keptReceipt{}})
+	r.account.receipts = rs
+	if isNew := rs.change(p, func(kept *keptReceipt) { kept.holders++ }); isNew {
 		for _, l := range r.pool.links {
-			r.account.askReceipt(l, now)
+			rs.ask(l, p, time.Now())
+		}
+	}
+	return func() { rs.change(p, func(kept *keptReceipt) { kept.holders-- }) }
+}
+
+// outlast keeps a receipt until release is called, if a stream's credential is a JWT that the client cannot replace.
+// It is given the token in the stream's context, and takes the mutex.
+func (r *router) outlast(given string, scope api.Scope) (_ purpose, release func()) {
+	p := purposeOf(cmp.Or(r.config.Token, given), scope)
+	token, _ := api.ParseToken([]byte(p.token))
+	r.mu.Lock()
+	defer r.unlock()
+	if !token.IsJWT() || r.account.hasPassword {
+		return p, func() {}
+	}
+	return p, r.holdReceipt(p)
+}
+
+// askReceipt is called for each notice.
+func (a *account) askReceipt(l *link, now time.Time) {
+	if a.receipts != nil && l.notice.GetServing() && !now.Before(l.receiptDue) {
+		l.receiptDue = now.Add(receiptRest)
+		for _, p := range a.receipts.purposes() {
+			a.receipts.ask(l, p, now)
 		}
 	}
 }
 
-// askReceipt is also called for each notice.
-func (a *account) askReceipt(l *link, now time.Time) {
-	if a.keepsReceipt && l.notice.GetServing() && !now.Before(l.receiptDue) {
-		l.receiptDue = now.Add(receiptRest)
+func (rs *receipts) ask(l *link, p purpose, now time.Time) {
+	if !l.notice.GetServing() {
+		l.receiptDue = time.Time{}
+	} else if !p.canWait(now) {
 		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{
-			Credential: a.token, Receipt: a.receipt, WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes(),
+			Credential: []byte(p.token), Receipt: rs.get(p), WantReceipt: true, WantedScope: p.scope.Bytes(),
 		})
+	}
+}
+
+// showReceipt adds to r.request the receipt that a call may need. A page that has none asks for it, which also names it to a relay.
+func (r *router) showReceipt(c *call, now time.Time) {
+	rs, request := r.account.receipts, &r.request
+	if rs == nil {
+		return
+	}
+	if c.class == renewal {
+		request.Receipt = rs.get(streamsOf(r.config.Token))
+	} else if p, isPage := c.ctx.Value(purposeKey{}).(purpose); isPage && !p.canWait(now) {
+		request.Receipt, request.WantedScope = rs.get(p), p.scope.Bytes()
+		request.WantReceipt = request.Receipt == nil
 	}
 }
 
 func (a *account) gotReceipt(receipt []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(a.receipt) {
-		a.receipt = bytes.Clone(receipt)
-	}
+	a.receipts.change(purpose{string(api.TokenOfReceipt(receipt)), api.ScopeOfReceipt(receipt)}, func(kept *keptReceipt) {
+		if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(kept.encoded) {
+			kept.encoded = bytes.Clone(receipt)
+		}
+	})
 }
 
 // shuns reports whether renewals keep off l. A relay believes an expired token only on a connection that showed it in time,

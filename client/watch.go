@@ -97,7 +97,9 @@ func (w *watch) run(ctx context.Context) {
 	w.renumber()
 	w.r.mu.Unlock()
 
+	_, release := w.r.outlast(w.token, api.ScopeOfRenewals())
 	last := w.follow(ctx, start)
+	release()
 
 	w.r.mu.Lock()
 	w.detach()
@@ -329,8 +331,9 @@ func (w *watch) attach(l *link) error {
 	w.history = w.r.pool.history
 	w.cursor.restart()
 	w.logins = w.r.account.logins
-	w.r.keepReceipt(time.Now())
-	open := &api.WatchControl{Open: true, Credential: w.r.account.credentialFor(w.token, time.Now()), Receipt: w.r.account.receipt}
+	w.r.keepReceipt()
+	credential := w.r.account.credentialFor(w.token, time.Now())
+	open := &api.WatchControl{Open: true, Credential: credential, Receipt: w.r.account.receipts.get(streamsOf(string(credential)))}
 	err := w.send(open, w.cursor.Request(w.create))
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, watching.ProgressRequest)

@@ -37,8 +37,8 @@ func IsBadToken(credential []byte) bool {
 // IsDoubtedToken reports whether such a token may yet be in use elsewhere. Its caller is to try there.
 func IsDoubtedToken(credential []byte) bool { return bytes.Equal(credential, doubtedToken) }
 
-// Unconfirmed may follow a token that was given by users which no quorum had confirmed. It is no part of the token.
-const Unconfirmed = "~"
+// Unconfirmed is the mark that Caller.Credential takes off a token.
+const Unconfirmed = api.Unconfirmed
 
 // A Caller is what a connection's certificate says of its client. It is nil without one.
 type Caller struct {

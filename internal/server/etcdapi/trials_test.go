@@ -126,5 +126,5 @@ func renewPastExpiry(t *testing.T, triedFirst bool) error {
 	if len(ended) > 0 {
 		err = renewOnce(t.Context(), leases)
 	}
-	knownbug.Expect(t, "B1164", "invalid auth token", err)
+	return err
 }
