@@ -21,7 +21,7 @@ Three more then tried to break the fixes, for 15 to 25 minutes each, on a busy m
 ## Leads
 
 - In three of the six records, one abandoned lease outlived the checker's allowance amid repeated outages. None was reproduced.
-- One record had 2,439 false "permission denied" answers while authentication was switched on and off. The test's own certificates are suspected.
+- One record had 2,439 false "permission denied" answers while authentication was switched on and off. The test's own certificates are the likely cause. etcd's client has no token after a login while users are off, and then passes for its certificate. Staged alone, that gave the same answer here and on etcd.
 - A risk may be accepted in the 250 ms before a starting member says so. A failed unanimous election may erase named floors.
 - A second goodbye may bounce a further range of calls. A stream that opens just as the first arrives may get no answer.
 - This module's client ends a call at its fourth refused token, and throttles a login that renewals wait for.

@@ -1,11 +1,15 @@
-# B1064: behind two relays, a wait does not outlive its JWT (open)
+# B1064: behind two relays, a wait did not outlive its JWT
 
 **Found by** an independent test of access.
 
 **How it shows.** A relay's endpoint is another relay. Once its JWT has expired, a Lock or Campaign fails with "invalid auth token" when its turn comes, and an Observe ends. Its key used to stay too, until [B1061](b1061-voided-waiter-keeps-lock.md).
 
-**Cause.** A relay cannot give receipts. It stands in for one token's watches and renewals on each connection, and for no other call.
+**Cause.** A relay cannot give receipts. It stood in for one token's watches and renewals on each connection, and for no other call.
 
-**Not fixed.** The inner relay would have to pass receipts on in both directions. That was not attempted.
+**Fix.** It stands in for any token and scope that a connection has asked for in time, and for as long as that keeps asking (`native/standins.go`). A relay that gets no receipt goes on asking all its endpoints.
+To pass the replicas' receipts on was rejected. Their frames name no request, so one who had only an expired token could be handed another's.
 
-**Test.** `steadyhand.TestAWaitOutlivesItsJWTBehindTwoRelays` is expected to fail.
+**Cost.** Up to 4 MiB at a relay, divided among its callers. A stand-in ends with its connection.
+
+**Test.** `steadyhand.TestAWaitOutlivesItsJWTBehindTwoRelays` failed without the fix. `native.TestARelayStandsInOnlyForWhatAConnectionAskedInTime` holds what an expired token may not do.
+`TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay` required one token at a time. It now requires the new limit, and that all lapse.

@@ -11,13 +11,14 @@ since what comes first may be old. A token that was still alive at that time is 
 
 Accepting such a token for serializable reads would have needed no refusal, but an unused token would then outlive its time for as long as an outage lasts.
 
-**Still open, as B1087.** etcd's Go client logs in again only if its token is called invalid, so `Unavailable` would bring back B203. A server cannot tell whether that client has a password.
-One that is cut off therefore still gives it the old answer. It sends such clients away, so this takes one that has no other endpoint, or `--keep-stock-clients`.
+**B1087.** etcd's Go client does not log in again after `Unavailable`, and a server cannot tell whether it has a password. So one that was cut off still told it that its token was invalid.
+But that client also logs in after "revision of auth store is old", which is true, and says nothing of the token. A serializable read is now bounced twice, in case another endpoint knows the token, and then gets that answer.
+Clients before 3.6 get the old one. They have no `Config.Token`, and their versions do not show which of them know the other.
 
 **Cost.** Any other client whose simple token expires during a loss of quorum is not told so until the quorum is back. It can still log in.
 A token that is used only at a minority which is cut off expires at the rest, as before.
 
-**Test.** `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid`, whose last step is expected to fail, and `uses.TestAnExpiryIsCertainOnlyOnceAMajorityHasBeenInTouchSince`.
+**Test.** `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid`, which fails without either fix, and `uses.TestAnExpiryIsCertainOnlyOnceAMajorityHasBeenInTouchSince`.
 
 **An independent attempt to break it** found that Steadyhand's client, with a password, went on repeating a read whose token was in doubt, until its deadline. It now logs in again,
 and `steadyhand.TestANativeClientLogsInAgainWithoutAQuorum` fails otherwise. An older client's first such call still times out.

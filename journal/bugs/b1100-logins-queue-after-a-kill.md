@@ -20,6 +20,7 @@
 **Cost.** Digests cross the peer links. Whoever has one and the hash, as a peer does, can guess at that password without bcrypt's delay. Before, that took a replica's memory.
 Each replica also sends each peer one more small question in each round.
 
-**Still open.** When every replica stops at once the digests are gone, and each user needs one run of bcrypt again. To store them would defeat bcrypt. The first test's last step is expected to fail.
+**Still open.** When every replica stops at once the digests are gone, and each user needs one run of bcrypt again. To store them would defeat bcrypt. Nothing else can save those leases. `KeepAlive` gives up after a TTL, so each login must be answered by then, and 3,000 runs take three minutes of a core.
+If expiry waited for the queue, anyone could delay it by guessing passwords. The first test's last step is expected to fail.
 
 **Test.** `steadyhand.TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` fails without the exchange. Two in package `uses` cover clocks and full tables.

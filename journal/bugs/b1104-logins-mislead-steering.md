@@ -30,7 +30,8 @@ Other streams need no healthy replica's help. One that cannot serve refuses ever
 
 **What no rule can tell apart.** A program that only calls `Authenticate`, with `WithRequireLeader` and no deadline, shows a replica the very calls of a stuck `KeepAlive`. With one attempt it can still have one fail. That is listed with [B126](b126-crowd-fails-calls.md).
 
-**Cost.** A client that has made a command since its last login gets past a cut-off replica half a second later. On real processes none of 180 leases of 3 to 5 s was lost so, with users on or off, and with one member of three or two of five cut off.
+**Cost.** At first a client that had made a command since its last login got past a cut-off replica half a second later, and one lease of 3 s expired in eleven runs. So commands count only while no member has a verdict.
+None of 180 leases of 3 to 5 s was then lost, in six runs.
 
 **Test.** `etcdapi.TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt` fails without the fix, and `TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe` without the refusals.
 The tests of [B201](b201-renewals-in-step.md) now open their streams as `KeepAlive` does: with no deadline, requiring a leader, and half a second apart.

@@ -16,4 +16,8 @@
 
 etcd's client never repeats `GetStream`, so only gRPC can. In the same fault 2 of those failed, at 600 a second. One that meets two goodbyes fails, as before. One that meets a single goodbye now fails too,
 in the one case in a hundred or fewer that gRPC misses the refusal. So does any call of a client with one attempt. A replica cannot know what kind of call it has not read.
-To read all calls of those who have used `GetStream` would bring back [B288](b288-spared-crowd.md). `etcdapi.TestARangeStreamThatGRPCWillNotRepeatOutlastsAGoodbye` is expected to fail.
+
+**Narrowed.** A starved replica now goes on reading up to 256 connections that have brought a `GetStream`, or another stream that the client does not repeat. Theirs fail at neither one goodbye nor two, but wait for that replica.
+To read all would bring back [B288](b288-spared-crowd.md), and [missed the five seconds](b126-crowd-fails-calls.md#taking-parts-of-steering-away).
+
+**Still open** for a connection's first such stream, and beyond the 256. In `etcdapi.TestARangeStreamThatGRPCWillNotRepeatOutlastsAGoodbye` the first step fails without the change, and the second is expected to fail.

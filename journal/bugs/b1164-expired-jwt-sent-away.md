@@ -9,4 +9,7 @@
 **Options,** weighed and not built. Other replicas could take the token, but then anyone who had stolen it could too. The slow replica could keep such clients.
 But an idle client with a password shows it just the same, since its logins went elsewhere, and a crowd of those loses its leases if it stays at a starved replica ([B230](b230-starved-replica-fails-calls.md)).
 
-**Test.** `etcdapi.TestRenewalsWithAnExpiredTokenOutlastASlowReplica` is expected to fail.
+**Narrowed.** A call with an expired token is no longer tried, if its connection has streams under that token. So such a client is sent away only if it was tried while the token was good, as in a crowd.
+To end its streams and keep its connection was weighed too. By arithmetic about one lease in twenty would still expire, while a busy client's turns missed that replica.
+
+**Test.** `etcdapi.TestRenewalsWithAnExpiredTokenOutlastASlowReplica` fails without that. `TestRenewalsWithATokenThatExpiredAfterItsClientsTrialOutlastASlowReplica` is expected to fail.

@@ -29,3 +29,20 @@ fail calls of every client in a crowd.
 
 `etcdapi.TestATrialAsARuleCostsALoneClientNoAttempt` fails without it. **Still open:** two replicas that try the same call use up an attempt, which is what `TestAHealthyReplicaFailsNoCallOfACrowd` now stages.
 Replicas could take turns by the clock. But each trial would then need five times as many calls, so more of a quiet crowd would be untried when a fault came. That was not built.
+
+## Taking parts of steering away
+
+Three deletions were [built](../data/b126-deletions.patch). A follower of three had 3% of a core for 14 s, 1,200 clients that made 2,000 calls a second, and 20 more with no other endpoint. Each had a lease of 10 s.
+There was one run of each, at a load average of over 100.
+
+| | Failed calls, and lost leases, of the 1,200 | Their p99 in the first 2 s | Of the 20 |
+|---|---|---|---|
+| As it was | 0, 0 | 1.8 s | 31, 10 |
+| No trials beforehand | 4,296, 239 | timed out, to the end | 148, 20 |
+| None, and a starved replica sends all away | 0, 0 | 4.3 s | 154, 20 |
+| Goodbyes without blind bounces or muting | 0, 0 | 4.1 s, and 1.6 s after 4 s | 15, 0 |
+
+Either of the first two would close this bug, and cost clients with default settings their leases. The third would close [B1165](b1160-two-goodbyes.md), and miss the five seconds. So none was kept.
+No trial can be harmless either. A client shows its other endpoints only by leaving a call, and the one refusal that always costs no attempt fails a write when it comes twice.
+
+A [login that is passed on](b1104-logins-mislead-steering.md) can fail likewise, in the last step of `TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt`.

@@ -34,3 +34,20 @@ A follower had 3% of a core, 2,500 clients with a lease and a watch each, and 20
 It was left out. With 5% of a core, in one run of each at a load average of 120, the 20 lost one lease at `cae2f07e` and none with glimpses. The 2,500 lost none and 11.
 
 **After [unread calls were bounced](../fewer-guesses.md#bouncing-unread-calls)** the same case at 3% lost 3 of the 20 leases, and 20 just before, in one run each. That is within what runs differ by, and the cause is unchanged.
+
+## A third cause: renewals and reads waited for the log
+
+The goodbyes took under 2 s, yet those who stayed went on failing for ten. Their puts were answered in 2 s, and their reads not in 5. A starved replica diverts writes to its peers, but renewals and linearizable reads waited
+for it to apply the log, until it was so far behind that it forwarded everything. In one run that took 16 s.
+
+**Fix.** Renewals now go where the writes do, those already waiting included. So do linearizable reads, if the replica is starved. Behind a narrow link their answers would only add to the load.
+
+A follower had 3% of a core, and 1,200 clients beside the 20. The machine was crowded.
+
+| | Lost leases of the 20 | Their failed calls |
+|---|---|---|
+| Before | 10, 20, 0 | 31, 63, 7 |
+| Renewals diverted | 0, 0 | 10, 1 |
+| Reads too | 0, 0 | 0, 0 |
+
+**Cost.** Those calls take one more hop while a replica lags. `forward.TestRenewalsDoNotWaitForALaggingReplicaNorReadsForAStarvedOne` fails without the fix. The wait for the goodbyes remains.

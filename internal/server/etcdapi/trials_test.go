@@ -75,7 +75,7 @@ func streamAcrossAGoodbye(t *testing.T, earlier int) error {
 	open := func() {
 		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != starved.address; {
 			var err error
-			if unread, err = pb.NewKVClient(cli.ActiveConnection()).RangeStream(t.Context(), new(pb.RangeRequest)); err != nil {
+			if unread, err = pb.NewKVClient(cli.ActiveConnection()).RangeStream(t.Context(), &pb.RangeRequest{Key: []byte("k")}); err != nil {
 				t.Fatal(err)
 			}
 			reached, _ = peer.FromContext(unread.Context()) // gRPC will not repeat it now, as it does not a second time.
