@@ -611,12 +611,12 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password.
 - [B1101](bugs/b1101-burst-after-expiry.md): a burst of puts failed if the client's token had expired while it was idle.
 - [B1102](bugs/b1102-token-after-outage.md): after an outage, a token that was in use is called invalid (open).
-- [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client lets some open streams end with their JWT (open).
+- [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client let some open streams end with their JWT.
 - [B1104 and B1105](bugs/b1104-logins-mislead-steering.md): steering by logins harmed two kinds of client.
 - [B1180](bugs/b1180-event-before-creation.md): a relay before a mixed cluster showed an event from before its watch.
 - [B1053](bugs/b1053-forwarded-renewal-twice.md): a renewal that was forwarded counted twice.
 - [B1080](bugs/b1080-old-users-see-new-calls.md): a cut-off replica showed later keys and users to a deleted administrator.
-- [B1081 and B1087](bugs/b1081-live-token-called-invalid.md), the latter open: a replica called a token invalid while it was in use elsewhere.
+- [B1081 and B1087](bugs/b1081-live-token-called-invalid.md): a replica called a token invalid while it was in use elsewhere.
 - [B1082](bugs/b1082-forwarded-token-expires.md): a token in use at a forwarding replica expired.
 - [B1083](bugs/b1083-quiet-stream-is-no-use.md): a quiet stream through a relay was no use of its token.
 - [B1084](bugs/b1084-hedge-shares-session.md): an unnamed put failed because its identity was another user's.
@@ -628,6 +628,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1163](bugs/b1163-poller-stays.md): a client that keeps making one request never leaves a slow replica (open).
 - [B1164](bugs/b1164-expired-jwt-sent-away.md): a slow replica sends away a client whose only credential is an expired JWT (open).
 - [B1300](bugs/b1300-proxy-reconnects.md): behind nginx, a slow replica bounced every attempt of a call.
+- [B1301](bugs/b1301-in-step-amid-a-roll.md): amid a rolling upgrade, renewals stayed at a cut-off replica.
 - [B1166](bugs/b1166-busy-client-stays.md): by chance, a busy client stayed at a slow replica for over five seconds.
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
@@ -641,7 +642,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1032](bugs/b1032-small-changes-are-not-shed.md): a history of small changes did not fit a start with less memory.
 - [B1062](bugs/b1062-held-up-call.md): an abandoned Lock or Campaign undid a Proclaim or an Unlock.
 - [B1063](bugs/b1063-lone-renewal-no-reprieve.md): a lease with 13 to 32 keys got no reprieve behind a frozen relay.
-- [B1064](bugs/b1064-chain-of-relays.md): behind two relays, a wait does not outlive its JWT (open).
+- [B1064](bugs/b1064-chain-of-relays.md): behind two relays, a wait did not outlive its JWT.
 - [B901](bugs/b901-two-old-disks.md): two old disks elected a leader against their records.
 - [B902, B903](bugs/b902-flags-ignored.md): a sole voter believed its disk against its flags.
 - [B922](bugs/b922-needless-unanimous-election.md): kills amid an election voided the records.
