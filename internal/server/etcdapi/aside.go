@@ -14,7 +14,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
@@ -63,7 +62,7 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 	v := visitOf(s)
 	cameBack, busy := v.sawLogin(), v.busy.Swap(false)
 	// Beside a member in trouble, a short lease has no time for a further attempt to show that its client has gone quiet.
-	inStep := v.isInStep(forRenewals, busy && !g.anyMember(hasVerdict))
+	inStep := v.isInStep(forRenewals, busy && !g.anyHasVerdict())
 	switch cannotServe := g.cannotServe.Load(); {
 	case !s.EtcdClient() || g.keepsClients.Load():
 	case cannotServe && !cameBack && g.streamLeader.isLost() && requiresLeader(s.Values()):
@@ -76,16 +75,21 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 	return false
 }
 
-func (g *generation) anyMember(is func(service.Member) bool) bool {
+func (g *generation) anyHasVerdict() bool {
 	st, _ := g.backend.Status()
-	return slices.ContainsFunc(st.Members, is)
+	return slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.Slow != "" })
 }
 
-func hasVerdict(m service.Member) bool { return m.Slow != "" }
-
-// passesNoLogins reports whether a member runs a program that is too old for passesLoginOn.
-func passesNoLogins(m service.Member) bool {
-	return m.Vitals != nil && m.Vitals.GetBuild().GetNewestVersion() < version.Third
+// isAmidRoll reports whether the members run different releases. The older may pass no login on.
+func (g *generation) isAmidRoll() bool {
+	st, _ := g.backend.Status()
+	versions := map[uint32]bool{}
+	for _, m := range st.Members {
+		if build := m.Vitals.GetBuild(); build != nil {
+			versions[build.NewestVersion] = true
+		}
+	}
+	return len(versions) > 1
 }
 
 // sawLogin reports whether a login follows another at once.
@@ -165,7 +169,7 @@ func (g *generation) outOfStep(m h2.Method) h2.Method {
 				go endWatches(s, time.Now(), cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
 				return
 			}
-		} else if m.Renews && g.mayBeStuck(s) && g.anyMember(passesNoLogins) {
+		} else if m.Renews && g.mayBeStuck(s) && g.isAmidRoll() {
 			// The client connects again at once, and then takes its turns from a random endpoint. So a login soon comes here.
 			s.DismissClient(func(net.Addr, bool) {})
 		}

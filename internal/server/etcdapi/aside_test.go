@@ -218,7 +218,9 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberInTheMiddleOfARoll(t *testing.
 	cutOff.answerAll(t, tokenAnswer("old"))
 	cli := inStepWith(t, older.address, cutOff.address)
 	cutOff.update(func(s *service.Status) {
-		s.Members = []service.Member{{ID: 1, Vitals: &api.Vitals{Build: &api.Build{NewestVersion: 2}}}}
+		for _, version := range []uint32{2, 3} {
+			s.Members = append(s.Members, service.Member{Vitals: &api.Vitals{Build: &api.Build{NewestVersion: version}}})
+		}
 	})
 	cutOff.keepAdopting(t, CutOff)
 	if err := renewalsReach(t, cli, older.address, 30); err != nil { // Each has an even chance.
