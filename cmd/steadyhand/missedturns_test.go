@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -66,18 +69,34 @@ func TestAFrozenRelayKeepsItsHolderAndHoldsUpNoLine(t *testing.T) {
 
 func TestAWaiterWhoseClaimComesTooLateJoinsAgain(t *testing.T) {
 	t.Parallel()
-	must(t, lockWithLateClaim(t, false))
+	must(t, lockWithLateClaim(t, func(cli *clientv3.Client, _ *v3lockpb.LockRequest) error {
+		later, err := cli.Put(patient(t), "later", "")
+		must(t, err)
+		return failure(cli.Compact(patient(t), later.Header.Revision))
+	}))
 }
 
 func TestAnEvictedWaiterDoesNotUndoItsCallersUnlock(t *testing.T) {
 	t.Parallel()
-	if lockWithLateClaim(t, true) == nil {
+	if lockWithLateClaim(t, func(cli *clientv3.Client, req *v3lockpb.LockRequest) error {
+		return failure(v3lockpb.NewLockClient(connectGRPC(t, cli.Endpoints()[0])).Unlock(patient(t), &v3lockpb.UnlockRequest{Key: fmt.Appendf(nil, "l/%x", req.Lease)}))
+	}) == nil {
 		t.Error("it took the lock")
 	}
 }
 
+func TestAnEvictedWaiterLeavesItsRetryAlone(t *testing.T) {
+	t.Parallel()
+	err := lockWithLateClaim(t, func(cli *clientv3.Client, req *v3lockpb.LockRequest) error {
+		return failure(v3lockpb.NewLockClient(connectGRPC(t, cli.Endpoints()[0])).Lock(patient(t), req))
+	})
+	if status.Code(err) != codes.Aborted {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 // lockWithLateClaim makes a call without an echo, whose steps are a read, the join, a look at the line, and the claim.
-func lockWithLateClaim(t *testing.T, callerUnlocks bool) error {
+func lockWithLateClaim(t *testing.T, meanwhile func(*clientv3.Client, *v3lockpb.LockRequest) error) error {
 	c := localtest.Start(t, 1)
 	ctx, cli := patient(t), connect(t, c.Endpoints()...)
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
@@ -85,12 +104,8 @@ func lockWithLateClaim(t *testing.T, callerUnlocks bool) error {
 	freed := &heldUpCall{connectGRPC(t, c.Endpoints()[0]), 2, func() { must(t, failure(cli.Delete(ctx, "l/holder"))) }}
 	late := &heldUpCall{freed, 3, func() {
 		awaitContenders(t, cli, 0)
-		later, err := cli.Put(ctx, "later", "")
-		must(t, err)
-		must(t, failure(cli.Compact(ctx, later.Header.Revision)))
-		if evicted = true; callerUnlocks {
-			must(t, failure(cli.Delete(ctx, fmt.Sprintf("l/%x", req.Lease))))
-		}
+		evicted = true
+		must(t, meanwhile(cli, req))
 	}}
 	_, err := locks.New(&expiringCall{late, fmt.Appendf(nil, "l/%x", req.Lease), &evicted}).Lock(ctx, req)
 	if !evicted {

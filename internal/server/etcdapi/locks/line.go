@@ -414,7 +414,7 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 	}
 	last := p.deletion.GetPrevKv()
 	if last.GetModRevision() == p.written {
-		return nil, false, errPlaceLost
+		return nil, false, s.explainLoss(ctx, p)
 	}
 	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
 	case service.IsDenial(err): // A new join cannot outlast the token, as the wait did.
@@ -436,6 +436,18 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 		return nil, false, errKeyGone
 	}
 	return s.join(ctx, p, p.deletion.Kv.ModRevision)
+}
+
+// explainLoss returns etcd's error, unless the key has been created again since its deletion, which shows that its lease had not ended.
+func (s *Service) explainLoss(ctx context.Context, p *place) error {
+	resp, err := s.txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{hasProperty(p.key, api.UnchangedSince, p.deletion.Kv.ModRevision)},
+		Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})},
+	})
+	if err == nil && !resp.Succeeded {
+		return errKeyGone
+	}
+	return errPlaceLost
 }
 
 // unsettled reports whether an error is for want of an answer from the store.
