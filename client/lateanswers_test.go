@@ -36,3 +36,22 @@ func TestKeepAliveOutlastsAnswersThatComeLateAndTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestKeepAliveReportsNoRenewalLaterThanItsAnswerCame(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli, stallEnds := c.client(), time.Now().Add(3*time.Second)
+		c.follow(func(call *service.Call) {
+			if left := time.Until(stallEnds); left > 0 {
+				renewAfter(left-left/100, 10)(call) // in order
+			} else {
+				answer(timedOut)(call)
+			}
+		})
+		renewals, _ := cli.KeepAlive(t.Context(), 1)
+		for range renewals {
+			if late := time.Since(stallEnds); late > time.Second {
+				t.Errorf("an answer was reported %v after it came", late)
+			}
+		}
+	})
+}

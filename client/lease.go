@@ -85,34 +85,13 @@ type keepAliveStream struct {
 
 // renewing is one lease's unanswered renewals.
 type renewing struct {
-	id      int64
-	askedAt time.Time
-	running int
-	began   time.Time // the latest, unless one has ended since
-
-	// Each answer has clientv3 rest for a third of its TTL. So it gets one for each time that it asks, and never
-	// an older one after a newer. Otherwise late answers would keep it resting until no renewal was on its way.
-	resting  bool
-	restedAt time.Time                  // until then it counts as asking, since it may need the renewals that are on their way
-	newest   time.Time                  // when the latest renewal that has been answered began
-	held     *pb.LeaseKeepAliveResponse // its answer, until clientv3 has had it
-}
-
-// takeAnswer returns the answer that clientv3 should have now, or nil.
-func (l *renewing) takeAnswer() *pb.LeaseKeepAliveResponse {
-	resp := l.held
-	if l.resting || resp == nil {
-		return nil
-	}
-	l.held = nil
-	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
-	age := time.Since(l.newest)
-	if resp.TTL -= int64(max(age-renewalPatience, 0) / time.Second); resp.TTL <= 0 {
-		return nil
-	}
-	l.resting = true
-	l.restedAt = time.Now().Add(min(age, time.Duration(resp.TTL)*time.Second/3))
-	return resp
+	id       int64
+	askedAt  time.Time
+	restedAt time.Time // until then clientv3 counts as asking, since it may need the renewals that are on their way
+	unasked  bool      // one was begun that it did not ask for, and it has not asked since
+	running  int
+	began    time.Time // the latest, unless one has ended since
+	newest   time.Time // when the latest that has been answered began
 }
 
 type renewalResult struct {
@@ -128,21 +107,21 @@ func (s *keepAliveStream) Send(in *pb.LeaseKeepAliveRequest) error {
 		lease = &renewing{id: in.ID}
 		s.renewing[in.ID] = lease
 	}
-	now := time.Now()
-	lease.askedAt, lease.resting = now, false
-	if resp := lease.takeAnswer(); resp != nil {
-		go s.tell(renewalResult{resp: resp})
+	lease.askedAt, lease.unasked = time.Now(), false
+	if lease.running < maxRenewals && lease.askedAt.Sub(lease.began) >= renewalPatience {
+		s.begin(lease)
 	}
-	if lease.running == maxRenewals || now.Sub(lease.began) < renewalPatience {
-		return nil
-	}
+	return nil
+}
+
+// begin starts a renewal. It needs s.mu.
+func (s *keepAliveStream) begin(lease *renewing) {
 	lease.running++
-	lease.began = now
+	lease.began = time.Now()
 	s.gathered = append(s.gathered, lease)
 	if len(s.gathered) == 1 {
 		time.AfterFunc(gatherFor, s.sendGathered)
 	}
-	return nil
 }
 
 func (s *keepAliveStream) sendGathered() {
@@ -212,48 +191,47 @@ func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 
 // end tells clientv3 of one renewal's outcome, if that is of any use to it.
 func (s *keepAliveStream) end(lease *renewing, began time.Time, resp *pb.LeaseKeepAliveResponse, err error) {
-	s.mu.Lock()
-	if resp.GetTTL() > 0 {
-		if began.After(lease.newest) {
-			lease.newest, lease.held = began, resp
-		}
-		resp = lease.takeAnswer()
-	} else if err == nil {
-		lease.held = nil // The lease has ended.
+	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
+	took, usedUp := time.Since(began), false
+	if delay := took - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
+		resp.TTL -= int64(delay / time.Second)
+		usedUp = resp.TTL <= 0
 	}
-	s.mu.Unlock()
 	// It acts on the lack of a leader. After any other error it simply asks again.
-	if err == nil && resp != nil || errors.Is(err, rpctypes.ErrNoLeader) {
-		s.tell(renewalResult{resp, err})
+	isNews := !usedUp && (err == nil || errors.Is(err, rpctypes.ErrNoLeader))
+	if isNews && resp.GetTTL() > 0 {
+		isNews = s.noteRenewed(lease, began, time.Duration(resp.TTL)*time.Second)
+	}
+	if isNews {
+		select {
+		case s.results <- renewalResult{resp, err}:
+		case <-s.ctx.Done():
+		}
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lease.began = time.Time{} // Whatever it asks for next is due.
-	if lease.running--; lease.running > 0 {
-		return
-	}
-	if held := lease.held; held != nil {
-		time.AfterFunc(time.Duration(held.TTL)*time.Second, func() { s.forget(lease, held) })
-	} else {
+	switch lease.running--; {
+	case lease.running > 0:
+	case took > renewalPatience && resp.GetTTL() > 0 && !lease.unasked:
+		// It rests for a third of the TTL after each answer, and one as slow as this might then come too late.
+		lease.unasked = true
+		s.begin(lease)
+	default:
 		delete(s.renewing, lease.id)
 	}
 }
 
-// forget drops a lease if clientv3 has never asked for an answer that was held for it.
-func (s *keepAliveStream) forget(lease *renewing, held *pb.LeaseKeepAliveResponse) {
+// noteRenewed reports false if a later renewal has been answered, whose deadline clientv3 would replace with this one's.
+func (s *keepAliveStream) noteRenewed(lease *renewing, began time.Time, ttl time.Duration) (isNews bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if lease.held == held {
-		delete(s.renewing, lease.id)
+	if began.Before(lease.newest) {
+		return false
 	}
-}
-
-func (s *keepAliveStream) tell(result renewalResult) {
-	select {
-	case s.results <- result:
-	case <-s.ctx.Done():
-	}
+	lease.newest, lease.restedAt = began, time.Now().Add(min(time.Since(began), ttl/3))
+	return true
 }
 
 func (s *keepAliveStream) Recv() (*pb.LeaseKeepAliveResponse, error) {

@@ -37,6 +37,8 @@ A holder that misses the gap between two stalls that both count is still charged
 
 Three real replicas had their disk frozen for 3 s, and then for 9 s. A lease of 6 s was granted 1.5 s before the second. It lasted 4.3 to 5.5 s after it in eleven runs, and 1.0 to 1.5 s in five at `cae2f07e`.
 
+**An independent attempt to break it** had 2,866 leases under recurring stalls, restarts and backups. None ended early, the latest was 8 s late, and no session was lost.
+
 ## Other doubts about leases
 
 These were staged at the same time, with leases of 10 and 60 s.

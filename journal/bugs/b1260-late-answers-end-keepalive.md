@@ -7,10 +7,11 @@
 **Cause.** The client [takes a long delay off the TTL](b54-slow-renewals.md) that it reports, and runs several renewals side by side. `clientv3` takes each answer as the latest, and then rests for a third of its TTL.
 So an older answer shortened a newer one's deadline. And during the rest the renewals that were on their way were cancelled as unwanted, so the next began too late.
 
-**Fix.** `clientv3` gets one answer for each time that it asks, and never an older one after a newer. Another is held until it asks again, which also starts a renewal. Renewals go on during its rest, for up to as long as the last answer took.
+**Fix.** `clientv3` never gets an older answer after a newer. Renewals that are on their way go on during its rest, for up to as long as the last answer took.
+If an answer took over 2 s and no other renewal is on its way, one more begins at once. No second begins unless `clientv3` has asked since, so an abandoned lease is not kept.
 
-A first version let a request that crossed with an answer cut that time short. It still lost 3 leases of 200 in ten real runs.
+**Tried, and dropped.** The first fix held each further answer until `clientv3` asked again. An independent attempt to break that found a session alive 2.3 s after a rival had its lock, and a revoked lease called alive. Answers are no longer held, and neither shows.
 
-**Cost.** After a late answer, renewals that are on their way may be retried for that much longer once `KeepAlive` has been cancelled.
+**Cost.** While answers take over 2 s, a lease may be renewed once more after its `KeepAlive` has been cancelled.
 
-**Test.** `client.TestKeepAliveOutlastsAnswersThatComeLateAndTogether` fails without the fix. Nine real runs with thirty clients each lost no lease.
+**Test.** `client.TestKeepAliveOutlastsAnswersThatComeLateAndTogether` fails without the fix, and `TestKeepAliveReportsNoRenewalLaterThanItsAnswerCame` with the first. Nine real runs with thirty clients each lost no lease.
