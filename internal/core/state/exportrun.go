@@ -10,6 +10,7 @@ import (
 type ExportRun struct {
 	Cursor            store.Cursor
 	Count, ChunkBytes int
+	Lean              bool // as in store.ExportLean
 	// Buffers, if any, are used for the first chunks.
 	Buffers [][]byte
 	// Inspect, unless nil, is called on the state loop once the chunks are made. It may read the store.
@@ -23,7 +24,7 @@ type ExportRun struct {
 
 func (e *ExportRun) run(l *Loop) {
 	for at := e.Cursor; len(e.Chunks) < e.Count; {
-		chunk, err := l.store.Export(at, e.nextBuffer())
+		chunk, err := l.export(at, e.nextBuffer(), e.Lean)
 		if err != nil {
 			e.Err = err
 			return

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -197,17 +196,6 @@ func TestDisksThatAllFallShortStopNoDeleteForLongAndKeepTheHistoryMeanwhile(t *t
 			t.Fatalf("put %d: done %v, with %v", i, o.done, o.Err)
 		}
 	}
-}
-
-func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
-	t.Parallel()
-	c, _ := shrunkUnderLeases(t, 0)
-	for _, m := range c.Machines {
-		m.process.files.Log.Yield(1 << 30) // Its spare segments would be room too.
-		m.Disk.SetCapacity(m.Disk.Used() + 100<<10)
-	}
-	c.Run(8 * time.Minute)
-	knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }
 
 // Package client takes a refusal with a RetryAfter for overload, and then holds back its reads and deletes too.

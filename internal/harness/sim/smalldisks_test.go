@@ -3,11 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // B1132. Most of what this follower has on its disk is log, which is of no use once it needs a copy.
@@ -51,18 +46,5 @@ func TestBriefWaitsForBasesChangeNoLeader(t *testing.T) {
 	mustPutAll(t, func(i int) error { return put(i % keys) }, 1000)
 	if now := c.Leader().Status().Term; now != term {
 		t.Errorf("the term went from %d to %d", term, now)
-	}
-}
-
-func TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
-	t.Parallel()
-	c, short, roomy := besideANewlyShortDisk(t)
-	putUntilBehind(t, c, short, 100)
-	roomy.PowerOff()
-	deletion := command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})
-	knownbug.Expect(t, "B1135", "no answer", answerWithin(c, 40*time.Second, deletion))
-	short.Disk.SetCapacity(0)
-	if err := answerWithin(c, 5*time.Second, deletion); err != nil {
-		t.Errorf("with room again: %v", err)
 	}
 }

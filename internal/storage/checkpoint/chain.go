@@ -20,6 +20,8 @@ const (
 
 	// flushBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
 	flushBytes = 32 << 20
+	// sweptAheadBytes is left free for a file's trailer, and for the log.
+	sweptAheadBytes = 1 << 20
 )
 
 var (
@@ -56,6 +58,7 @@ type Chain struct {
 	unfinished  *draft
 	deferred    []deferredFile // oldest first
 	superseded  []uint64       // files before the base, which Sweep has yet to free
+	discarded   bool           // those keep the room for the next base
 	beforeBegin func() error
 }
 
@@ -121,6 +124,7 @@ func (c *Chain) Append(chunk []byte) error {
 	if c.unfinished == nil {
 		return ErrNotBegun
 	}
+	c.sweepFor(len(chunk))
 	if err := c.unfinished.append(chunk); err != nil {
 		c.Abort()
 		return fmt.Errorf("write checkpoint: %w", err)
@@ -206,7 +210,7 @@ func (c *Chain) extend(t trailer, bytes int64) {
 	c.latest = t
 	c.bytes = c.beforeLast.Bytes + bytes
 	if t.base == t.number {
-		c.beforeLast, c.bytes = Prefix{}, bytes
+		c.beforeLast, c.bytes, c.discarded = Prefix{}, bytes, false
 		c.findSuperseded()
 	}
 }
@@ -217,20 +221,29 @@ func (c *Chain) findSuperseded() {
 	c.superseded = slices.DeleteFunc(vfs.Numbers(names, filePrefix), func(n uint64) bool { return n >= c.latest.base })
 }
 
-// Discard has the chain freed before the next base, and not after it. Until that is
-// committed the folder is damaged, and a restart will find it so, since the base goes first.
+// Discard has the chain freed as the next base needs its room, so that no other program gets that first.
+// Until that is committed the folder is damaged, and a restart will find it so, since the base goes first.
 func (c *Chain) Discard() {
 	c.latest, c.bytes = trailer{number: c.latest.number, base: c.latest.number + 1}, 0
 	c.beforeLast = Prefix{}
 	c.findSuperseded()
+	c.discarded = true
+	c.Sweep()
+}
+
+// sweepFor frees as much of a discarded chain as the next write needs.
+func (c *Chain) sweepFor(bytes int) {
+	for c.discarded && len(c.superseded) > 0 && c.fs.Free() < int64(bytes)+sweptAheadBytes {
+		c.Sweep()
+	}
 }
 
 // Unswept reports whether any of the chain that the latest base replaced is still on the disk.
-func (c *Chain) Unswept() bool { return len(c.superseded) > 0 }
+func (c *Chain) Unswept() bool { return len(c.superseded) > 0 && !c.discarded }
 
 // Sweep frees a little of it. Whatever is left when a file fails, or the next base begins, is freed at once.
 func (c *Chain) Sweep() {
-	if !c.Unswept() {
+	if len(c.superseded) == 0 {
 		return
 	}
 	if left, err := vfs.Shrink(c.fs, fileName(c.superseded[0])); left == 0 || err != nil {
@@ -292,6 +305,11 @@ func (c *Chain) dropUnfinished() {
 	if c.unfinished != nil {
 		c.unfinished.file.Close()
 		c.unfinished = nil
+		if c.discarded && c.fs.Rename(unfinishedName, fileName(0)) == nil { // No chain has that number.
+			c.findSuperseded() // It keeps its room for the next attempt.
+			c.sweepFor(0)
+			return
+		}
 		_ = c.remove(unfinishedName) // or else the next Begin replaces it
 		c.SweepAll()
 	}
@@ -310,7 +328,7 @@ func (c *Chain) removeStrays() error {
 		err = errors.Join(err, c.remove(vfs.NumberedName(deferredPrefix, number)))
 	}
 	for _, number := range vfs.Numbers(names, filePrefix) {
-		if number < c.latest.base || number > c.latest.number {
+		if number < max(c.latest.base, 1) || number > c.latest.number {
 			err = errors.Join(err, c.remove(fileName(number)))
 		}
 	}

@@ -268,3 +268,30 @@ func TestAHalfFreedFileIsNeverLoaded(t *testing.T) {
 		t.Error("no crash left a file cut short")
 	}
 }
+
+// Another program may take whatever is free, and the replica would be left with no checkpoint and no room for one.
+func TestADiscardedChainKeepsItsRoomForTheNextBase(t *testing.T) {
+	const chunks, mostFree = 20, 4 << 20
+	mem, c := threeFiles(t)
+	write := func(count int) {
+		must(t, c.Begin(true))
+		for range count {
+			must(t, c.Append(make([]byte, 1<<20)))
+			if c.SweepAll(); c.discarded && mem.Free() > mostFree {
+				t.Fatalf("%d bytes are free", mem.Free())
+			}
+		}
+	}
+	write(chunks)
+	must(t, c.Commit(Meta{}))
+	c.SweepAll()
+	mem.SetCapacity(mem.Used())
+	c.Discard()
+	write(chunks / 2)
+	c.Abort()
+	if _, state, report := load(t, mem.Clone()); state != "" || report == nil {
+		t.Errorf("a restart would find %d bytes, and report %q", len(state), report)
+	}
+	write(chunks)
+	must(t, c.Commit(Meta{}))
+}
