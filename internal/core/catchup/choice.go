@@ -15,6 +15,8 @@ const (
 	probeLasts      = 250 * time.Millisecond
 	probeRoundTrips = 16
 	probeStands     = 20
+	// A donor that gives under one part in poorPart of the idle pace is held up by more than its own load.
+	poorPart = 16
 	// refusalStands is how long a peer that was unable is the last resort.
 	refusalStands = time.Second
 )
@@ -70,7 +72,18 @@ func (f *Fetcher) suitable(v *View, p *Peer) bool {
 		}
 	}
 	healthy := !p.Report.Unfit && !p.Slow && !p.Report.LacksHistory && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
-	return healthy && !p.Report.Leading && p.Report.Applied >= needed && f.ofUse(v, p)
+	return healthy && p.Report.Applied >= needed && f.ofUse(v, p) && (!p.Report.Leading || f.needsLeader(v, p))
+}
+
+// needsLeader reports whether a copy cannot spare it, since every follower is unsuitable or has given next to nothing.
+// Commits are then waiting for those followers too. A leader that does better is kept.
+func (f *Fetcher) needsLeader(v *View, leader *Peer) bool {
+	poor := float64(f.limits.CopyBytesASecond) / poorPart
+	doesBetter := leader == f.donor && v.Now < leader.yield.until && leader.yield.bytesASecond >= poor
+	return f.Copying() && !slices.ContainsFunc(v.Peers, func(p *Peer) bool {
+		timed := v.Now < p.yield.until || doesBetter && p.yield.until > f.copy.course.began
+		return !p.Report.Leading && f.suitable(v, p) && (!timed || p.yield.bytesASecond >= poor)
+	})
 }
 
 // ofUse is false if p could offer only state while the leader has the entries, only state that would start
