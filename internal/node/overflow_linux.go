@@ -39,8 +39,12 @@ func inMemory(dir string) bool {
 	return unix.Statfs(dir, &disk) != nil || disk.Type == unix.TMPFS_MAGIC || uint32(disk.Type) == unix.RAMFS_MAGIC
 }
 
-func (f *overflowFile) Push(page []byte) bool {
-	if err := f.extend(int64(len(page))); err != nil {
+func (f *overflowFile) Push(page []byte, keptBytes int) bool {
+	err := f.extend(int64(len(page)))
+	if err == nil {
+		_, err = f.file.WriteAt(page[:keptBytes], f.length)
+	}
+	if err != nil {
 		if !f.failing {
 			f.log.Error("the state fits neither the memory nor the disk, so this replica may be killed: give it more of either", "error", err)
 		}

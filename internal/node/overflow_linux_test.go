@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -116,5 +117,41 @@ func TestAFollowerShedsNoHistoryThatItsOverflowFileHolds(t *testing.T) {
 	w.overflow.failing = true
 	if n.shedHistory(w.small); w.small.Shedder().TrimTo() == 0 {
 		t.Error("it sheds nothing though the disk is full too")
+	}
+}
+
+// B1283.
+func TestDamageToTheOverflowFileGivesNoWrongAnswer(t *testing.T) {
+	const keys = 20_000
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	get := func(s *store.Store, key int) (answer []byte, noticed bool) {
+		defer func() { noticed = recover() != nil }()
+		body, _ := proto.Marshal(&pb.RangeRequest{Key: fmt.Appendf(nil, "%0200d", key)})
+		result, _ := s.Read(api.Op_OP_RANGE, body).Step(1000)
+		return result.Body, false
+	}
+	for name, damage := range map[string][]byte{"a sector of zeros": make([]byte, 512), "another's sector": bytes.Repeat([]byte("x"), 512)} {
+		w := newTwinStores(t, t.TempDir())
+		for key := range keys {
+			body, _ := proto.Marshal(&pb.PutRequest{Key: fmt.Appendf(nil, "%0200d", key), Value: bytes.Repeat([]byte("v"), 700)})
+			w.apply(&wire.Entry{Batches: []*wire.Batch{{Boot: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
+		}
+		for at := int64(0); at < w.overflow.length; at += 50 << 10 {
+			if _, err := w.overflow.file.WriteAt(damage, at); err != nil {
+				t.Fatal(err)
+			}
+		}
+		stops := 0
+		for key := range keys {
+			want, _ := get(w.large, key)
+			if got, noticed := get(w.small, key); noticed {
+				stops++
+			} else if !bytes.Equal(got, want) {
+				t.Fatalf("after %s, key %d has a wrong answer of %d bytes", name, key, len(got))
+			}
+		}
+		if stops == 0 || stops > keys/4 {
+			t.Errorf("after %s, %d reads noticed", name, stops)
+		}
 	}
 }

@@ -184,7 +184,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 				w.omittedUntil = max(w.omittedUntil, r.Until)
 			}
 		default:
-			b = appendRecord(b, r, s.keyOf(r), r.Value())
+			b = appendRecord(b, r, s.keyOf(r), s.checkedValue(r))
 			w.count++
 			size = len(b) - before
 		}

@@ -73,9 +73,15 @@ func (t *table) find(key []byte) ref    { return t.byHash.Find(key) }
 // is deleted.
 func (t *table) live(e ref) *record {
 	if e == 0 || t.entry(e).Head == 0 {
+		arena.RequireIntact(e == 0 || t.entry(e).Size() > 0)
 		return nil
 	}
-	if r := t.record(t.entry(e).Head); !r.Deleted() && t.hiddenBy(r, latest) == nil {
+	r := t.record(t.entry(e).Head)
+	if t.arena.Overflowing() {
+		t.checkHeader(r)
+		arena.RequireIntact(r.Entry == e)
+	}
+	if !r.Deleted() && t.hiddenBy(r, latest) == nil {
 		return r
 	}
 	return nil
@@ -89,6 +95,9 @@ const latest = math.MaxInt64
 func (t *table) versionAt(from ref, rev int64, budget *int) (_ ref, found bool) {
 	for at, steps := from, 0; at != 0; steps++ {
 		r := t.record(at)
+		if t.arena.Overflowing() {
+			t.checkHeader(r)
+		}
 		*budget--
 		switch {
 		case r.Rev > rev && *budget <= 0 && steps > 0:

@@ -196,7 +196,7 @@ func (w *writer) put(o *request.Operation, e ref) {
 	if old := w.live(e); old != nil {
 		r.Create, r.Version = old.Create, old.Version+1
 		if o.IgnoreValue {
-			value = old.Value()
+			value = w.checkedValue(old)
 		}
 		if o.IgnoreLease {
 			r.Lease = old.Lease
@@ -325,7 +325,9 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 		if !found {
 			s.leases.Want(r.Lease)
 		}
-		found = true
+		if found = true; s.arena.Overflowing() {
+			s.checkRecord(r)
+		}
 		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, r)
 		return holds
 	})

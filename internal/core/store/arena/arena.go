@@ -156,7 +156,7 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 	}
 	if a.open[class] == 0 {
 		number := a.emptyPage(a.pageFor(slotBytes))
-		a.place(number)
+		a.place(number, kind)
 		a.spans.At(number).slotBytes = slotBytes
 		*a.pages.At(number) = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages.At(number).resident}
 		a.openPage(number)

@@ -46,9 +46,18 @@ func (x *ByHash) Find(key []byte) arena.Ref {
 		if e.hash == hash && bytes.Equal(e.Key(), key) {
 			return at
 		}
+		if x.arena.Overflowing() {
+			x.Check(at)
+		}
 		at = e.collision
 	}
 	return 0
+}
+
+// Check panics if an entry's key is not the one that was added.
+func (x *ByHash) Check(at arena.Ref) {
+	e := arena.View[Entry](x.arena, at)
+	arena.RequireIntact(EntryBytes+e.Size() <= int64(len(x.arena.At(at))) && e.hash == x.hash(e.Key()))
 }
 
 // Add lists an entry with a new key.
