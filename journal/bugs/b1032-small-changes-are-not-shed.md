@@ -26,7 +26,7 @@ Each of these ran once, in cgroups of 512 MiB, on a busy machine with one shared
 A follower in 512 MiB also followed a leader with 6 GiB through 450,000 keys of 1 KB. It was judged slow meanwhile. An emptied one copied that state in 31 s.
 
 **Cost.** Nothing for a state that fits. One that does not is as slow as its disk, and in these runs stayed partly there for one or two minutes after the trim, where that was waited for. The file takes up to half of the disk's free room.
-Like swap, it has no checksums. Where the disk has no room, or is itself memory, the replica can still be killed: the state then fits nowhere. Off Linux this is left to the system's swap.
+Like swap, it had [no checksums](b1283-damaged-overflow.md). Where the disk has no room, or is itself memory, the replica can still be killed: the state then fits nowhere. Off Linux this is left to the system's swap.
 
 **Tests.** `steadyhand.TestAStartOutlivesAHistoryThatIsLargerThanItsMemory` is killed without the fix. It replaces `store.TestAHistoryOfSmallChangesIsShedToo`, which asked for the first option's mechanism.
 `node.TestAHistoryBeyondTheMemoryWaitsOnTheDiskUntilItIsTrimmed` needs no control group, and compares every byte.

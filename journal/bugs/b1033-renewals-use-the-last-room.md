@@ -1,16 +1,12 @@
 # B1033: with no room even for an increment, renewals and ticks use up the rest
 
-**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). It is **still open**.
+**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). The last section has the fix.
 
 **How it showed.** Another program left 6 to 7 MiB on each disk. With 40,000 leases and 13,200 renewals a second, no renewal or delete was answered after 75 to 90 s, in both runs. With 10 MiB it held for the 180 s that were tried.
 
 **Cause.** Only a checkpoint frees the log, and each holds all the leases and sessions. With room for less than two copies of those, none is written. Renewals and ticks have no ration.
 
-**Fix.** None. No rule can make finite room last while the log must go on. Rationing renewals would end live leases. Stopping ticks and renewals early, to keep the last room for a delete, has to count as an outage on the lease clock. That was not built.
-
-Free some room, or restart the replicas and delete. A start frees the unused ends of the log's segments.
-
-**Test.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` is expected to fail.
+**No fix was seen at first.** No rule can make finite room last while the log must go on. Rationing renewals would end live leases. Stopping ticks and renewals early, to keep the last room for a delete, has to count as an outage on the lease clock. That was not built.
 
 ## A second attempt: room that is set aside beforehand
 
@@ -25,3 +21,25 @@ Meanwhile every healthy replica had paid 85 MB, and a large one would pay up to 
 What is left to try: write checkpoints and segments only into files that are recycled, so that no room is ever handed back.
 
 Stopping ticks and renewals early was thought through again. It would get the test's delete logged. But no base fits while the leases alone do not, so the delete would free nothing.
+
+## The fix: the replicas take turns at a copy
+
+Both attempts looked for room on one disk. But a replica needs none for a new base if it first gives up the old, and it may do that once the others have committed an entry without it.
+
+**Fix** (`Checkpointer.shouldStepAside`). Puts have been refused for 15 s, no increment fits, and the log has taken a third of the room. A replica then takes no entries for half a second, if a quorum of others is working.
+If they commit meanwhile, it gives up its files and copies the state, as a lone short disk always has. That condition lets only a minority do so at once.
+
+In the first real run another program took what was freed, and a replica was left with no checkpoint and no room. So a discarded chain is now freed only as the copy needs it, and a copy that fails keeps its room.
+In the second, the cluster stopped after 190 s: one replica had begun its copy, and then took its disk for one that another program had filled. The decision now stands for the rest of the shortage.
+
+| 150 MB, 40,000 leases, 13,200 renewals a second, 6 MiB left | In 300 s, one run each |
+|---|---|
+| The other program takes its room once | No stop, and one copy. |
+| It also takes whatever comes free | No stop, and 33 copies. |
+
+**Cost.** While that lasts, one disk is often without its files and so counts as lost, and the leader changes when its own turn comes. A replica forwards its clients' calls during its copy.
+
+**What no rule can mend.** With no quorum of others, as in a cluster of one or with one of three down, a replica's files hold writes that only they make durable. Its log then ends with its room.
+Nor are files given up on a disk whose last room went to another program, which would take theirs too. Both are a majority of full disks.
+
+**Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` was expected to fail. `sim.TestNoFilesAreGivenUpWhereThatCannotHelp` and `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` guard it.

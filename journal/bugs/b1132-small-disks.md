@@ -32,13 +32,23 @@ The alarm is part of the state, but a start doubts its disk's size for 15 s. So 
 
 ## B1135: beside a short disk that needs a copy, one death stops the cluster
 
-It is **still open**.
-
 **How it showed.** A follower of three had too little room for two bases, so it fell behind for 15 s before each copy. The other follower then died. No delete or renewal was answered until there was room.
 
-**Cause.** The short one can acknowledge nothing until it has stored a copy. It gives up its files for that only while a quorum works without it.
+**Cause.** The short one can acknowledge nothing until it has stored a copy. It gave up its files for that only while a quorum worked without it.
 
-**Fix.** None. B1132's did not help: the case still stopped on real processes. If the copy does not fit even an empty folder, two disks of three are out, and no fix is possible.
-If it would, the short one could give up its files now. But the leader would then have the only copy of what those two confirmed, which trades safety, so that was not built.
+**A wrong guess** held the fix back: that the leader would have the only copy of what those two confirmed. But the short one gives up its files only if an entry beyond its own was committed without it.
+So all that it holds is on a quorum of other disks, and the dead one's disk is still one of those. The cluster is then just as if the files had been given up a moment before the death, which was always possible.
 
-**Test.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.
+**Fix.** Four things stood in the way.
+
+- `othersHaveItAll` now counts a member that is down, unless it last said that its disk had lost something.
+- Once puts were refused, the short one took the entries that it had missed until its disk was quite full. It now stops at the last eighth of its room, if the others have it all.
+- It gave up nothing with less room than a quarter of the state, or with only a log. It does once puts have been refused for 15 s.
+- The copy may not fit with its history, and the leader cannot commit a trim. So from then on such a copy is lean, and the leader trims what it lacks. A lean export now keeps what the newest revision replaced, since no trim can pass that.
+
+No message changes. If the keys and leases alone do not fit the emptied folder, two disks of three are out, and no write can be on a majority.
+
+**Cost.** Writes stop for those 15 s and the copy: 22 s in the case above, with 100 MB on a busy machine. The history is lost if it did not fit.
+Should the short one restart amid its copy, the cluster waits for the dead member or for `accept-risk`, where more room used to be enough.
+
+**Tests.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` was expected to fail, and now also kills the leader. `sim.TestAPowerCutJustAfterThatShortDiskIsEmptiedLosesNothing` guards it.

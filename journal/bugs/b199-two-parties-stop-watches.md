@@ -39,3 +39,6 @@ for the others in turn. One that has read before could be favoured, which would 
 The older tests now give each range different events, or they would no longer fill the memory. `watch.TestAReaderDoesNotWaitForConnectionsThatEachLeaveOtherEventsUnread` is expected to fail.
 
 An independent test of the fix ran 48 random watchers at replicas and a relay, beside compactions and pauses, and all 31,060 events matched its model.
+
+Three more designs were thought through, and none was built. Lending the hub what the keys leave unused would only raise the number of connections that it takes, and not with a full store. Ending unread streams sooner would end those of slow readers.
+What would close it is to free an unread response, and encode its rest again when the window opens. That needs the HTTP/2 server to send a message whose bytes come later, and the history to be held until then.
