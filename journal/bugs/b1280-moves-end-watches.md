@@ -21,3 +21,8 @@
 **Cause and fix.** They are [B67](b67-blip-ends-watches.md#every-watch-that-may-have-moved)'s. No notice can help, since the compaction may pass any revision that it names.
 
 **Test.** "beside a slow member", in `node.TestWhichWatchesCountAsMoved`.
+
+## What an independent test of the fixes found
+
+B1280's hid any response that came amid fragments and had no new event. The answer to a creation does come there, if the fragmented watch is being canceled, and etcd's client then hung in six runs of six.
+Only a fragment is now hidden (`forward.TestACreationIsAnsweredThoughAnotherWatchIsCanceledAmidFragments`).

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 // A stream can have to move when its client has only some fragments of a response. The next source sends all of that again,
@@ -65,14 +67,17 @@ func (st *stream) ask(r *pb.WatchRequest) {
 }
 
 // followFragments is given each response once st.watches has taken it, and returns what to show of it. It needs st.mu.
-func (st *stream) followFragments(id int64, head, events []byte) (_, _ []byte, worthShowing bool) {
+func (st *stream) followFragments(id int64, r watching.Response, head, events []byte) (_, _ []byte, worthShowing bool) {
 	p := &st.partial
-	if !st.watches.fragmenting && p.shown == 0 {
+	if endsIt := p.shown > 0 && id == p.id && !r.Created; !r.Fragment && !endsIt { // Other answers can come before a cancellation.
 		return head, events, true
+	}
+	if id != p.id {
+		*p = partial{}
 	}
 	before := p.shown
 	p.id, head, events = id, p.take(head), p.take(events)
-	if st.watches.fragmenting {
+	if r.Fragment {
 		return head, events, p.shown > before
 	}
 	for _, r := range p.deferred {

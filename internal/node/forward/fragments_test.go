@@ -78,3 +78,25 @@ func (r *rig) keysOf(t *testing.T, id int64) (keys []string) {
 	}
 	return keys
 }
+
+func TestACreationIsAnsweredThoughAnotherWatchIsCanceledAmidFragments(t *testing.T) {
+	r := newRig(t)
+	for i := range 8 {
+		r.apply(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, "k", i), Value: make([]byte, 1<<20)})
+	}
+	create := &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true}
+	r.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	r.replica.step(allTasks)
+	r.full = true
+	r.apply(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+	r.watch("other")
+	r.replica.step(allTasks)
+	r.cancel(0)
+	r.replica.step(allTasks)
+	r.full = false
+	r.stream.Resume()
+	r.replica.step(allTasks)
+	if last := r.responses[len(r.responses)-3:]; !last[0].Fragment || !last[1].Created || !last[2].Canceled {
+		t.Error("a fragment is not followed by the creation and the cancellation")
+	}
+}

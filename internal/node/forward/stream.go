@@ -233,7 +233,7 @@ func (l *leg) Send(head, events []byte) (room bool) {
 		return true
 	case show:
 	}
-	head, events, worthShowing := st.followFragments(id, head, events)
+	head, events, worthShowing := st.followFragments(id, response, head, events)
 	if !worthShowing {
 		return true
 	}
