@@ -90,7 +90,9 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			r.URL.Path = "/v3/" + rest
 		}
 		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
-		if !body.unary {
+		if body.unary {
+			body.awaitRoom()
+		} else {
 			streaming, end := context.WithCancelCause(ctx)
 			defer end(nil)
 			r, body.endStream = r.WithContext(streaming), end

@@ -102,6 +102,30 @@ func (w slowReader) Write(p []byte) (int, error) {
 	return w.ResponseRecorder.Write(p[:min(len(p), 100)])
 }
 
+func TestABurstOfRequestsWaitsForRoom(t *testing.T) {
+	const limit, calls = 16 << 20, 100
+	for _, option := range []string{"", `"prev_kv":true,`} {
+		f := start(t, Config{Enabled: true})
+		f.etcd.LimitMemory(limit, limit)
+		body := `{"key":"aw==",` + option + `"value":"` + strings.Repeat("A", 64<<10) + `"}`
+		begun, proceed := make(chan struct{}, calls), make(chan struct{})
+		var clients sync.WaitGroup
+		for range calls {
+			clients.Go(func() {
+				w := slowReader{httptest.NewRecorder(), begun, proceed}
+				r := httptest.NewRequestWithContext(ConnContext(t.Context(), certifiedConn{fromLoopback{}}), "POST", "/v3/kv/put", strings.NewReader(body))
+				if f.http.Config.Handler.ServeHTTP(w, r); w.Code != http.StatusOK {
+					t.Errorf("with %q, got %d", option, w.Code)
+				}
+			})
+		}
+		<-begun
+		time.Sleep(200 * time.Millisecond)
+		close(proceed)
+		clients.Wait()
+	}
+}
+
 func TestLargeResponsesWaitForRoomBeforeTheyAreEncoded(t *testing.T) {
 	const limit, calls, length = 16 << 20, 24, 1 << 20
 	large := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, length)}}}
