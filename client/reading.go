@@ -1,16 +1,15 @@
 package client
 
 import (
-	"math"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // Writes are held back from a connection that its replica is slow to read. The rules are in package routing.
 
-// probeID is no call's.
-const probeID = math.MaxUint64
+const probeID = routing.ProbeID
 
 func (l *link) probe(token []byte) {
 	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: probeID, Command: &api.Command{Credential: token}})

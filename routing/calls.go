@@ -391,6 +391,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 		return
 	}
 	r.latency[c.kind].observe(now-answered.at, now)
+	r.surveyIfLate(e, c.kind, now-answered.at, now)
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
 		r.backoff.end()

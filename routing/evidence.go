@@ -187,7 +187,7 @@ func (r *Router[T]) stateOf(e *Endpoint[T], now time.Duration) State {
 
 // reputation is the state to expect of an endpoint, whether or not it is connected.
 func (r *Router[T]) reputation(e *Endpoint[T], now time.Duration) State {
-	if slices.Contains(r.verdicts, e.member) || e.penalty+e.race.lag(now) >= slowUnits*r.unit() {
+	if slices.Contains(r.verdicts, e.member) || e.penalty+e.race.lag(now) >= slowUnits*r.unit() || r.isFar(e, now) {
 		return Slow
 	}
 	return Healthy

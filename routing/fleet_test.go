@@ -215,6 +215,10 @@ func (c *fleetClient) plan() {
 		conn := c.conns[e.Value]
 		c.up(conn, f.now, func() { c.notice(conn) })
 	}
+	for _, e := range plan.Probe {
+		conn := c.conns[e.Value]
+		c.up(conn, f.now, func() { c.down(conn, func() { c.router.Echoed(e, f.now) }) })
+	}
 	if plan.RouteCalls {
 		for _, call := range c.calls {
 			c.look(call)

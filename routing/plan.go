@@ -126,6 +126,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 		if e.pingDue && e.phase == connected {
 			plan.Ping = append(plan.Ping, e)
 		}
+		r.surveyIfDue(e, now)
 		if r.timeIfDue(e, now); e.reading.probeDue {
 			plan.Probe = append(plan.Probe, e)
 		}
@@ -234,7 +235,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 		e := r.connected[i]
 		e.surplus = i >= want
 		owesAnswers := e.state == Healthy && e.outstanding > 0 && e.race.id == 0
-		if !e.surplus || e.kept || owesAnswers || r.worthAwaiting(e) {
+		if !e.surplus || e.kept || owesAnswers || r.worthAwaiting(e) || r.awaitsRecheck(e, now) {
 			continue
 		}
 		if e.state >= Leaderless {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	// probeRest follows a prompt echo, so that slow disks cause few probes.
 	probeRest = 500 * time.Millisecond
 )
+
+// ProbeID is the ID under which an owner sends a probe. It is no call's.
+const ProbeID = math.MaxUint64
 
 // A reading follows how far a replica has read one connection.
 //
@@ -30,6 +34,7 @@ type reading struct {
 
 	timeAt time.Duration // when to probe it for its round trip, or zero; see Delivered
 	timed  bool          // the probe that is out is for that
+	survey survey
 }
 
 // Behind reports whether writes other than renewals should not be sent to e. A plan says when that may have changed.
@@ -90,6 +95,7 @@ func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
 		r.trust(g, now+probeRest)
 	}
 	g.probing = false
+	r.surveyEcho(e, now)
 	r.timeEcho(e, now)
 	r.release(g) // Those that must still wait cause another probe.
 }

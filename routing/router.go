@@ -48,7 +48,7 @@ type Router[T any] struct {
 	lastUsed  *Endpoint[T]
 	due       time.Duration
 
-	distance  time.Duration // the least time from any call to its answer, or zero
+	distance  time.Duration // the least time from any call to its answer, or zero; a survey can raise it
 	trustedTo time.Duration // the latest of any connection; see reading
 
 	evidence
@@ -80,6 +80,7 @@ type Endpoint[T any] struct {
 	penalty   time.Duration
 	lateAt    time.Duration // see chargeLate
 	race      race[T]
+	way       way
 
 	dialedAt, redialAt time.Duration
 	paid               bool // for the dial
@@ -103,7 +104,7 @@ type State uint8
 // The states. Only those below Silent are sent calls.
 const (
 	Healthy    State = iota
-	Slow             // by the cluster's verdict, or by a large penalty
+	Slow             // by the cluster's verdict, a large penalty or a long way
 	Leaderless       // it has known no leader for longer than an election takes
 	Silent           // its notices have stopped
 	NotServing
@@ -181,6 +182,9 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	}
 	if e.lateDials = 0; n.Serving {
 		e.retries = 0
+	}
+	if e.phase == dialing { // A replica that was far gets no calls until a probe has shown that it has healed.
+		e.way.until = now + wayLasts
 	}
 	if n.Serving || e.phase == dialing {
 		e.servedAt = now

@@ -1,12 +1,24 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
+
+// withClientsAt is given each replica's round trip to its clients, starting with its own.
+func withClientsAt(millis []int64) *service.Status {
+	status := new(service.Status)
+	for id, ms := range millis {
+		trip := ms * int64(time.Millisecond)
+		status.Members = append(status.Members, service.Member{ID: uint64(id), Vitals: &api.Vitals{NearClients: trip, FarClients: trip}})
+	}
+	return status
+}
 
 func TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -20,11 +32,7 @@ func TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority(t *testing.T) {
 		"it is a bit further":  {[]int64{9, 1, 1, 1, 1}, false},
 		"the others have none": {[]int64{200, 0, 0, 1, 1}, false},
 	} {
-		status := new(service.Status)
-		for id, ms := range c.millis {
-			trip := ms * int64(time.Millisecond)
-			status.Members = append(status.Members, service.Member{ID: uint64(id), Vitals: &api.Vitals{NearClients: trip, FarClients: trip}})
-		}
+		status := withClientsAt(c.millis)
 		var side clientSide
 		now := time.Now()
 		if side.isFar(new(service.Status), now); side.isFar(status, now.Add(farSettles/2)) {
@@ -33,5 +41,15 @@ func TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority(t *testing.T) {
 		if got := side.isFar(status, now.Add(farSettles)); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+func TestTwoFarReplicasOrAMildlyFarOneSendStockClientsAway(t *testing.T) {
+	for bug, millis := range map[string][]int64{"B1040": {30, 1, 1, 1, 1}, "B1041": {200, 200, 1, 1, 1}} {
+		var kept error
+		if !new(clientSide).seemsFar(withClientsAt(millis)) {
+			kept = errors.New("it keeps its clients")
+		}
+		knownbug.Expect(t, bug, "keeps its clients", kept)
 	}
 }

@@ -355,6 +355,10 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 }
 
 func (r *Relay) answered(l *link, a *api.Answer) {
+	if a.Id == routing.ProbeID {
+		r.policy.Echoed(l.voter.route, r.clock())
+		return
+	}
 	if a.Outcome == api.Outcome_OUTCOME_OFFERED {
 		r.offered(l, a.Id)
 		return

@@ -1,24 +1,46 @@
-# B1040 and B1041: clients stay with replicas that are late only to them
+# B1040 and B1041: clients stayed with replicas that were late only to them
 
-**Open. Found by** the sweep of faults on links, `scenario.TestAFaultOnSomeLinksIsLeftBehind`. Of its 504 runs, 15 missed the five seconds, all with a fault between replicas and clients. No command failed.
+**Found by** the sweep of faults on links, `scenario.TestAFaultOnSomeLinksIsLeftBehind`. Of its 504 runs, 15 missed the five seconds, all with a fault between replicas and clients.
 
-**B1040.** One replica is 5 ms late to its clients, one way. p99 stays at 8.5 ms, against 4.1.
+**B1040.** One replica was 5 ms late to its clients, one way. p99 stayed at 8.5 ms, against 4.1.
 
-**B1041.** Two replicas are each 100 ms late to their clients and to one peer, or have 2 Mbit/s, one way. After 5 s p99 is still 110 ms, or 55 to 76. Without the fault towards a peer, 24 seeds of the delay all recovered.
-A later sweep had one more miss, which is taken for the same bug. The leader had 2 Mbit/s towards its clients and two peers, beside a slow disk. The lead had moved and the detours stood after 1.4 s, but p99 needed 5.7. Another 124 seeds all recovered in time. Since unrelated changes that seed does too, so the sweep requires it again. Nothing is known to have mended it.
+**B1041.** Two replicas were each 100 ms late to their clients and to one peer, or had 2 Mbit/s, one way. After 5 s p99 was still 110 ms, or 55 to 76.
+On real processes, with 100 ms each way, a client that had only those two held its writes back, and after 19 s up to 35 a second timed out.
 
-**Cause.** No majority of peers sees anything, so there is no verdict, and each client has only its own hedges to go by. Why those do not move it in time was not traced.
+**Cause.** No majority of peers sees anything, so there is no verdict. A mild delay causes no hedge, and a hedge from one late replica to another shows nothing.
+And a client took every late probe for a backlog, since `Router.distance` was the least that it had ever seen.
 
-**Test.** Expected to fail: `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority`. The sweep's runs of these two kinds must still fail no command.
+**Fix** (`routing/ways.go`). A client or relay probes a connection whose answers have all been late for a second. If every probe of the next second takes longer than a call used to, the replica counts as slow, unless no other may be nearer.
+A steady round trip also raises the distance. A far replica that is dialled again gets no calls until a probe has shown that it has healed. Every run of the sweep must now recover.
+On real processes, with two replicas 100 ms late each way, clients and a relay had left within 4 s, and stayed away for the other 88.
 
-**B1041 can fail writes.** On real processes two replicas were 100 ms late each way, to their clients alone. Of 20 clients that each put 25 times a second, one seems to have had only those two. Its puts waited ever longer, and after 19 s up to 35 a second timed out.
-`cae2f07e` shows the same growing wait. By reading, a round trip of 200 ms makes every probe late, since `Router.distance` is the least that has ever been seen. So the client takes both replicas not to be reading, and keeps only four calls out at each.
+**Tried,** in the model of a fleet unless a scenario is named.
 
-**Tried for B1041.** A client whose two connections are both late dials a spare. By reading, that gets only hedges, and those stop once the lateness has become its median.
-[Probing all its connections at once when the spare arrives](../data/b1041-compare-the-spare.patch) passed B1041's test, and all of the sweep's runs of that kind but two mild ones.
-It was not kept, since one other run of the scenarios then failed, `L:ABc-narrow-out-disk`: the leader handed over for its slow links 7.5 s after the fault, and that second's p99 was 67 ms.
-That was 1 seed of 16, against none without the change. Why the hand-over came so late was not traced. Nor was the change run on real processes under overload.
+| Design | Result |
+|---|---|
+| [Probing all connections when a spare arrives](../data/b1041-compare-the-spare.patch) | Missed the mild delays, and one other scenario then failed. |
+| Probing at the first late answer | Clients that share a processor kept themselves overloaded: 80 ms against 9. |
+| Counting only steady round trips | Two narrow replicas took 5.4 s in a scenario. A queue that stands for a second now counts too, and they take up to 3.3. |
+| Comparing with endpoints by their states | A new connection had no state yet, so it was closed and dialled again: 100 dials a client in 40 s, when all replicas became far. |
+| Going on with a survey after a timely answer, or beside two verdicts | Clients that share a processor were at up to 46 ms a second after two went slow, against 9. Now all of ten seeds have 9. |
 
-**A second attempt, unfinished.** [This patch](../data/b1041-probe-late-ways.patch) probes a connection whose answers have been late for a second. A steady, long round trip raises its distance, and marks the replica slow if another may be much nearer.
-Both bugs' scenarios then recovered, on eight seeds each, but two narrow replicas still kept p99 at 75 ms. Probing at the first late answer kept clients that share a processor overloaded, at 80 ms against 9.
-It has not met the other scenarios or real processes, and does nothing for relays or etcd's clients.
+**Cost,** for 500 clients in 40 s. p99 was no more than 1% worse in any.
+
+| All replicas | Dials before | Now | Probes a second, for each client |
+|---|---|---|---|
+| are noisy, and 2 ms away | 3 | 4 | 0.05 |
+| have disks that add 80 ms | 0 | 0 | 0.13 |
+| run for a fifth of the time | 632 | 615 | 0.23 |
+| have standing queues of about 60 ms | 552 | 2,351 | 1.4 |
+| become 20 ms further away | 500 | 3,440 | 1.3 |
+
+In the last two a client tries each replica: once behind queues, and else every 30 s until the distance has become usual.
+
+**Test.** `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority` failed without the fix.
+`TestClientsDoNotReturnToReplicasThatAreStillLateToThem` and `routing.TestClientsThatBecomeFarFromAllSettleAndHoldNothingBack` guard the rest.
+
+## Still open: etcd's clients
+
+They cannot move themselves. A replica [sends them away](b944-late-only-to-clients.md) only if it alone is far from them, by 45 ms or more. Behind a relay they are moved.
+Letting two do so was tried again, on real processes with 150 ms each way. Clients with other endpoints left, but those with only these two timed out 56 and 500 calls, and lost leases.
+Expected to fail: `node.TestTwoFarReplicasOrAMildlyFarOneSendStockClientsAway`.

@@ -20,6 +20,6 @@ So the margin is 45 ms, and etcd's clients stay at a replica that is 20 ms late 
 **An independent attempt to break it did.** Two replicas were 150 ms late each way, and some of etcd's clients had only those two. Both sent them away: 85 calls timed out and 3 of 20 leases were lost, where `cae2f07e` failed none.
 Adding the round trip to a trial's wait still lost 2 leases in one run of two, and was left out. So a replica now does nothing for its distance while another is slow or as far.
 
-**Still open,** as part of [B1041](b1040-late-to-clients.md): with two such replicas etcd's clients stay, and so can Steadyhand's that make calls. Its 60 that only watched left, and had no relapse in 90 s.
+**Still open,** as part of [B1041](b1040-late-to-clients.md): with two such replicas etcd's clients stay. Steadyhand's 60 that only watched left, and had no relapse in 90 s.
 
 **Test.** `client.TestAClientThatOnlyWatchesLeavesReplicasThatAreLateOnlyToIt` fails without the fix. The replica's side has `node.TestAReplicaIsFarFromItsClientsOnlyBesideANearerMajority` and `etcdapi.TestAWatchWithFewEventsLeavesADistantReplica`.

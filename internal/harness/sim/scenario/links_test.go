@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -102,32 +101,32 @@ func keepsThePromise(r *Result) error {
 	return nil
 }
 
-// These cells wait for the clients' own routing. Many are near the limit, so each bug has a test of its own.
-var (
-	mildToClients = regexp.MustCompile(`c-mild-`)
-	twoToClients  = regexp.MustCompile(`c\+.*c-`)
-)
-
 func TestAFaultOnSomeLinksIsLeftBehind(t *testing.T) {
 	t.Parallel()
 	for _, s := range linkSweep() {
-		if mildToClients.MatchString(s.Name) || twoToClients.MatchString(s.Name) {
-			play(t, s, clean)
-		} else {
-			play(t, s, promised)
-		}
+		play(t, s, promised)
 	}
 }
 
 func TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem(t *testing.T) {
 	t.Parallel()
-	late := Fault{Seat: A, Kind: Delay, Amount: 5, In: []Seat{Clients}}
-	expectMiss(t, "B1040", "recovery .*, with 0 failed", onLinks("mild-to-clients", false, late), keepsThePromise)
+	s := onLinks("mild-to-clients", false, Fault{Seat: A, Kind: Delay, Amount: 5, In: []Seat{Clients}})
+	eachSeed(t, 8, func(uint64) Scenario { return s }, promised)
+}
+
+func twoLateToClients(milliseconds float64) Scenario {
+	both := shape{ends: map[Seat][]Seat{L: {B, Clients}, A: {C, Clients}}}
+	return onLinks(fmt.Sprint("two-to-clients-", milliseconds), false, both.faults(Fault{Kind: Delay, Amount: milliseconds}, "out")...)
 }
 
 func TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority(t *testing.T) {
 	t.Parallel()
-	both := shape{ends: map[Seat][]Seat{L: {B, Clients}, A: {C, Clients}}}
-	s := onLinks("two-to-clients", false, both.faults(Fault{Kind: Delay, Amount: 100}, "out")...)
-	expectMiss(t, "B1041", "recovery .*, with 0 failed", s, keepsThePromise)
+	eachSeed(t, 8, func(uint64) Scenario { return twoLateToClients(100) }, promised)
+}
+
+func TestClientsDoNotReturnToReplicasThatAreStillLateToThem(t *testing.T) {
+	t.Parallel()
+	for _, milliseconds := range []float64{5, 100} {
+		play(t, lasting(twoLateToClients(milliseconds), 90*second), promised)
+	}
 }
