@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // maxUnsentBytes is the backlog at which a link takes no more commands. They go to another
@@ -129,7 +130,7 @@ func (l *link) readFrames() error {
 		}
 		switch kind {
 		case api.Kind_KIND_ANSWER:
-			if err = answer.UnmarshalVTUnsafe(message); err == nil && answer.Id == probeID {
+			if err = answer.UnmarshalVTUnsafe(message); err == nil && answer.Id == routing.ProbeID {
 				l.router.echoed(l)
 			} else if err == nil {
 				l.router.answered(l, &answer, frames)

@@ -9,10 +9,8 @@ import (
 
 // Writes are held back from a connection that its replica is slow to read. The rules are in package routing.
 
-const probeID = routing.ProbeID
-
 func (l *link) probe(token []byte) {
-	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: probeID, Command: &api.Command{Credential: token}})
+	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: routing.ProbeID, Command: &api.Command{Credential: token}})
 }
 
 func (r *router) echoed(l *link) {

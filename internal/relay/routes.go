@@ -269,6 +269,9 @@ func (r *Relay) reroute() {
 	for _, e := range plan.Ping {
 		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{})
 	}
+	for _, e := range plan.Probe {
+		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{Id: routing.ProbeID})
+	}
 	if plan.RouteCalls {
 		r.routeCalls(routing.Never)
 	}
