@@ -590,7 +590,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B940](bugs/b940-leader-slow-to-two.md): a leader that slowed every write was kept, and called healthy.
 - [B942](bugs/b942-slow-way-to-leader.md): one slow way to the leader held up a fifth of all calls.
 - [B943](bugs/b943-copies-fill-narrow-link.md): a follower filled its own narrow link with copies.
-- [B1040 and B1041](bugs/b1040-late-to-clients.md), open: clients stay with replicas that are late only to them.
+- [B1040 and B1041](bugs/b1040-late-to-clients.md): clients stayed with replicas that were late only to them (open for etcd's).
 - [B1042](bugs/b1042-narrow-way-in.md): a leader with a narrow way in was kept.
 - [B1043, and B1044](bugs/b1043-lossy-replica-calls-itself-healthy.md), which is open: a replica that lost 20% of its packets called itself healthy, and times writes out.
 - [B1045](bugs/b1045-slow-replicas-fill-donor.md): two slow replicas filled a healthy one's link by catching up. It has what is known of B945.
@@ -605,6 +605,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B953](bugs/b953-merged-progress-requests.md): ten calls of RequestProgress gave one notice.
 - [B954](bugs/b954-blind-tests.md): tests that never ran, were eased, or did not test what users run.
 - [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
+- [B1321](bugs/b1321-json-bursts-refused.md): a burst of JSON puts was refused.
 - [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
