@@ -40,4 +40,10 @@ It lost its check that a call whose request never came gets REFUSED_STREAM, alon
 That is longer at a starved replica, or in a crowd. And where a call in a glimpse has once misled, a host's stranded client is served only glimpse by glimpse, until it opens a stream. Before, it was let in after one long wait.
 
 **It may cost a lease.** In an independent test 220 of etcd's clients shared an address, and 30 had only the two starved replicas of five. One lease of 10 s expired in each of three runs.
-By reading, each replica took the client to be served by the other, and kept it waiting. That was not traced, and the test does not stage it.
+Each replica takes the client to be served by the other, so it depends on glimpses. `etcdapi.TestALeaseOutlastsTheStarvationOfBothItsClientsEndpoints` stages that, and is expected to fail.
+
+**A host's glimpses no longer wait for its last guests to dial again.** That rule was to help find the right connection to let in, and cost two round trips for each batch. With 250 clients on the address, 20 more had only two replicas that were 150 ms late each way.
+They lost 11, 9 and 11 leases with the rule, and 5, 0, 0 and 6 without, on a crowded machine. `TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain` fails with it.
+
+Beside two starved replicas, 8 to 14 of 30 leases were lost with the rule, and 2 to 15 without. A pause lengthens a glimpse, and so puts off the next. Rounds of 3 s at most did not help. With larger batches too, 0, 0, 0 and 3 were lost.
+But 0.5 to 4% of the other clients' calls then took over 100 ms for the whole fault, against 0.2% at most, so that was left out.

@@ -75,14 +75,13 @@ func (l *lobby) mustRedial(now time.Time) (count int) {
 }
 
 // takeDue removes the guests that must dial again now, and up to so many whose turn it is for a glimpse. It keeps their places.
-// A host's next turn waits until its last guests are back or given up, unless a guest is doubted.
 func (l *lobby) takeDue(most int) (overdue, due []h2.Socket) {
 	now := time.Now()
 	redials := l.mustRedial(now)
 	l.waiting = slices.DeleteFunc(l.waiting, func(g guest) bool {
 		waited, doubted := now.Sub(g.since), g.since.IsZero()
 		switch {
-		case len(due) < most && (doubted || waited >= glimpseShare*glimpseLasts && l.places[g.host] == nil):
+		case len(due) < most && (doubted || waited >= glimpseShare*glimpseLasts):
 			due = append(due, g.Socket)
 		case len(overdue)+len(due) < redials && !doubted:
 			overdue = append(overdue, g.Socket)

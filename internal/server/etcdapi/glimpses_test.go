@@ -67,6 +67,24 @@ func TestACrowdThatCameTogetherDialsAgainInTimeAndAtAnEvenPace(t *testing.T) {
 	})
 }
 
+func TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const guests = 20
+		var l lobby
+		for range guests {
+			l.expect(hostOf(connFrom{}.RemoteAddr()))
+			l.enter(h2.Socket{Conn: connFrom{}})
+		}
+		time.Sleep(glimpseShare * glimpseLasts)
+		for range guests {
+			l.takeDue(1)
+		}
+		if len(l.waiting) > 0 {
+			t.Errorf("%d have had no turn", len(l.waiting))
+		}
+	})
+}
+
 // putsGoThrough makes more puts than glimpses alone would serve in its time.
 func putsGoThrough(t *testing.T, cli *clientv3.Client) {
 	t.Helper()
