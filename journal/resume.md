@@ -27,7 +27,7 @@ Only the last was built. The others were dropped by reasoning, or by the model w
 3. A run whose disk disagrees with the record leaves it alone until it is confirmed. So a second restart does not launder an old copy.
 4. A run's **claim** is the best log that its member had while confirmed. What it fetches while unconfirmed does not count.
 5. A rejoin entry for a run with no good claim is a **floor** for that member. A unanimous election's term is one for everybody.
-   Floors go into the record at once, and travel with votes, rejoin entries, and rosters.
+   Floors go into the record at once, and travel with votes, rejoin entries, and rosters. They also [oust a run that is still alive](bugs/b1121-second-run-gaps.md).
 6. A run **resumes** as one of a quorum whose members are each confirmed, or have a claim that none of their floors refutes. Suppose that some of
    those claims were out of date, and take the first to become so. The quorum that let that later run in excludes its member, so it includes
    another of these, whose record was then still current, and has the floor.

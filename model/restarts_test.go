@@ -29,3 +29,13 @@ func TestARestartedMajorityNeverWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyACurrentRecordResumesAfterAMissedRisk(t *testing.T) {
+	t.Parallel()
+	search{file: "missed.pml", optimize: true}.mustFindNothing(t)
+	for bug, property := range map[string]string{
+		"BUG_MISSING_ARE_ALWAYS_SPARED": "staleRecordResumes", "BUG_ELECTORS_ARE_SPARED": "staleRecordResumes", "BUG_MISSING_ARE_NEVER_SPARED": "currentRecordWaits",
+	} {
+		search{file: "missed.pml", defines: bug}.mustFind(t, property)
+	}
+}

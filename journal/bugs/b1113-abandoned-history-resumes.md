@@ -20,6 +20,11 @@ It then returns to the folder and the record that it left. The three have the sa
 **An independent attempt to break it** found that the fix holds, but removed too much: in a cluster that had ever accepted a risk, a start on an empty folder by mistake cost the right folder its record.
 To an empty run, any such roster seems to begin an era. Now a record of the roster's own era stays, since floors can refute that one. `steadyhand.TestAStartOnAWrongFolderLeavesTheRightOneItsRecord` fails without that.
 
+**The proof was checked again** once [floors took effect as they are logged](b1121-second-run-gaps.md). It stands: that rule needs a quorum without C to log C's floor, and the risk is accepted because there is none.
+But it covers only missing members that have heard nothing. One that stayed confirmed, and had heard of the later history from less than a quorum, still vouched for the old folder, and so did its next run (B1244).
+Now it vouches for nobody, and stores no claim, while a peer's last word is of a history that went on from its own. That stops no working cluster, and a history that the operator has gone back to is not affected.
+`sim.TestOneWordOfALaterHistoryKeepsAWitnessFromRevivingItsOwn` fails without it.
+
 **Tests.** `sim.TestAFolderLeftWithItsRecordRevivesNoAbandonedHistory` and `steadyhand.TestAFolderFromBeforeAnAcceptedRiskDoesNotResume`.
 
 ## B1114: a sole voter served an abandoned folder beside the later history's record

@@ -1,4 +1,4 @@
-# B1117: two runs of one member made two majorities (fixed in part)
+# B1117: two runs of one member made two majorities
 
 **Found by** an independent test of restarts, on real processes. `cae2f07e` has it too.
 
@@ -19,6 +19,6 @@ and whose log ends before a floor that the commit index has passed. Each quorum 
 A first version set those at the founding too, which was enough to fail a test of catching up at 2 KiB a second. `cae2f07e` ignores the name, and gives none, so the fix holds for runs that a new leader has let in, among new replicas.
 A run that starts with `--trust-disk` gets no floor and is held to none, so nothing tells it from a second.
 
-**An independent attempt to break it** found that the first cases hold, but that two majorities can still form in two ways, and that the fix lets a stray process oust the rightful one: [B1121 and B1122](b1121-second-run-gaps.md), which are open.
+**An independent attempt to break it** found that the first cases hold, but that two majorities can still form in two ways, and that the fix lets a stray process oust the rightful one: [B1121 and B1122](b1121-second-run-gaps.md). Their fix replaced this one's rule.
 
-**Tests.** `steadyhand.TestTheRunThatAMoveLeftBehindMakesNoQuorum`, and `steadyhand.TestTheRunThatAMoveLeftBehindMakesNoQuorumAfterAPowerCut`. Neither the model nor the simulator has two runs at once.
+**Tests.** `steadyhand.TestTheRunThatAMoveLeftBehindMakesNoQuorum`, and `steadyhand.TestTheRunThatAMoveLeftBehindMakesNoQuorumAfterAPowerCut`.

@@ -1,4 +1,4 @@
-# B1118 to B1120: a healthy majority stayed stopped around an `accept-risk` (B1120 is open)
+# B1118 to B1120: a healthy majority stayed stopped around an `accept-risk`
 
 **Found by** an independent test of restarts and `accept-risk`, on real processes.
 
@@ -24,12 +24,22 @@
 
 **Test.** `sim.TestARebootBesideAHungDiskNamesTheWayOut`.
 
-## B1120: a member that missed the risk cannot complete a majority
+## B1120: a member that missed the risk could not complete a majority
 
-**How it shows.** One of three is down during an `accept-risk`. Another dies before it returns. It has its disk and its record, but the two wait for the third, or for a second `accept-risk`.
+**How it showed.** One of three was down during an `accept-risk`. Another died before it returned. It had its disk and its record, but the two waited for the third, or for a second `accept-risk`.
 
-**Cause.** The election's floor holds for everyone, and a record counts for only one era. Neither tells this member from one that took part with another folder, which must not resume ([B1113](b1113-abandoned-history-resumes.md)).
+**Cause.** The election's floor held for everyone, and a record counted for only one era.
 
-No fix has been tried. **Left to try:** the first entry of such an election [now names its electors](b1117-two-runs-two-majorities.md), so a witness that has it could allow the claim of a member that has no floor in this era. That loosens a rule of safety, so it needs the model first.
+**Fix.** Such an election sets floors only for those present, if enough of them remember the earlier floors: one of three members, or two of five. A member that merely hears of the new era suspends its claim.
+It claims again once a peer of that era has shown it all the floors. Those refute the electors' old records, so [B1113](b1113-abandoned-history-resumes.md) stays closed. With a voter of `cae2f07e` the floor is still for everyone.
 
-**Test.** `sim.TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority`, which is expected to fail.
+**Cost.** A member that missed the risk is named in a rejoin entry only once it has fetched an entry of the new era.
+
+**The waits that are left are needed.** Take a member X with records on two machines, the second of them current. A quorum of the others let the second run in, and only they know of it. If they have all rebooted, nobody does.
+X then has the same messages on either machine, and a disk that agrees with its record, so no rule can tell the two apart.
+
+- **X missed an `accept-risk` after such a power cut.** If it may resume on one machine, it may on the other. With the members A and B, it commits writes with A on the second, and later elects B on the first, and those writes are lost.
+  The model finds this as `BUG_MISSING_ARE_ALWAYS_SPARED`.
+- **X voted in an election that took every member, and restarts before it has caught up.** That election is held only if no quorum can vouch for the floors, so X may be on the first machine, with an old disk. Promise 5 has it catch up before it votes.
+
+**Tests.** `sim.TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority`, `sim.TestOnlyOneRecordOfAMemberThatMissedARiskResumes` and `model.TestOnlyACurrentRecordResumesAfterAMissedRisk`.

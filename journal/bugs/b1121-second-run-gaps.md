@@ -1,34 +1,62 @@
-# B1121 and B1122: two runs of one member, again (open)
+# B1121, B1122 and B1240 to B1243: two runs of one member, again
 
-**Found by** an independent attempt to break the fix for [B1117](b1117-two-runs-two-majorities.md), on real processes. The causes were read from the code, and the tests stage them.
-No fix has been tried: each changes a rule of safety, and neither the model nor the simulator has two runs at once. That comes first.
+**Found by** an independent attempt to break the fix for [B1117](b1117-two-runs-two-majorities.md), on real processes. B1240 to B1243 showed once the model and the simulator had two runs at once.
 
-## B1121: the first run can still make a second majority
+## B1121: the first run could still make a second majority
 
-**How it shows.** A member of three is moved while its old process is cut off and still running. That returns, and the network splits with one run on each side.
-Both sides acknowledge writes and grant the same lock, and a linearizable read is stale. One side's writes are gone when the network heals. There are two ways, both older than B1117's fix.
+**How it showed.** A member of three was moved while its old process was cut off and still running. That returned, and the network split with one run on each side.
+Both sides acknowledged writes and granted the same lock, and a linearizable read was stale. One side's writes were gone when the network healed.
 
-| Trigger | Cause, in `missedAdmission` | Left to try |
-|---|---|---|
-| The old run had resumed by its record, and was cut off before it had caught up. That took 0.66 s for 60 MB. It showed in 3 runs of 3, and not with a later cut. | Only a run that reports `LetIn` is ousted. A resumed one does not, though it votes and acknowledges. `readmit` sets no floor for it either, so both runs end up confirmed. | Oust a run that reports `Resumed` too. |
-| The third member is killed just as the new run is confirmed, and restarts with its disk and record on the old run's side. It showed in 4 runs of 6, and not with a kill 0.2 or 3 s later. | A witness heeds a floor only once its own commit index has passed it. A follower learns of the commit after its acknowledgement has made it. So each quorum has a member that knows the floor, but maybe none that enforces it. | Heed a floor that is in the log, committed or not. That alone would make B1122 likelier. |
+**Cause.** A run that had resumed by its record was never ousted. And a witness heeded a floor only once it knew that the entry was committed, which a follower learns after its own acknowledgement has done that.
 
-By reading, a partition at that moment does what the kill does, and a slow follower lengthens the moment.
-Also not tried: two ousted runs at once, since `peer.ousted` holds one, and a failed unanimous election, whose floor for everyone erases those that name a run.
+## B1122: a stray process ousted the rightful one
 
-**Tests.** `replica.TestAResumedRunIsOustedOnceASecondIsLetIn` and `replica.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, which are expected to fail.
-They show that the first run is heard, and do not stage the lost write. `replica.TestARunIsOustedOnceASecondIsLetIn` is their control.
+**How it showed.** After a move the old machine booted, and was let in while the new one was cut off for 8 s. Neither served after that, even with the stray switched off. B1117's fix had brought this.
 
-## B1122: a stray process ousts the rightful one
+**Cause.** An ousted run was never told.
 
-**How it shows.** A member's machine dies, and the member is moved. The old machine boots, and starts its replica as usual. The new one is cut off for 8 s (3 s was not enough), and the stray is let in over its own connections.
-Neither serves after that: the peers send to the roster's address, and drop what comes from it. To switch the stray off does not help, though that is all that `status` advises.
+## The fix
 
-When another member then dies, two healthy ones of three take no write, and `accept-risk` refuses. A restart is by then too late: the member's record is refuted, so the two wait for the third, or for an accepted risk.
-It showed in 2 runs of 2, and not with the old machine left off. B1117's fix brought it: `cae2f07e` serves.
+To replace a run is to change the voters, so it now follows Raft's rule for that: a floor takes effect when it is logged. `ousting.go` has the rules.
 
-**Cause.** A run that is not at the roster's address gets a floor (`sendBack`, `readmit`), and an ousted run is never told.
+- Every message of a run that counts carries its *footing*, the place in the log that it has reached. One that is short of its member's floor is dropped. No memory of earlier reports is needed, so any number of runs can be ousted at once.
+- The sender is told. It gives up its standing and its record, and asks to be let in like any newcomer. It does the same on seeing the entry, so it is never in that entry's quorum.
+- Reports show a peer the floors ahead of its log, and a copy of state is installed only after such a report from the leader. So nobody skips a floor.
+- A leader sets no floor unless a quorum of the others is there to commit it. So a stray beside a bare majority ousts nobody.
 
-**Left to try.** Let in no run whose advertised URL the roster has replaced. Or tell an ousted run to start over once the floor's run is silent.
+The two do not take turns by themselves: a leader lets in only a run that hears it, and it sends to the member's address whenever that answers.
 
-**Test.** `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, which is expected to fail. Its replicas have no addresses, so only the second remedy would make it pass.
+| Also found | By | Cause | Fix |
+|---|---|---|---|
+| B1240: the first run applied an entry that was never committed | the simulator | A heartbeat's commit index rests on the leader's `Match`, which was the second run's. | It counts only for the run that it is addressed to, and is not sent to one that does not count. |
+| B1241: two leaders in a term | the model | Both runs stood in one term, one of them unanimously. Raft repeats a vote for the same member. | A unanimous request gets no repeated vote. |
+| B1242: a unanimous election let in a second run unknown to a voter | reading, and then the model | Only the first entry named the electors, and the floor for everyone erased those that name a run. | The request names the newcomers, a vote sets their floors, and named floors stay. |
+| B1243: a log could pass a floor without holding its entry | reading | A later leader can commit an entry of an earlier term, while the first run has one of a term between. That also spared a record that was left behind. | A floor lets its run in only within the term of the entry. No test shows this one: it needs four terms, which the model does not reach. |
+
+| Option | Why not |
+|---|---|
+| Hold a run to the entry that let it in, and not to its log's end | A floor that was never committed would oust it at any later time. |
+| Always hear the run that a floor names | A late report can have a run named again after another has come between. Only an election's own electors are heard so. |
+| A voter in a unanimous election gives up its standing | Its watches would end, and a needless election would stop a working quorum. |
+| Let in only a run at the roster's address | A member that can call but cannot be called takes part on purpose, and an address can lead to either process. Safety does not need it. |
+
+**Cost.** About ten bytes in each peer message. A copy of state may wait for one more report. A member counts as lost from when its floor is logged: if the leader of three dies just then, the other and the first run wait for it.
+That cannot be helped, since to them the leader and the second run may be going on.
+
+**Limits.** `cae2f07e` sends no footing and heeds none, so the rules hold among replicas of this version. A run that starts with `--trust-disk` is held to no floor until it has passed those of its leader, and after a reboot it knows of none.
+
+## Checks
+
+`model/twins.pml` has three members, one of them twice. It asks for one leader a term, that no committed entry is lost, and that from every state either run would be let in again. These were searched to the end:
+
+| Terms | Entries | Reboots | States |
+|---|---|---|---|
+| 2 | 3 | 1 | 2.1 million |
+| 3 | 2 | 2 | 21 million |
+| 3 | 4 | 0 | 8.1 million |
+
+Three terms, three entries and a reboot were stopped at 27 million, with no violation. Seven broken rules are each caught, both gaps and B1122 among them. Five members, reads and two moved members are left to the simulator.
+Before the fix, 14 of its first 100 seeds with second runs broke safety, and 38 left a member shut out.
+
+**Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
+`sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.

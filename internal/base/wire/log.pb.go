@@ -1281,8 +1281,11 @@ type RunRecord struct {
 	QueuedLastTerm uint64 `protobuf:"varint,8,opt,name=queued_last_term,json=queuedLastTerm,proto3" json:"queued_last_term,omitempty"`
 	RosterVersion  uint64 `protobuf:"varint,9,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // the newest that it knew of
 	HadPeers       bool   `protobuf:"varint,10,opt,name=had_peers,json=hadPeers,proto3" json:"had_peers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What it had reached when it heard of a later era, and a term of that. It claims this again once it is shown that era's floors.
+	Suspended     *Mark  `protobuf:"bytes,11,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	SuspendedIn   uint64 `protobuf:"varint,12,opt,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunRecord) Reset() {
@@ -1383,6 +1386,20 @@ func (x *RunRecord) GetHadPeers() bool {
 		return x.HadPeers
 	}
 	return false
+}
+
+func (x *RunRecord) GetSuspended() *Mark {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
+}
+
+func (x *RunRecord) GetSuspendedIn() uint64 {
+	if x != nil {
+		return x.SuspendedIn
+	}
+	return 0
 }
 
 var File_internal_base_wire_log_proto protoreflect.FileDescriptor
@@ -1498,7 +1515,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
 	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\"4\n" +
 	"\x06Floors\x12*\n" +
-	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\x83\x03\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\xdb\x03\n" +
 	"\tRunRecord\x122\n" +
 	"\alineage\x18\x01 \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12/\n" +
 	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12/\n" +
@@ -1511,7 +1528,9 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x10queued_last_term\x18\b \x01(\x04R\x0equeuedLastTerm\x12%\n" +
 	"\x0eroster_version\x18\t \x01(\x04R\rrosterVersion\x12\x1b\n" +
 	"\thad_peers\x18\n" +
-	" \x01(\bR\bhadPeersB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
+	" \x01(\bR\bhadPeers\x123\n" +
+	"\tsuspended\x18\v \x01(\v2\x15.steadyhand.wire.MarkR\tsuspended\x12!\n" +
+	"\fsuspended_in\x18\f \x01(\x04R\vsuspendedInB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_log_proto_rawDescOnce sync.Once
@@ -1565,11 +1584,12 @@ var file_internal_base_wire_log_proto_depIdxs = []int32{
 	11, // 17: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
 	13, // 18: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
 	11, // 19: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 20: steadyhand.wire.RunRecord.suspended:type_name -> steadyhand.wire.Mark
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }

@@ -362,7 +362,8 @@ type Message struct {
 	Holders       []uint64 `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	Applied       uint64   `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
 	Lineage       *Lineage `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
-	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
+	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's: with a vote, a piece or a report, or alone for a run that they oust
+	Footing       *Mark    `protobuf:"bytes,261,opt,name=footing,proto3" json:"footing,omitempty"`         // this run's word counts, unless another was let in for its member beyond here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +601,13 @@ func (x *Message) GetFloors() *Floors {
 	return nil
 }
 
+func (x *Message) GetFooting() *Mark {
+	if x != nil {
+		return x.Footing
+	}
+	return nil
+}
+
 // Padding only loads the sender's link, to show what that can carry.
 type Padding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +737,8 @@ type Raft struct {
 	Unanimous  bool                   `protobuf:"varint,10,opt,name=unanimous,proto3" json:"unanimous,omitempty"` // a vote request in an election that needs every member
 	// In the answer to a request for a vote: the voter may have helped to elect a leader unanimously, and
 	// has no entry of that leader's yet. The number differs for each such election.
-	Warning       uint64 `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning       uint64  `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
+	Newcomers     *Floors `protobuf:"bytes,260,opt,name=newcomers,proto3" json:"newcomers,omitempty"` // with unanimous: the floors that a vote sets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +848,13 @@ func (x *Raft) GetWarning() uint64 {
 		return x.Warning
 	}
 	return 0
+}
+
+func (x *Raft) GetNewcomers() *Floors {
+	if x != nil {
+		return x.Newcomers
+	}
+	return nil
 }
 
 type LogEntry struct {
@@ -1251,15 +1267,14 @@ type Report struct {
 	LastTerm   uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied    uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Standing   Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
-	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`               // it is unconfirmed, and its record has reached this place
-	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"`       // for a recipient with a claim, if the sender can vouch for having forgotten none
-	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`          // it is confirmed by its record, and serves once an entry names it
-	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`          // it would give testimony to a peer with a claim
-	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`               // its evidence, in words, that the cluster has gone on beyond the voters that it knows
-	LetIn      bool                   `protobuf:"varint,265,opt,name=let_in,json=letIn,proto3" json:"let_in,omitempty"` // an entry or an election has confirmed this run, and not only its record or --trust-disk
-	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`               // its disk is not known to have lost anything
-	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`       // it is replacing its state
-	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`               // it should not lead: it is stopping, diverged or short of state
+	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`         // it is unconfirmed, and its record has reached this place
+	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"` // for a recipient with a claim, if the sender can vouch for having forgotten none
+	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it is confirmed by its record, and serves once an entry names it
+	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`    // it would give testimony to a peer with a claim
+	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`         // its evidence, in words, that the cluster has gone on beyond the voters that it knows
+	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
+	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
+	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	AuthEnabled  bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
@@ -1453,13 +1468,6 @@ func (x *Report) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
-}
-
-func (x *Report) GetLetIn() bool {
-	if x != nil {
-		return x.LetIn
-	}
-	return false
 }
 
 func (x *Report) GetWhole() bool {
@@ -2564,7 +2572,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbb\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xed\n" +
 	"\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
@@ -2601,14 +2609,15 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
-	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x1d\n" +
+	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x120\n" +
+	"\afooting\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\afooting\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x122\n" +
-	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xb7\x02\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xef\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2622,7 +2631,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x1c\n" +
 	"\tunanimous\x18\n" +
 	" \x01(\bR\tunanimous\x12\x18\n" +
-	"\awarning\x18\v \x01(\x06R\awarning\"x\n" +
+	"\awarning\x18\v \x01(\x06R\awarning\x126\n" +
+	"\tnewcomers\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\tnewcomers\"x\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
@@ -2650,7 +2660,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb9\x13\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa1\x13\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2667,8 +2677,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\ttestimony\x18\x85\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\ttestimony\x12\x19\n" +
 	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x19\n" +
 	"\avouches\x18\x87\x02 \x01(\bR\avouches\x12\x15\n" +
-	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x16\n" +
-	"\x06let_in\x18\x89\x02 \x01(\bR\x05letIn\x12\x14\n" +
+	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
@@ -2888,25 +2897,27 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	24, // 21: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
 	26, // 22: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
 	27, // 23: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 24: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 25: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 26: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 27: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 28: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	28, // 29: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	27, // 30: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	15, // 31: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	28, // 32: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	29, // 33: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 34: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 35: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	21, // 36: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
-	23, // 37: steadyhand.wire.RightPasswords.passwords:type_name -> steadyhand.wire.RightPassword
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	28, // 24: steadyhand.wire.Message.footing:type_name -> steadyhand.wire.Mark
+	4,  // 25: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 26: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	27, // 27: steadyhand.wire.Raft.newcomers:type_name -> steadyhand.wire.Floors
+	9,  // 28: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 29: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 30: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	28, // 31: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	27, // 32: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 33: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	28, // 34: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	29, // 35: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 36: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 37: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	21, // 38: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
+	23, // 39: steadyhand.wire.RightPasswords.passwords:type_name -> steadyhand.wire.RightPassword
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }

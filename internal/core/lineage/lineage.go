@@ -189,6 +189,11 @@ func (l Lineage) Refounds(other Lineage) bool {
 	return l.origin == 0 && (conflict == Origins || conflict == Foundings)
 }
 
+// WentOnFrom reports whether an operator began l's era from other's, or from a later one that descends from it.
+func (l Lineage) WentOnFrom(other Lineage) bool {
+	return len(l.forks) > len(other.forks) && slices.EqualFunc(l.forks[:len(other.forks)], other.forks, sameFork)
+}
+
 func sameFork(a, b *wire.Fork) bool {
 	return a.GetTerm() == b.GetTerm() && a.GetLastIndex() == b.GetLastIndex() && a.GetLastTerm() == b.GetLastTerm()
 }

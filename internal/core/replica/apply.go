@@ -185,7 +185,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		r.noteHash(e.Index, e.Hash)
 		r.again() // the leader may owe the next
 	}
-	r.noteApplied(e.Term, e.Entry)
+	r.noteApplied(e.Term, e.Index, e.Entry)
 	return commands
 }
 

@@ -33,6 +33,8 @@ type cluster struct {
 	rand     *rand.Rand
 	// replacement lets followers agree to replace an unfit leader. Otherwise only the script does.
 	replacement bool
+	// unnamed makes unanimous campaigns name no newcomers, like those of the last release.
+	unnamed bool
 	// processor is what every replica's system says.
 	processor health.Processor
 	// unread is how long clients' input has waited, by replica.
@@ -183,6 +185,9 @@ func (c *cluster) deliver(p packet) {
 	}
 	m := new(wire.Message)
 	must(m.UnmarshalVTUnsafe(p.data))
+	if c.unnamed && m.Raft != nil {
+		m.Raft.Newcomers = nil
+	}
 	if r := m.Report; r != nil {
 		// No verdict on a replica's health can form, so that no script depends on that policy.
 		r.Accusations, r.Convicts = nil, nil

@@ -113,6 +113,9 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	if fromLeader && m.Term >= r.term {
 		r.election.heardLeaderAt = r.now
 	}
+	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.boot {
+		m.Commit = 0 // Raft checks no entry against it, and that run's log may differ from this one's.
+	}
 	switch last := r.memLog.last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
@@ -219,6 +222,7 @@ func (r *Replica) drainRaft() {
 // that they are stored, so that applying them waits for a quorum's disks and not for this
 // one. Only the messages that vouch for this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
+	r.learnLoggedFloors(m.Entries)
 	record, state := wal.Record{Entries: m.Entries}, r.walQueue.State()
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
@@ -231,7 +235,6 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
-	r.learnLoggedFloors(m.Entries)
 	r.writeLog(record, state)
 
 	for _, response := range m.Responses {
@@ -293,13 +296,18 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		return
 	}
 	lane, unanimous, warning := wire.Log, false, uint64(0)
-	var known *wire.Floors
+	var known, newcomers *wire.Floors
 	switch m.GetType() {
 	case raftpb.MsgVote:
-		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
+		if lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term; unanimous {
+			newcomers = r.election.unanimous.newcomers
+		}
 	case raftpb.MsgHeartbeat:
 		if r.sparesHeartbeat(p) {
 			return
+		}
+		if !r.wantsEntries(p) || r.missedAdmission(p.ID, p.boot, p.footing) {
+			m.Commit = nil // it rests on what another run acknowledged
 		}
 	case raftpb.MsgHeartbeatResp:
 		if answersOwnHeartbeat(m) {
@@ -308,6 +316,9 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() <= r.election.oustedIn {
+			return
+		}
 		r.noteVoteLeaving(m)
 		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.floors.known
 	case raftpb.MsgApp:
@@ -323,7 +334,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: &wire.Raft{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Warning: warning,
+		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Newcomers: newcomers, Warning: warning,
 	}})
 }
 

@@ -12,7 +12,7 @@ import (
 
 // send stamps a message, and sends it to p directly or by way of another peer.
 func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
-	m.Boot, m.Lineage = r.boot, r.lineage().Encode()
+	m.Boot, m.Lineage, m.Footing = r.boot, r.lineage().Encode(), r.footing()
 	if m.ToBoot == 0 {
 		m.ToBoot = p.boot
 	}

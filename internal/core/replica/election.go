@@ -38,7 +38,9 @@ type election struct {
 	failures      int
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
-	roster        uint64 // the version whose voters the latest campaign asked
+	roster        uint64   // the version whose voters the latest campaign asked
+	oustedIn      uint64   // the term in which this run last gave way to another, which voids its campaign and unsent votes
+	vouched       []uint64 // the runs that did at a campaign on an operator's word, since there was last a leader
 
 	unanimous          unanimousVote
 	askedUnanimouslyIn uint64 // the term of the latest such election that asked for this replica's vote
@@ -53,6 +55,8 @@ type unanimousVote struct {
 	needed   int
 	electors []uint64          // the boots that have granted
 	grants   []*raftpb.Message // kept from raft until all have
+
+	newcomers *wire.Floors
 
 	// If it rests on an operator's word: when that lapses, and who was present.
 	riskUntil time.Duration
@@ -161,12 +165,13 @@ func (r *Replica) resetElection() {
 	e := &r.election
 	if r.leader != raft.None {
 		e.failures, e.riskUntil, e.heardLeaderAt, e.leaderKnownAt = 0, 0, r.now, r.now
+		e.vouched = nil
 	}
 	if r.role == raft.StateCandidate {
 		e.roster = r.roster.Version
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
-		r.raiseFloor(everyone, &wire.Mark{Term: r.term})
+		r.learnFloors(e.unanimous.newcomers)
 		r.noteElectors(r.term, e.unanimous.electors)
 	}
 	r.postponeCampaign()
@@ -345,6 +350,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	} else if r.lineage().JustRestored() {
 		term = lineage.FoundingTerm(term, r.cfg.Rand)
 	}
+	sparesMissing := riskUntil != 0 && r.floorsOutlastRisk(voters)
 	r.noteTerm(term)
 	r.election.failures++
 	if mine.LastIndex == 0 {
@@ -356,6 +362,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
 	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
+	r.election.unanimous.newcomers = r.nameNewcomers(&r.election.unanimous, sparesMissing)
 	r.campaignNow()
 }
 
@@ -363,14 +370,9 @@ func compareLogs(a, b *wire.Report) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
-// electedBy reports whether p's present run elected this replica unanimously in this term.
+// electedBy reports whether p's present run elected this replica unanimously in this term, and has not been ousted since.
 func (r *Replica) electedBy(p *peer) bool {
-	for _, boot := range r.electors() {
-		if boot == p.boot {
-			return true
-		}
-	}
-	return false
+	return slices.Contains(r.electors(), p.boot) && !r.missedAdmission(p.ID, p.boot, &wire.Mark{Term: r.term})
 }
 
 func (r *Replica) electors() []uint64 {
@@ -418,6 +420,9 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	if m.Unanimous && r.doubt() != "" && r.riskDeadline() == 0 {
 		return // The candidate has yet to hear of the doubt, or cannot read it.
 	}
+	if m.Unanimous && m.Term == r.term && r.walQueue.State().Vote == p.ID {
+		return // Raft would repeat that vote, which another run of the candidate's may have won by.
+	}
 	r.noteTerm(m.Term)
 	if unanimous && m.Index == 0 && r.memLog.last() == (wal.Position{}) {
 		r.markWhole(true)
@@ -425,6 +430,9 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	if m.Unanimous { // A confirmed voter's grant counts even if the request was meant for an earlier run.
 		r.election.askedUnanimouslyIn = max(r.election.askedUnanimouslyIn, m.Term)
 		r.election.unanimousRequests++
+	}
+	if m.Unanimous && m.Term >= r.term {
+		p.newcomers = m.Newcomers
 	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))
@@ -436,7 +444,11 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 func (r *Replica) noteVoteLeaving(m *raftpb.Message) {
 	e := &r.election
 	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && e.unanimousRequests > 0 && m.GetTerm() <= e.askedUnanimouslyIn {
-		r.raiseFloor(everyone, &wire.Mark{Term: m.GetTerm()})
+		if newcomers := r.peer(m.GetTo()).newcomers; newcomers != nil {
+			r.learnFloors(newcomers)
+		} else { // The candidate is of the last release.
+			r.raiseFloor(everyone, &wire.Mark{Term: m.GetTerm()})
+		}
 	}
 }
 
@@ -445,6 +457,9 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 		return // it was earned by an earlier run's log
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
+	if r.term == r.election.oustedIn && !r.recovery.confirmed() {
+		return
+	}
 	if r.inLaterEra(m.GetTerm()) {
 		return // this replica has abandoned that era
 	}

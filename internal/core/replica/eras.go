@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -14,6 +15,8 @@ import (
 // An election on an operator's word begins an era of terms, whose history may lack what the last one committed.
 // So the trust in a run, and in its record, holds for one era. It ends when the run takes part in such an election,
 // or sees that one was won. A campaign alone shows nothing, and binds only those who took part.
+//
+// A member that took no part has promised nothing in the era. So its record counts again, if the era's floors allow it.
 
 // electedTerm returns a term of the latest era that a message shows to have had a leader, or zero.
 func electedTerm(m *wire.Message) uint64 {
@@ -36,12 +39,48 @@ func (r *Replica) sentInEarlierEra(m *wire.Message) bool {
 // noteTerm ends the trust in this run and its record, if others may have gone on without it in that term.
 // Until their first entry is logged, their lineage does not show whether its history conflicts.
 func (r *Replica) noteTerm(term uint64) {
-	if r.inLaterEra(term) && (r.recovery.admitted() || r.record.reached != nil) {
+	k := &r.record
+	laterStill := k.suspended != nil && lineage.Era(term) > k.suspendedIn
+	if r.inLaterEra(term) && (r.recovery.admitted() || k.reached != nil || laterStill) {
+		k.suspended, k.suspendedIn = cmp.Or(k.reached, k.suspended), term
 		r.recovery, r.record.reached, r.gossip.urgent = recovery{}, nil, true
 		r.keepRecord()
 		r.updateServing()
 		r.frontend.AbandonWrites(r.frontendView()) // Their senders meant them for this history.
 	}
+}
+
+// renewClaim is given a report whose floors have been learnt. Testimony from the later era
+// refutes the old records of that era's electors, one of whom is in every quorum, and the old history stays ended.
+func (r *Replica) renewClaim(p *peer) {
+	k := &r.record
+	if k.suspended == nil || !k.kept || p.report.Testimony == nil {
+		return
+	}
+	if term := p.report.LastTerm; term >= lineage.Era(k.suspendedIn) && k.floors.allow(r.cfg.ID, k.suspended) {
+		r.adoptTerm(term)
+		k.reached, k.suspended, r.gossip.urgent = k.suspended, nil, true
+		r.keepRecord()
+	}
+}
+
+// floorsOutlastRisk reports whether the voters in an election on an operator's word know of every floor that a missing member has.
+// It took a quorum of the others to set one. A run stops vouching when it votes, but forgets nothing, so it counts for a retry too.
+func (r *Replica) floorsOutlastRisk(voters []*peer) bool {
+	remembering := 0
+	count := func(run uint64, vouches bool) {
+		if vouches && !slices.Contains(r.election.vouched, run) {
+			r.election.vouched = append(r.election.vouched, run)
+		}
+		if slices.Contains(r.election.vouched, run) {
+			remembering++
+		}
+	}
+	count(r.boot, r.vouches())
+	for _, p := range voters {
+		count(p.boot, p.report.Vouches)
+	}
+	return remembering >= len(r.voters)-r.quorum && len(voters)+1 < len(r.voters)
 }
 
 // mayVoteIn reports whether this replica may be asked for its vote in a term. For a new era it must see for itself

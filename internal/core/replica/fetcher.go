@@ -162,7 +162,7 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 	r.noteTerm(donorTerm)
 	r.adoptTerm(donorTerm)
 	leader := r.reportedLeader()
-	if leader == nil {
+	if leader == nil || leader.report.LastIndex < index { // A later report comes with the floors that the copy skips.
 		return false
 	}
 	r.election.heardLeaderAt = r.now

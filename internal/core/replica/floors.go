@@ -17,7 +17,7 @@ import (
 //   - Floors only rise. They are passed on with votes, rejoin entries, changes of members and pieces of
 //     catch-up, so a confirmed run knows of all that took effect with the help of its earlier runs.
 //
-// A floor that never took effect costs only a resumption, and only until the member's log passes it.
+// A floor that never took effect costs the member its record and its standing (ousting.go), but only until its log passes it.
 type floors struct {
 	known *wire.Floors // replaced and never modified, since messages share it
 }
@@ -59,15 +59,27 @@ func (f *floors) allow(member uint64, claim *wire.Mark) bool {
 }
 
 // raise sets a floor, unless one as high is known, and reports whether it did.
+// One that names a run also ousts the others, so a floor for everyone does not stand in for it.
 func (f *floors) raise(member uint64, to *wire.Mark) bool {
-	if !precedes(f.of(member), to) {
+	if !precedes(f.own(member), to) || to.Run == 0 && !precedes(f.of(member), to) {
 		return false
 	}
 	list := slices.DeleteFunc(slices.Clone(f.known.GetList()), func(old *wire.Floor) bool {
-		return old.Member == member || member == everyone && !precedes(to, old.At)
+		return old.Member == member || member == everyone && old.At.Run == 0 && !precedes(to, old.At)
 	})
 	f.known = &wire.Floors{List: append(list, &wire.Floor{Member: member, At: to})}
 	return true
+}
+
+// admissionsAfter returns the floors beyond a place that name a run, or nil.
+func (f *floors) admissionsAfter(place *wire.Mark) *wire.Floors {
+	var later floors
+	for _, floor := range f.known.GetList() {
+		if floor.At.Run != 0 && precedes(place, floor.At) {
+			later.raise(floor.Member, floor.At)
+		}
+	}
+	return later.known
 }
 
 // merge takes in another replica's floors, and reports whether any was news. Those of removed members are dropped.

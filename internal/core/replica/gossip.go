@@ -34,16 +34,18 @@ type peer struct {
 
 	boot    uint64
 	report  *wire.Report // its latest; never nil
+	footing *wire.Mark   // that came with it
 	heardAt time.Duration
 	knowsMe bool // the report was made after this run began
 	differs bool // its state's hash was not ours when last compared
 	history peerHistory
 	former  []formerRun
-	ousted  formerRun // the latest run that is not heeded, since a later one was let in
+	ousted  formerRun // stands for every run that is not heeded, since a later one was let in
 
 	arrivingUntil time.Duration // a long message of its counts as on its way
 
 	warning    voterWarning
+	newcomers  *wire.Floors // that its latest unanimous campaign would let in
 	link       link
 	roundTrips latency.Histogram
 	probeAt    time.Duration    // none is sent sooner
@@ -117,7 +119,7 @@ func (r *Replica) report() *wire.Report {
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.recovery.level, Whole: r.walQueue.State().Whole && !r.lostEntries(), Existing: r.cfg.Existing,
-		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed, LetIn: r.recovery.current() && r.recovery.caughtUp,
+		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
@@ -202,7 +204,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		if left := r.riskLeft(); left > 0 {
 			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
-		m := &wire.Message{Report: report}
+		m := &wire.Message{Report: report, Floors: r.admissionsAheadOf(p)}
 		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
 			m.Roster = r.roster
 		}
@@ -247,9 +249,10 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.adoptReaders(p)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
-	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
+	p.report, p.footing, p.heardAt, p.knowsMe = report, m.Footing, r.now, m.ToBoot == r.boot
 	r.countPackets(p, &p.packetsIn, packets)
 	r.noteLinks(p)
+	r.renewClaim(p)
 	r.noteTickAge(report)
 
 	testimony := health.Testimony{

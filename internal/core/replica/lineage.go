@@ -31,6 +31,7 @@ type peerHistory struct {
 	lineage     lineage.Lineage
 	conflict    lineage.Conflict // with this replica's; it stands until a report shows otherwise
 	provenUntil time.Duration    // the conflict is known to be current until then
+	wentOn      bool             // an operator has abandoned this replica's history for that one
 }
 
 // batchTag begins every entry that holds a batch.
@@ -86,6 +87,7 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 		conflict = lineage.Parted
 	}
 	if conflict != lineage.None || m.Report != nil {
+		p.history.wentOn = conflict == lineage.Forks && theirs.WentOnFrom(r.lineage())
 		r.noteConflict(p, conflict)
 	}
 	if conflict != lineage.None {
@@ -109,6 +111,12 @@ func (r *Replica) noteLaterHistory(conflict lineage.Conflict, m *wire.Message) {
 	if conflict == lineage.Forks && (!r.recovery.admitted() || r.conflictingVoters() >= r.quorum) {
 		r.noteTerm(electedTerm(m))
 	}
+}
+
+// wasAbandoned reports whether a peer's last word was that an operator has given this history up. A run that stays
+// confirmed beside that helps nobody to resume, and leaves its next run no claim.
+func (r *Replica) wasAbandoned() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.history.wentOn })
 }
 
 // opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or

@@ -33,6 +33,9 @@ type runRecord struct {
 	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
 	reached *wire.Mark
 	floors  floors
+	// suspended takes its place from when the run hears of a later era, in the term suspendedIn, until it is shown that era's floors.
+	suspended   *wire.Mark
+	suspendedIn uint64
 	// The disk is somewhere between these two.
 	synced, queued walqueue.DiskState
 	copiedTerm     uint64 // or else at a copied state of up to this term, whose checkpoint is stored before the log follows
@@ -73,6 +76,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 		record.wentBack, record.lost = true, found.Last
 	case !wentOn:
 		record.kept, record.reached = true, found.Reached
+		record.suspended, record.suspendedIn = found.Suspended, found.SuspendedIn
 		record.floors.merge(found.Floors, nil)
 	}
 	return record
@@ -101,7 +105,7 @@ func (k *runRecord) queue(next walqueue.DiskState) (due bool) {
 
 // confirm notes that the run is confirmed, with the disk as it is.
 func (k *runRecord) confirm() {
-	k.kept, k.wentBack = true, false
+	k.kept, k.wentBack, k.suspended = true, false, nil
 	k.history, k.hadPeers = lineage.Lineage{}, false
 	if last := markOf(k.synced.Last); precedes(k.reached, last) {
 		k.reached = last
@@ -111,7 +115,7 @@ func (k *runRecord) confirm() {
 func (k *runRecord) encode(history lineage.Lineage, roster *wire.Roster) []byte {
 	encoded, err := (&wire.RunRecord{
 		Lineage: history.Encode(), RosterVersion: roster.Version, HadPeers: len(roster.Members) > 1,
-		Reached: k.reached, Floors: k.floors.known,
+		Reached: k.reached, Floors: k.floors.known, Suspended: k.suspended, SuspendedIn: k.suspendedIn,
 		Term: k.synced.Term, Vote: k.synced.Vote, Last: markOf(k.synced.Last),
 		QueuedTerm: max(k.queued.Term, k.copiedTerm), QueuedLastTerm: max(k.queued.Last.Term, k.synced.Last.Term, k.copiedTerm),
 	}).MarshalVT()

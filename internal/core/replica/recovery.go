@@ -26,9 +26,11 @@ type recovery struct {
 
 	admittedIn uint64 // the term of the unanimous election, if any
 	resumed    bool   // it was confirmed by its record, and has yet to catch up
+	trusted    bool   // it was confirmed by its disk alone, and may be short of its member's floor
 	caughtUp   bool
 	durableAt  uint64 // the log record by which all that caughtUp stands for is on disk
 
+	enteredAt   *wire.Mark // the entry by which it caught up
 	confirmedAt time.Duration
 }
 
@@ -52,7 +54,7 @@ func (r *Replica) startRecovery(from datadir.Recovered) {
 		if !r.record.kept { // it must testify to no less than its earlier runs knew
 			r.assumeFloors()
 		}
-		r.recovery.level = wire.Standing_STANDING_CONFIRMED
+		r.recovery.level, r.recovery.trusted = wire.Standing_STANDING_CONFIRMED, true
 	}
 	r.keepRecord()
 	r.learnRosterFloors()
@@ -62,28 +64,30 @@ const wentBackReason = "the data folder is an older copy of the one that this re
 
 // noteElectors admits this run if it is among those who elected the leader of term.
 func (r *Replica) noteElectors(term uint64, electors []uint64) {
-	if s := &r.recovery; !s.admitted() && slices.Contains(electors, r.boot) {
+	if s := &r.recovery; !s.admitted() && slices.Contains(electors, r.boot) && !r.missedAdmission(r.cfg.ID, r.boot, &wire.Mark{Term: term}) {
 		s.level, s.admittedIn, r.gossip.urgent = wire.Standing_STANDING_ADMITTED, term, true
 	}
 }
 
 // noteApplied looks in a committed entry for what this run is waiting for.
-func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
+func (r *Replica) noteApplied(term, index uint64, e *wire.Entry) {
 	s := &r.recovery
 	if s.current() || s.caughtUp {
 		return
 	}
 	elected := s.level == wire.Standing_STANDING_ADMITTED && term >= s.admittedIn
 	proposed := s.resumed && r.role == raft.StateLeader && term == r.term
-	if elected || proposed || slices.Contains(e.GetRejoins(), r.boot) {
+	at := &wire.Mark{Term: term, Index: index}
+	if elected || proposed || slices.Contains(e.GetRejoins(), r.boot) && r.mayEnterAt(at) {
 		r.markWhole(false)
-		s.caughtUp, s.durableAt = true, r.walQueue.Written()
+		s.caughtUp, s.enteredAt, s.durableAt = true, at, r.walQueue.Written()
 	}
 }
 
 func (r *Replica) stepResumption() {
 	r.abandonEra()
 	r.passFloors()
+	r.settleTrust()
 	if r.now-r.record.keptAt >= keepRecordEvery {
 		r.keepRecord()
 	}

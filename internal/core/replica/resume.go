@@ -27,7 +27,11 @@ func (r *Replica) keepRecord() {
 		r.record.confirm()
 	}
 	if r.record.kept && r.cfg.KeepRecord != nil {
-		r.record.failed, r.record.keptAt = r.cfg.KeepRecord(r.record.encode(r.histories.own, r.roster)), r.now
+		record := r.record
+		if r.wasAbandoned() {
+			record.reached = nil
+		}
+		r.record.failed, r.record.keptAt = r.cfg.KeepRecord(record.encode(r.histories.own, r.roster)), r.now
 	}
 }
 
@@ -39,7 +43,7 @@ func (r *Replica) raiseFloor(member uint64, to *wire.Mark) {
 
 func (r *Replica) learnFloors(theirs *wire.Floors) {
 	if r.record.floors.merge(theirs, r.roster.Removed) {
-		r.keepRecord()
+		r.heedFloors()
 	}
 }
 
@@ -48,20 +52,21 @@ func (r *Replica) learnFloors(theirs *wire.Floors) {
 func (r *Replica) learnRosterFloors() {
 	if r.record.kept {
 		r.record.floors.merge(r.roster.Floors, r.roster.Removed)
-		r.keepRecord()
+		r.heedFloors()
 	}
 }
 
 // passFloors leaves no floor ahead of a working replica's term, where it would refute every record until the next election.
 // Such a floor is from a campaign whose voters have all forgotten it.
 func (r *Replica) passFloors() {
-	switch term := r.record.floors.of(everyone).GetTerm(); {
-	case term <= r.term || !r.recovery.current() || r.fetcher.importing():
-	case r.inLaterEra(term): // That is out of reach. It stands for none that this replica helped with beyond its own log.
-		r.record.floors = floors{new(wire.Floors)}
+	outOfReach := func(floor *wire.Floor) bool { return r.inLaterEra(floor.At.Term) }
+	switch known := r.record.floors.known.GetList(); {
+	case !r.recovery.current() || r.fetcher.importing():
+	case slices.ContainsFunc(known, outOfReach): // Those stand for none that this replica helped with beyond its own log.
+		r.record.floors = floors{&wire.Floors{List: slices.DeleteFunc(slices.Clone(known), outOfReach)}}
 		r.assumeFloors()
 	default:
-		r.adoptTerm(term)
+		r.adoptTerm(r.record.floors.of(everyone).GetTerm())
 	}
 }
 
@@ -95,20 +100,31 @@ func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
 
 // readmit names p's run in an entry that the leader is about to propose.
 func (r *Replica) readmit(p *peer, e *wire.Entry) {
-	e.Rejoins = append(e.Rejoins, p.boot)
-	if !p.report.Resumed && !r.record.floors.allow(p.ID, p.report.Claim) && !r.hasFloorFor(p) {
+	floor := r.record.floors.of(p.ID)
+	// That entry may confirm the run, which a higher floor would then oust.
+	pending := floor.GetRun() == p.boot && floor.Index > electorsIndex && floor.Term >= p.report.Term
+	switch {
+	case p.report.Resumed, r.record.floors.allow(p.ID, p.report.Claim), pending && floor.Term == r.term:
+	case pending, !r.othersCanCommit(): // A floor that lets nobody in would still shut out a run that can come back.
+		return
+	case p.report.LastTerm < r.era(): // its claim may yet be renewed
+		return
+	default:
 		r.drainRaft() // brings the log up to date with earlier proposals
 		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1, Run: p.boot})
 	}
+	e.Rejoins = append(e.Rejoins, p.boot)
 }
 
-// hasFloorFor reports whether p's floor is an entry of this log that names its present run.
-// That entry may confirm the run, whose new record a higher floor would then refute.
-func (r *Replica) hasFloorFor(p *peer) bool {
-	floor := r.record.floors.of(p.ID)
-	term, err := r.memLog.Term(floor.GetIndex())
-	held := err == nil && term == floor.GetTerm() && floor.GetIndex() > r.memLog.base.Index
-	return held && slices.Contains(decodeEntry(r.memLog.at(floor.Index)).GetRejoins(), p.boot)
+// othersCanCommit reports whether a quorum is there to acknowledge this leader's entries.
+func (r *Replica) othersCanCommit() bool {
+	acknowledging := 1
+	for _, p := range r.peers {
+		if p.attends(r.now) && r.wantsEntries(p) {
+			acknowledging++
+		}
+	}
+	return acknowledging >= r.quorum
 }
 
 // claim returns how far an unconfirmed run's record goes, or nil if it has none that may be current.
@@ -122,12 +138,13 @@ func (r *Replica) claim() *wire.Mark {
 // vouches reports whether this run can be one of a quorum that resumes: it has forgotten no floor that it should know.
 func (r *Replica) vouches() bool {
 	remembers := r.recovery.confirmed() || r.claim() != nil && !r.named().Outnumbered()
-	return remembers && (r.clusterVersion() >= version.Third || r.sawVotersChosen()) && r.rosterIsRecent()
+	return remembers && !r.wasAbandoned() && (r.clusterVersion() >= version.Third || r.sawVotersChosen()) && r.rosterIsRecent()
 }
 
 // testimony returns the floors by which p may judge its claim, or nil if it has none, or these may be incomplete.
 func (r *Replica) testimony(p *peer) *wire.Floors {
-	if p.report.Claim == nil || !r.vouches() {
+	maybeSuspended := p.report.LastTerm < r.era() || r.era() > 0 && p.report.Standing == wire.Standing_STANDING_UNCONFIRMED
+	if p.report.Claim == nil && !maybeSuspended || !r.vouches() {
 		return nil
 	}
 	return r.record.floors.known
@@ -156,7 +173,7 @@ func (r *Replica) mayResume() bool {
 	for _, p := range r.peers {
 		testifies := p.attends(r.now) && p.report.Testimony != nil && p.report.RosterVersion == r.roster.Version
 		remembers := p.report.Standing == wire.Standing_STANDING_CONFIRMED || r.record.floors.allow(p.ID, p.report.Claim)
-		if testifies && remembers {
+		if testifies && remembers && !r.missedAdmission(p.ID, p.boot, p.footing) {
 			witnesses++
 		}
 	}

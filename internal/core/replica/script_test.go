@@ -219,6 +219,7 @@ func (s *script) startCluster(a arguments) {
 	s.limits.TailBytes = a.number("tail-bytes", s.limits.TailBytes)
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")
+	s.unnamed = slices.Contains(a.words(), "unnamed")
 	if slices.Contains(a.words(), "far") {
 		s.limits.DirectFrom = 0
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -33,5 +32,7 @@ func TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone(t *testing.T) {
 	if err := catchesUpAfterAPause(false); err != nil {
 		t.Fatalf("with no stray: %v", err)
 	}
-	knownbug.Expect(t, "B1122", "two processes claim to be r3", catchesUpAfterAPause(true))
+	if err := catchesUpAfterAPause(true); err != nil {
+		t.Fatal(err)
+	}
 }

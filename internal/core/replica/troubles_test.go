@@ -63,8 +63,11 @@ func TestOnlyARunThatWasLetInIsHeldToALaterOnesFloor(t *testing.T) {
 		s := newScript(t)
 		s.play(t, "cluster size=3 \n run 1s \n wipe r3 \n await serving r3 \n run 1s")
 		r1 := s.node("r1")
-		report := &wire.Report{SentAt: 1, Applied: 1, Standing: wire.Standing_STANDING_CONFIRMED, LetIn: letIn}
-		r1.replica.Receive(3, &wire.Message{Boot: 99, Report: report}, r1.now)
+		m := &wire.Message{Boot: 99, Report: &wire.Report{SentAt: 1, Applied: 1, Standing: wire.Standing_STANDING_CONFIRMED}}
+		if letIn {
+			m.Footing = &wire.Mark{Term: 1, Index: 1}
+		}
+		r1.replica.Receive(3, m, r1.now)
 		if believed := r1.replica.Status().Members[2].Applied == 1; believed == letIn {
 			t.Errorf("let in is %v, and believed is %v", letIn, believed)
 		}

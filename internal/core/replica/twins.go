@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 	"time"
-
-	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // A report with another boot number usually means a restart. But it may be late, or come from a twin: a
@@ -47,46 +45,6 @@ func (f *formerRun) hear(now time.Duration) {
 		f.heardSince = now
 	}
 	f.heardAt = now
-}
-
-// isOusted reports whether a message is from a run that still counts itself as confirmed, though another has since been let
-// in for its member. The two could be in a quorum each. But every quorum of the first has a member that knows the second's floor.
-func (r *Replica) isOusted(p *peer, m *wire.Message) bool {
-	switch {
-	case m.Report == nil:
-	case r.missedAdmission(p, m):
-		p.ousted.boot = m.Boot
-		p.ousted.hear(r.now)
-	case m.Boot == p.ousted.boot:
-		p.ousted = formerRun{}
-	}
-	return p.ousted.boot != 0 && m.Boot == p.ousted.boot
-}
-
-// missedAdmission reports whether a report is from a confirmed run whose log ends before another was let in.
-func (r *Replica) missedAdmission(p *peer, m *wire.Message) bool {
-	floor, last := r.record.floors.own(p.ID), &wire.Mark{Term: m.Report.LastTerm, Index: m.Report.LastIndex}
-	if !m.Report.LetIn || floor.GetRun() == 0 || floor.Run == m.Boot || !precedes(last, floor) {
-		return false
-	}
-	term, _ := r.memLog.Term(r.commit) // Zero passes no floor.
-	return !precedes(&wire.Mark{Term: term, Index: r.commit}, floor)
-}
-
-// nameElectors gives each run that has elected this leader unanimously a floor that any entry of the term reaches.
-// It returns the floors for the first such entry, or nil after any other election, or a founding, before which no run was confirmed.
-func (r *Replica) nameElectors() *wire.Floors {
-	if r.electors() == nil || r.memLog.last().Index == 0 {
-		return nil
-	}
-	for i, run := range r.electors() {
-		member := r.cfg.ID
-		if i > 0 {
-			member = r.election.unanimous.grants[i-1].GetFrom()
-		}
-		r.raiseFloor(member, &wire.Mark{Term: r.term, Index: 1, Run: run})
-	}
-	return r.record.floors.known
 }
 
 // noteEcho is told that a run has answered the probe that was sent at some time.

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -123,18 +123,88 @@ func TestARebootBesideAHungDiskNamesTheWayOut(t *testing.T) {
 }
 
 func TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority(t *testing.T) {
-	c := founded(t, Config{Replicas: 3, Records: true})
-	c.Run(time.Second)
-	s := seats(c)
-	s[2].Kill()
-	s[1].PowerOff()
-	c.Run(2 * time.Second)
-	goOnAtRisk(t, c, s[:2]...)
-	s[1].Kill()
-	s[2].Start()
-	var err error
-	if !c.RunUntil(10*time.Second, serve(s[0], s[2])) {
-		err = errors.New("two of three wait")
+	for _, size := range []int{3, 5} {
+		for _, twist := range []string{"nothing more", "the missing led", "the missing were only cut off", "the witness restarts", "slow disks"} {
+			t.Run(fmt.Sprint(size, " and ", twist), func(t *testing.T) {
+				c := founded(t, Config{Replicas: size, Records: true})
+				c.Run(time.Second)
+				s := seats(c)
+				if twist == "the missing led" {
+					slices.Reverse(s)
+				}
+				present, missing := s[:size/2+1], s[size/2+1:]
+				cut := (&forkStory{Cluster: c, intact: present}).cut
+				if cut(true, missing...); twist != "the missing were only cut off" {
+					killAll(missing...)
+				}
+				present[1].PowerOff()
+				if c.Run(2 * time.Second); twist == "slow disks" {
+					present[1].Fsync = 200 * ms // so that the first campaigns fail
+				}
+				goOnAtRisk(t, c, present...)
+				if killAll(present[1:]...); twist == "the witness restarts" {
+					present[0].Kill()
+				}
+				cut(false, missing...)
+				left := append(slices.Clone(missing), present[0])
+				startAll(left...)
+				within(t, c, 10*time.Second, "going on", serve(left...))
+				mustPut(t, c, missing[0], 1)
+			})
+		}
 	}
-	knownbug.Expect(t, "B1120", "two of three wait", err)
+}
+
+// A member has left a record on one machine, and misses an accepted risk on another. Only one of the two may resume afterwards.
+func TestOnlyOneRecordOfAMemberThatMissedARiskResumes(t *testing.T) {
+	for rebooted := 1; rebooted <= 2; rebooted++ {
+		c := founded(t, Config{Replicas: 3, Records: true})
+		c.Run(time.Second)
+		s := seats(c)
+		home := s[2].MoveTo(Host{})
+		s[2].Start()
+		c.Run(time.Second)
+		s[2].Kill()
+		for _, m := range s[:rebooted] {
+			m.PowerOff()
+		}
+		c.Run(2 * time.Second)
+		goOnAtRisk(t, c, s[:2]...)
+		s[1].Kill()
+		s[2].Start()
+		if resumed := c.RunUntil(5*time.Second, serve(s[2])); resumed != (rebooted == 1) {
+			t.Fatalf("after %d reboots, resumed is %t%s", rebooted, resumed, c.describe())
+		}
+		s[0].Kill()
+		s[2].MoveTo(home)
+		s[2].CopyBack(home.Disk)
+		if startAll(s[1:]...); c.RunUntil(5*time.Second, serve(s[2])) {
+			t.Fatalf("after %d reboots, the record that was left behind resumes%s", rebooted, c.describe())
+		}
+	}
+}
+
+func TestOneWordOfALaterHistoryKeepsAWitnessFromRevivingItsOwn(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := founded(t, Config{Replicas: 3, Records: true})
+		c.Run(time.Second)
+		moved, left, stays := seats(c)[0], seats(c)[1], seats(c)[2]
+		stays.Kill()
+		mustPut(t, c, moved, 1)
+		cut := (&forkStory{Cluster: c, intact: []*Machine{moved, stays}}).cut
+		cut(true, left)
+		home := moved.MoveTo(Host{})
+		moved.Replace(vfs.NewMem())
+		goOnAtRisk(t, c, stays, moved)
+		moved.MoveTo(home)
+		cut(false, left)
+		c.Run(2 * time.Second)
+		if stays.Kill(); restarts {
+			left.Kill()
+		}
+		moved.CopyBack(home.Disk)
+		if startAll(moved, left); c.RunUntil(5*time.Second, serve(moved)) {
+			t.Errorf("the abandoned history serves (the witness restarted: %t)%s", restarts, c.describe())
+		}
+	}
 }

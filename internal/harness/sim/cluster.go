@@ -27,7 +27,9 @@ type Config struct {
 	Seed     uint64
 	Replicas int
 	// Spares are further machines, each of which can be added as a member once.
-	Spares    int
+	Spares int
+	// Doubles are further machines still, on which the first so many members can run a second time.
+	Doubles   int
 	Limits    replica.Limits
 	TrustDisk bool
 	// OldPrograms is how many machines begin with the program of the previous cluster version.
@@ -103,12 +105,13 @@ func New(cfg Config) *Cluster {
 	cfg.Latency, cfg.Fsync = cmp.Or(cfg.Latency, 100*time.Microsecond), cmp.Or(cfg.Fsync, time.Millisecond)
 	c := &Cluster{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 1)), Reached: map[string]int{}}
 	c.founders = &wire.Roster{Version: members.Founders}
-	for i := range cfg.Replicas + cfg.Spares {
+	machines := cfg.Replicas + cfg.Spares + cfg.Doubles
+	for i := range machines {
 		m := newMachine(c, i)
 		if i < cfg.OldPrograms {
 			m.program = oldProgram
 		}
-		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, cfg.Replicas+cfg.Spares))
+		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, machines))
 		if i < cfg.Replicas {
 			m.id = uint64(i + 1)
 			c.founders.Members = append(c.founders.Members, &wire.Member{Id: m.id, Name: m.name})

@@ -45,6 +45,7 @@ type witness struct {
 	backlog   int
 	mustReach uint64 // the index to apply before it may vote or answer
 	intact    bool   // it has a record, and has forgotten nothing, so it may vote sooner
+	resumed   bool   // it has reported that it does
 	applied   uint64
 	furthest  uint64       // that it has applied; copying the whole state starts again from nothing
 	invitedIn []uint64     // the terms of the unanimous elections that it was asked into
@@ -347,6 +348,7 @@ func (l *ledger) sentDurable(p *process, d *wire.Durable) {
 
 func (l *ledger) sentReport(p *process, to uint64, r *wire.Report) {
 	if r.Resumed {
+		p.witness.resumed = true
 		l.c.Reached["report of a resumed run"]++
 		l.requireCaughtUp(p, "resumes")
 	}

@@ -59,6 +59,9 @@ type Machine struct {
 	process *process       // nil while it is down
 	starts  int            // a planned start is off if this has moved
 
+	double *Machine // the other on which its member runs, if any
+	moved  bool     // the member's address is that one's
+
 	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
 	listenFirst time.Duration // as in replica.Config

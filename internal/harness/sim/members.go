@@ -30,7 +30,7 @@ func (c *Cluster) Members() []*Machine {
 	if len(c.ledger.rosters) == 1 {
 		return c.Machines[:c.cfg.Replicas]
 	}
-	return slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m.Member() == nil })
+	return slices.DeleteFunc(slices.Clone(c.Machines[:len(c.Machines)-c.cfg.Doubles]), func(m *Machine) bool { return m.Member() == nil })
 }
 
 // Member is what the latest committed roster says of m, or nil.
@@ -191,9 +191,9 @@ func (l *ledger) majority(such func(*Machine) bool) bool {
 	return slices.ContainsFunc(l.rosters[max(0, len(l.rosters)-2):], func(r *wire.Roster) bool {
 		balance := 0
 		for _, m := range r.Members {
-			switch {
+			switch host := l.c.machine(m.Id); {
 			case m.Learner:
-			case such(l.c.machine(m.Id)):
+			case such(host), host.double != nil && such(host.double):
 				balance++
 			default:
 				balance--

@@ -178,7 +178,7 @@ func (p *process) close() {
 func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	p.boot = m.Boot
 	p.c.ledger.sent(p, to, m)
-	switch recipient := p.c.machine(to); {
+	switch recipient := p.c.machine(to).reachedFrom(p.Machine); {
 	case recipient == nil:
 	case p.threads != nil:
 		p.sendMetered(recipient, lane, m)

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+func TestSeedsWithSecondRuns(t *testing.T) {
+	testSeeds(t, SeedWithSecondRuns, seedsToRun(20), []string{
+		"a second run took over", "another process was let in as this member, so this one must be confirmed again",
+		"report of a resumed run", "unanimous vote asked", "log reset to copied state",
+	})
+}
+
+// setApart cuts some machines off from all the others, and heals every other link.
+func setApart(c *Cluster, side ...*Machine) {
+	c.setCuts(func(from, to *Machine) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+}
+
+func withSecondMachine(t *testing.T) (c *Cluster, leader, witness, first, second *Machine) {
+	t.Helper()
+	c = founded(t, Config{Replicas: 3, Doubles: 1, Records: true, Latency: 5 * ms})
+	c.Run(time.Second)
+	s := seats(c)
+	s[2].pairWith(c.doubles()[0])
+	return c, s[0], s[1], s[2], s[2].double
+}
+
+func requireOneMajority(t *testing.T, c *Cluster, witness, first *Machine) {
+	t.Helper()
+	setApart(c, witness, first)
+	mustPut(t, c, first.double, 1)
+	if c.RunUntil(5*time.Second, func() bool { return c.Put(witness, 0) != 0 }) {
+		t.Fatalf("both sides take writes%s", c.describe())
+	}
+}
+
+func TestAResumedRunIsOustedOnceASecondIsLetIn(t *testing.T) {
+	c, leader, witness, first, second := withSecondMachine(t)
+	killAll(witness, first)
+	first.Start()
+	within(t, c, 5*time.Second, "resuming", func() bool { return first.process.witness.resumed })
+	setApart(c, first)
+	startAll(witness, second)
+	within(t, c, 10*time.Second, "the move", serve(leader, witness, second))
+	requireOneMajority(t, c, witness, first)
+}
+
+// A follower's acknowledgement commits the entry before the follower can know that.
+func TestAWitnessThatMissedTheCommitOustsTheFirstRun(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c, leader, witness, first, second := withSecondMachine(t)
+		setApart(c, first)
+		c.Link(second, witness).Cut, c.Link(witness, second).Cut = true, true
+		c.overhear = func(_, to *Machine, m *wire.Message) {
+			for _, logged := range m.Raft.GetEntries() {
+				if e := new(wire.Entry); to == witness && e.UnmarshalVTUnsafe(logged.Data) == nil && e.Rejoins != nil {
+					c.Link(leader, witness).Cut = true
+				}
+			}
+		}
+		second.Start()
+		within(t, c, 5*time.Second, "the move", serve(second))
+		if restarts {
+			witness.Kill()
+			witness.Start()
+		}
+		requireOneMajority(t, c, witness, first)
+	}
+}
+
+// The leader could commit no entry that lets the stray in, so it must not shut out the run that it needs.
+func TestAStrayBesideABareMajorityOustsNobody(t *testing.T) {
+	c, leader, witness, first, stray := withSecondMachine(t)
+	witness.Kill()
+	c.Run(time.Second)
+	setApart(c, first)
+	stray.Start()
+	c.Run(3 * time.Second)
+	setApart(c)
+	within(t, c, 5*time.Second, "a write", func() bool { return c.Put(leader, 0) != 0 })
+}
