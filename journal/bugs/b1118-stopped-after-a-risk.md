@@ -39,7 +39,7 @@ It claims again once a peer of that era has shown it all the floors. Those refut
 X then has the same messages on either machine, and a disk that agrees with its record, so no rule can tell the two apart.
 
 - **X missed an `accept-risk` after such a power cut.** If it may resume on one machine, it may on the other. With the members A and B, it commits writes with A on the second, and later elects B on the first, and those writes are lost.
-  The model finds this as `BUG_MISSING_ARE_ALWAYS_SPARED`.
+  The model finds this as `BUG_MISSING_ARE_ALWAYS_SPARED`. Among five, two reboots are enough, since the third who knew may be the other missing member. The rule does not ask whether that one has returned too.
 - **X voted in an election that took every member, and restarts before it has caught up.** That election is held only if no quorum can vouch for the floors, so X may be on the first machine, with an old disk. Promise 5 has it catch up before it votes.
 
 **Tests.** `sim.TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority`, `sim.TestOnlyOneRecordOfAMemberThatMissedARiskResumes` and `model.TestOnlyACurrentRecordResumesAfterAMissedRisk`.

@@ -204,7 +204,10 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		if left := r.riskLeft(); left > 0 {
 			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
-		m := &wire.Message{Report: report, Floors: r.admissionsAheadOf(p)}
+		m := &wire.Message{Report: report}
+		if report.Testimony == nil { // That has them all, and the recipient reads only one of the two.
+			m.Floors = r.admissionsAheadOf(p)
+		}
 		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
 			m.Roster = r.roster
 		}

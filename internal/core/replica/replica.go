@@ -184,7 +184,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	}
 	r.health.Received(from, r.now)
 	r.noteTerm(electedTerm(m))
-	r.learnFloors(cmp.Or(m.Report.GetTestimony(), m.Floors))
+	r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
