@@ -70,6 +70,7 @@ func (r *Replica) TakeResults(results state.Results, now time.Duration) {
 }
 
 func (r *Replica) takeResults(results state.Results) {
+	r.statusChanged = r.statusChanged || r.handoff.delay(r.now) >= hopelessStateDelay // it need not be restarted after all
 	r.handoff.took(&results)
 	r.takeApplied(results.Applied)
 	for _, job := range results.Jobs {
