@@ -184,7 +184,9 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	}
 	r.health.Received(from, r.now)
 	r.noteTerm(electedTerm(m))
-	r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
+	if m.Report == nil || r.record.kept || r.recovery.admitted() { // An empty run hears other histories too, and gets its floors as it is let in.
+		r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
+	}
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)

@@ -61,12 +61,18 @@ func (r *Replica) learnRosterFloors() {
 func (r *Replica) passFloors() {
 	outOfReach := func(floor *wire.Floor) bool { return r.inLaterEra(floor.At.Term) }
 	switch known := r.record.floors.known.GetList(); {
-	case !r.recovery.current() || r.fetcher.importing():
+	case r.fetcher.importing():
+	case !r.recovery.current():
+		if r.reportedLeader() != nil { // or else that could never let this run in
+			r.adoptTerm(r.admission(r.cfg.ID).GetTerm())
+		}
 	case slices.ContainsFunc(known, outOfReach): // Those stand for none that this replica helped with beyond its own log.
 		r.record.floors = floors{&wire.Floors{List: slices.DeleteFunc(slices.Clone(known), outOfReach)}}
 		r.assumeFloors()
 	default:
-		r.adoptTerm(r.record.floors.of(everyone).GetTerm())
+		for _, floor := range known {
+			r.adoptTerm(floor.At.Term)
+		}
 	}
 }
 

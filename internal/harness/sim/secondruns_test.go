@@ -83,3 +83,15 @@ func TestAStrayBesideABareMajorityOustsNobody(t *testing.T) {
 	setApart(c)
 	within(t, c, 5*time.Second, "a write", func() bool { return c.Put(leader, 0) != 0 })
 }
+
+// Such a floor comes from another history, or from a campaign that its voters have forgotten.
+func TestAFloorAheadOfTheTermShutsNobodyOut(t *testing.T) {
+	for seat := range 3 {
+		c, _, _, member, _ := withSecondMachine(t)
+		s := seats(c)
+		floors := &wire.Floors{List: []*wire.Floor{{Member: member.id, At: &wire.Mark{Term: 1000, Run: 1}}}}
+		s[seat].process.post(input{from: s[(seat+1)%3].id, message: &wire.Message{Floors: floors}})
+		c.Run(time.Second)
+		within(t, c, 5*time.Second, "a write", func() bool { return c.Whole() && c.Put(member, 0) != 0 })
+	}
+}
