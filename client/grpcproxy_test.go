@@ -111,10 +111,11 @@ func TestATunnelIsOpenedAgainWithTheTokenOfALogin(t *testing.T) {
 	cli, err := client.New(clientv3.Config{Endpoints: []string{proxy.URL}, Username: "root", Password: "root", Logger: zap.NewNop()})
 	check(t, err)
 	defer cli.Close()
-	must(cli.Put(ctx, "k", "v"))
-	if proxy.withToken.Load() == 0 {
-		t.Error("no stream named a token")
+	for proxy.withToken.Load() == 0 { // even while the client is idle
+		check(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
 	}
+	must(cli.Put(ctx, "k", "v"))
 	if _, err := connect(t, proxy.URL).Get(ctx, "k"); !errors.Is(err, rpctypes.ErrUserEmpty) {
 		t.Errorf("a stranger on the proxy's connection got %v", err)
 	}

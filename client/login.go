@@ -145,6 +145,9 @@ func (a *account) logIn(at *attempt, request *pb.AuthenticateRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.pending, at.err = nil, a.take(resp, err)
+	if at.err == nil {
+		a.tokenInUse(a.token, time.Now())
+	}
 	close(at.done)
 	for _, c := range a.calls.byID {
 		if c.login == at {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tunnel"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
@@ -79,6 +80,9 @@ func (g *generation) offer(name string, m method) h2.Method {
 	_, contends := m.service.(*locks.Service)
 	if contends {
 		cost = lockHandlerBytes
+	}
+	if name == tunnel.FullMethod { // It counts as a connection, and the native server limits what that holds.
+		cost = 0
 	}
 	few := name == pb.Maintenance_Snapshot_FullMethodName
 	waits := name == v3lockpb.Lock_Lock_FullMethodName || name == v3electionpb.Election_Campaign_FullMethodName
