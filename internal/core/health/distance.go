@@ -19,6 +19,8 @@ type distanceGauge struct {
 	quickest, slowest time.Duration
 	brief             bool // the mild rise has lasted long enough to count if it recurs
 	spells            recurrence
+
+	flicker flicker
 }
 
 const (
@@ -61,6 +63,7 @@ func (r *recurrence) observe(length, now time.Duration) bool {
 func harmfulRise(replyTail, sync time.Duration) time.Duration { return replyTail + sync/2 }
 
 func (g *distanceGauge) answered(roundTrip time.Duration) {
+	g.flicker.latest = roundTrip
 	if g.answers++; g.answers == 1 {
 		g.quickest, g.slowest = roundTrip, roundTrip
 	}
@@ -112,7 +115,8 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 	if g.brief && worse && (g.level >= brief || n.briefly) && (step || g.spells.during) {
 		spell = g.mildLevel
 	}
-	if recurs := g.spells.observe(spell, now); recurs || lasts {
+	flickers := g.flicker.observe(g.shortest, max(n.harmful, n.usual)+excused, elapsed)
+	if recurs := g.spells.observe(spell, now); recurs || lasts || flickers {
 		g.until, g.delay, g.usual = now+accusationHold, delay, n.usual
 	}
 }

@@ -49,10 +49,7 @@ func TestAMildDelayInShortSpellsIsLeftBehind(t *testing.T) {
 
 func TestAMildDelayInVeryShortSpellsIsLeftBehind(t *testing.T) {
 	t.Parallel()
-	expectMiss(t, "B84", "recovery", recurring(2, 2.2, 30*ms, 60*ms), func(r *Result) error {
-		if took := r.Recovery(r.Faults[0]); took > 5*second {
-			return fmt.Errorf("recovery %s, with p99 at %v against %v", text(took), r.Sheet.P99(8*second, r.Lasts), r.Healthy(0.99))
-		}
-		return nil
-	})
+	for _, s := range []Scenario{recurring(2, 2.2, 30*ms, 60*ms), recurring(2, 2.2, 10*ms, 20*ms)} {
+		eachSeed(t, 4, func(uint64) Scenario { return s }, recovers(5*second))
+	}
 }

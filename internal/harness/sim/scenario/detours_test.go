@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -99,17 +98,24 @@ func TestAFollowerDoesNotFillItsNarrowLinkWithCopies(t *testing.T) {
 	})
 }
 
-// Its clients reach it well, so every call that fails is one that it had taken.
-func TestAReplicaThatLosesAFifthOfItsPacketsAnswersWhatItHasTaken(t *testing.T) {
+// A client that knows no other replica may time out meanwhile, as on etcd.
+func TestAReplicaThatLosesAFifthOfItsPacketsHarmsOnlyThoseWhoCannotLeave(t *testing.T) {
 	t.Parallel()
 	peers := []Seat{L, B, C, D}
-	s := onLinks("loses-a-fifth", true, Fault{Seat: A, Kind: Loss, Amount: 20, Out: peers, In: peers})
-	s.Machines.OldKernel = true
-	expectMiss(t, "B1044", "of the fault's first two seconds failed", s, func(r *Result) error {
-		if failed := r.Sheet.Failures(0, r.Faults[0].At+2*second); failed > 0 {
-			return fmt.Errorf("%d commands of the fault's first two seconds failed", failed*r.Scale)
+	lossy := func(name string, pinned bool) Scenario {
+		s := onLinks(name, pinned, Fault{Seat: A, Kind: Loss, Amount: 20, Out: peers, In: peers})
+		s.Machines.OldKernel = true
+		return s
+	}
+	eachSeed(t, 4, func(uint64) Scenario { return lossy("loses-a-fifth", false) }, promised)
+
+	s := lossy("loses-a-fifth-pinned", true)
+	recovered := s.Lasts + 5*second
+	s.Lasts = recovered + 2*second
+	play(t, s, func(t *testing.T, r *Result) {
+		if p99 := r.Sheet.P99(recovered, r.Lasts); p99 > 2*r.Healthy(0.99) || len(r.Changes) > 0 {
+			t.Errorf("after the fault p99 is %v, and the changes of leader were %v", p99, r.Changes)
 		}
-		return nil
 	})
 }
 

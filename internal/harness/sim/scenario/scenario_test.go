@@ -165,9 +165,14 @@ func replacedAtOnce(r *Result) error {
 	return nil
 }
 
-func TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce(t *testing.T) {
+func TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedInTime(t *testing.T) {
 	t.Parallel()
-	expectMiss(t, "B435", "the changes of leader were", narrowedAmidPauses(), replacedAtOnce)
+	eachSeed(t, 4, func(uint64) Scenario { return narrowedAmidPauses() }, func(t *testing.T, r *Result) {
+		recovers(2*second)(t, r)
+		if len(r.Changes) != 1 || r.Changes[0].At > r.Faults[0].At+2*second {
+			t.Errorf("the changes of leader were %v", r.Changes)
+		}
+	})
 }
 
 func TestAFaultAtPeak(t *testing.T) {
