@@ -17,3 +17,14 @@ Testing during its probation too did not help, and kept a leader in another run.
 **Test.** `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` fails without the repeated tests on three seeds of four.
 It first used the two seeds above that recovered soonest, until a change of timing made one show B1152. Its leader's link is now too narrow even without clients.
 That first scenario is kept for B1152. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
+
+## An attempt on B1152
+
+Two seeds of 16 missed. In the one that was traced, the yardstick for slow replies was 48 ms when the links mended, and still 7 ms eight seconds later. So the leader's wandering queue drew no accusation.
+
+| Change, for a link that has been full and queues sooner than another | Seeds of 32 that missed |
+|---|---|
+| The yardstick is at most three times the recent average | 3: one never recovered, and two took 5.4 and 6.9 s |
+| [That, and replies may be late for only 2% of the time](../data/b1152-forget-the-overload.patch) | 1, which took 5.3 s |
+
+Neither was kept. The second does not close the bug, and has not met healthy clusters whose links are nearly full.

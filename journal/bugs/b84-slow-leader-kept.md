@@ -9,7 +9,7 @@
 | Pauses spend the budget, and then one leader, or two in turn, is delayed by 5 ms | p99 of 22 ms in the fifth second, against 2.6 | back by then |
 | Two leaders in turn are cut to 500 Mbit/s, and no link has carried more | never recovers, and up to 910 commands fail | 0.4 s |
 | 1.2 to 2.2 ms of delay in spells of 100 or 300 ms | 5.6 s, or never | at most 2.8 s |
-| The same in spells of 10 or 30 ms | never | **still never** |
+| The same in spells of 10 or 30 ms | never | [0.4 s](#very-short-spells-found-by-their-height) |
 | A mild fault follows the lead through four replicas, and stays on the fifth | up to 16 s | **the same** |
 | A weak leader while two others are frozen | never | the same, since that is three slow |
 
@@ -22,7 +22,7 @@ Changing the leader twice would also tell two narrow links from five, but `TestL
 
 **What is left, and why.**
 
-- *Very short spells.* They are a few probes long, which any busy leader has too. Halving the limit, to 22 ms, caught spells of 30 ms on eight seeds. It was left out: it only moves the limit,
+- *Very short spells,* since mended. They are a few probes long, which any busy leader has too. Halving the limit, to 22 ms, caught spells of 30 ms on eight seeds. It was left out: it only moves the limit,
   and only quiet real machines can show how often it would accuse a healthy one. [A second attempt](#attempts-on-what-is-left) measured that in the simulator.
 - *A fault that has followed the leader.* Until it settles it is the same, message for message, as one that always will. `TestLeaderChangesAreBounded` allows that nine changes a minute, so some leader must stay for over 5 s.
 - *A weak leader while two are out* is promise 4's case. Every quorum then needs the weak replica, whoever leads: with the same delay or quota on a follower, p99 did not recover either.
@@ -31,7 +31,7 @@ Changing the leader twice would also tell two narrow links from five, but `TestL
 **Cost.** A new message between peers, `Padding`. Where all links are narrow, each follower fills its own once, until it reads as full or for 250 ms. Up to two more changes of leader follow each 5 s of health.
 
 **Test.** `sim.TestASpentBudgetKeepsNoMildlySlowLeaderForLong`, and in `scenario` `TestTwoNarrowLinksAreToldFromAllNarrow`, `TestAMildDelayInShortSpellsIsLeftBehind` and `TestAWeakLeaderIsJudgedWhileTwoAreOnProbation`.
-Expected to fail: `scenario.TestAMildDelayInVeryShortSpellsIsLeftBehind` and `sim.TestAFaultThatHasFollowedTheLeaderIsLeftBehindOnceItSettles`.
+Expected to fail: `sim.TestAFaultThatHasFollowedTheLeaderIsLeftBehindOnceItSettles`.
 
 `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` required that 5 ms of delay for 100 ms in every 300 draw no verdict, which is this bug.
 `TestASmallDelayIsCaughtInLongOrFrequentSpells` replaces it. It requires that verdict, and none for the same spells 5 s apart or for spells of 20 ms.
@@ -54,3 +54,14 @@ Neither was kept. This does not show that no rule can do it. One that asks more 
 and one that settles. Every message and its time are the same until a leader has stayed for 5 s. A change then cures the second, and does nothing for the first.
 The fault may settle on any leader, so to meet the 5 s each must go by then, which is at least twelve useless changes a minute, without end.
 Letting no leader with a verdict stay for over 4 s did pass the test of this bug. `TestLeaderChangesAreBounded` then counted 20 changes in its minute, where it allows 9.
+
+## Very short spells, found by their height
+
+The attempts above asked how long a spell lasts, and a busy leader has short ones too. But its late replies are each late by another amount, and a longer path makes all late by the same.
+So `health/flicker.go` scores a point for a late reply that is within an eighth of the one before, takes one away for any other, and accuses at 24. It needs no spell to last.
+
+- In the simulator, 2.2 ms on two replicas, in spells of 10 or 30 ms, is left behind in 0.4 s. Spells of 3 and 5 ms were caught too. Four of 14 cases were not, in which the delay was 1.2 ms or less, or filled 4% of the time. Their p99 stayed under twice its healthy value.
+- Eight healthy runs with nearly full cards changed no leader, and the other scenarios pass.
+- Five healthy real replicas on a quiet machine had five loads for 12 s each, three times. The highest score was 2. The fault itself was not staged on real replicas.
+
+`scenario.TestAMildDelayInVeryShortSpellsIsLeftBehind` failed without it. `health.TestOnlyRepliesThatAreLateByOneSmallStepFlicker` has the cases that must draw nothing.
