@@ -9,7 +9,7 @@ const (
 	UnchangedSince pb.Compare_CompareResult = 140
 	// Contending always holds. It says that the transaction is a service's own write of the key, which is Withdrawable if
 	// this write creates it. Its ModRevision, unless 0, is the write's ticket: a secret by which it can be undone.
-	// A key that is created with a ticket, behind others, may be evicted until such a transaction without one claims it.
+	// A key that is created with an even ticket, behind others, may be evicted until such a transaction without one claims it.
 	Contending pb.Compare_CompareResult = 141
 	// Withdrawable holds if a Contending transaction created the key, and no other kind has named it in a put since,
 	// in either branch. That is how a client's own mutex takes over a key that it finds.

@@ -76,3 +76,4 @@ A free lock and the `concurrency` package cost what they did. A waiter whose ser
 **An independent attempt to break the claims** found that undone Unlock too. It also found that an evicted waiter failed if the history had been compacted meanwhile, or if its JWT had expired behind a relay.
 So the record is now by the waiter's own write, and one transaction checks it and puts the key back. A relay's receipt covers that transaction. `TestAWaiterWhoseClaimComesTooLateJoinsAgain` has both cases.
 An evicted Campaign also overwrote what its retry had proclaimed. It now gets `Aborted` (`TestAnEvictedWaiterLeavesItsRetryAlone`). In 26,596 grants under faults, no two held a lock and no holder lost its key. Twenty dead waiters in one line went in 9 s.
+But a relay built between the tickets and the claims lost its holders' keys. So a ticket now says, by being even, that its turn will be claimed.

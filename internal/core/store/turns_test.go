@@ -25,7 +25,7 @@ func storeWithLine(t *testing.T, cluster uint32, name string, waiters int) *Stor
 	s.riseTo(cluster)
 	must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 3600})
 	for i := range 1 + waiters {
-		must[proto.Message](t, s, joinWith(fmt.Appendf(nil, "%s/%x", name, i), 7))
+		must[proto.Message](t, s, joinWith(fmt.Appendf(nil, "%s/%x", name, i), 6))
 	}
 	return s
 }
@@ -77,6 +77,7 @@ func TestAnEvictionSparesAKeyThatSomebodyMayHold(t *testing.T) {
 		"a claim":                {version.Third, claim, 0},
 		"a retry":                {version.Third, joinWith(key, 8), 0},
 		"an older relay's retry": {version.Third, joinWith(key, 0), 0},
+		"an odd ticket":          {version.Third, joinWith(key, 7), 0},
 		"a mutex":                {version.Third, putIfAbsent(key), 0},
 		"a put":                  {version.Third, &pb.PutRequest{Key: key, Lease: 1}, 0},
 		"before it is finalized": {version.LeaseHolders, &pb.RangeRequest{Key: key}, 0},
@@ -87,6 +88,9 @@ func TestAnEvictionSparesAKeyThatSomebodyMayHold(t *testing.T) {
 		must[proto.Message](t, s, each.meanwhile)
 		if n := leadFor(s, 1, 100); n != each.evicts {
 			t.Errorf("after %s, %d keys were evicted", name, n)
+		}
+		if later := leadFor(s, 100, 100) > 0; later != (name == "a retry") {
+			t.Errorf("after %s, it was evicted later: %t", name, later)
 		}
 	}
 }

@@ -172,7 +172,7 @@ func (s *Store) noteContender(key []byte, ticket int64) {
 			c.server = server
 		}
 	}
-	if ticket == 0 {
+	if willClaim := ticket != 0 && ticket%2 == 0; !willClaim {
 		c.server = 0
 	}
 	s.withdrawable.add(c)

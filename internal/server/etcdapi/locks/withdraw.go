@@ -22,10 +22,11 @@ const (
 	noTicket       = 0
 )
 
+// newTicket returns an even one, which promises that the turn will be claimed. See api.Contending.
 func newTicket() int64 {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	return int64(binary.LittleEndian.Uint64(random[:]) | 1)
+	return int64(binary.LittleEndian.Uint64(random[:])<<2 | 2)
 }
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
