@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"io"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -164,12 +165,16 @@ func (k *keeper) KeepReceipt([]byte, api.Scope) func() {
 	return func() { k.released.Add(1) }
 }
 
+// ignoreNotices keeps the connection from being closed as stalled.
+func (p peer) ignoreNotices() { go func() { _, _ = io.Copy(io.Discard, p.conn) }() }
+
 func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 	simulate(t, func(r rig) {
 		k := &keeper{backend: r.backend}
 		r.server = NewServer(k, slog.New(slog.DiscardHandler))
 		defer r.server.Close()
 		p := r.connect()
+		p.ignoreNotices()
 		const most = allStandInsBytes / standInBytes
 		for user := range uint32(2 * most) {
 			p.control(&api.WatchControl{Credential: tokenOf(user + 1), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
@@ -177,8 +182,26 @@ func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 		if k.kept.Load() > most || k.released.Load() > 0 {
 			r.Errorf("%d receipts were kept and %d released", k.kept.Load(), k.released.Load())
 		}
-		if time.Sleep(api.ReceiptLife + time.Second); k.released.Load() != k.kept.Load() || r.server.standInRoom.Total() > 0 {
+		if time.Sleep(api.ReceiptLife + time.Second); k.released.Load() != k.kept.Load()-1 || r.server.standInRoom.Total() > 0 {
 			r.Errorf("of %d receipts, %d lapsed", k.kept.Load(), k.released.Load())
+		}
+	})
+}
+
+func TestAStandInLastsAsLongAsAReceiptAndTheFirstAsLongAsItsConnection(t *testing.T) {
+	simulate(t, func(r rig) {
+		k := &keeper{backend: r.backend}
+		r.server = NewServer(k, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		p, now := r.connect(), time.Now().Unix()
+		p.ignoreNotices()
+		for _, expires := range []int64{now + 1, now + 50} {
+			p.control(&api.WatchControl{Credential: unsignedJWT(expires), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
+		}
+		for _, wantLapsed := range []int64{0, 1, 1} {
+			if time.Sleep(100 * time.Second); k.released.Load() != wantLapsed {
+				r.Errorf("%d have lapsed, want %d", k.released.Load(), wantLapsed)
+			}
 		}
 	})
 }

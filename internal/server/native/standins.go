@@ -13,10 +13,13 @@ import (
 //
 // Invariants, as for a receipt:
 //   - Only a token that has not expired gets a stand-in for a new scope.
-//   - A stand-in lapses unless it is asked for again within api.ReceiptLife.
+//   - A stand-in lapses unless it is asked for again. But a connection's first for renewals lasts as long as the connection.
 
-// Each costs its token and standInBytes, but for a connection's first. Beyond allStandInsBytes, requests for more are ignored.
+// Each costs its token and standInBytes, but for that first. Beyond allStandInsBytes, requests for more are ignored.
 const standInBytes, allStandInsBytes = 512, 4 << 20
+
+// longestStandIn keeps tokens that have long to live from filling the room with stand-ins that nobody needs any more.
+const longestStandIn = 5 * api.ReceiptLife
 
 type purpose struct {
 	token string
@@ -27,6 +30,17 @@ type purpose struct {
 type standIns struct {
 	mu     sync.Mutex
 	lapses map[purpose]*time.Timer
+	first  purpose // for renewals, or zero
+}
+
+func (s *standIns) lifeOf(p purpose, token api.Token) time.Duration {
+	if p == s.first {
+		return time.Until(token.LastLapse())
+	}
+	if !token.IsJWT() { // which a stand-in keeps alive
+		return api.ReceiptLife
+	}
+	return min(max(time.Until(token.Expiry()), 0)+api.ReceiptLife, longestStandIn)
 }
 
 // standIn takes a request for a receipt. It runs on the reader, and does nothing at a replica.
@@ -37,23 +51,27 @@ func (c *conn) standIn(presented, wantedScope []byte) {
 	}
 	token := bytes.Clone(bytes.TrimSuffix(presented, []byte(service.Unconfirmed)))
 	s, p, holder := &c.standIns, purpose{string(token), api.ParseScope(wantedScope)}, c.holder()
+	parsed, isToken := api.ParseToken(token)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if lapse := s.lapses[p]; lapse != nil {
-		reschedule(lapse, api.ReceiptLife)
+		reschedule(lapse, s.lifeOf(p, parsed))
 		return
 	}
-	if parsed, ok := api.ParseToken(token); !ok || !service.UseToken(c.server.backend, parsed) {
+	if !isToken || !service.UseToken(c.server.backend, parsed) {
 		return
 	}
 	cost := int64(len(token) + standInBytes)
-	if len(s.lapses) == 0 {
-		s.lapses, cost = map[purpose]*time.Timer{}, 0
+	if s.first.token == "" && p.scope == api.ScopeOfRenewals() {
+		s.first, cost = p, 0
 	} else if !c.server.standInRoom.Take(holder, cost) {
 		return
 	}
+	if s.lapses == nil {
+		s.lapses = map[purpose]*time.Timer{}
+	}
 	release := keeper.KeepReceipt(token, p.scope)
-	s.lapses[p] = time.AfterFunc(api.ReceiptLife, func() {
+	s.lapses[p] = time.AfterFunc(s.lifeOf(p, parsed), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.lapses, p)
