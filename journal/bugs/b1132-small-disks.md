@@ -26,6 +26,10 @@ An independent test, which only read the next two fixes, killed a replica 60 ms 
 
 **Test.** `sim.TestBriefWaitsForBasesChangeNoLeader` has 34 new terms without the fix.
 
+A short log could still take the last room of a base, which then failed. It now waits for a file that is under way.
+A first version also made it wait when none was due. That stopped the cluster for good, as an independent test showed with 103 MiB left beside 100 MB (`sim.TestAShortLogNeverWaitsForABaseThatIsNotDue`).
+Making a checkpoint due instead failed the first test in 3 timings of 12. As it is now that passes in all 12, though in 4 a base still fails once.
+
 ## B1134: after a restart, the log blamed the wrong limit
 
 The alarm is part of the state, but a start doubts its disk's size for 15 s. So the log named the fullest of the other limits, at a quarter of its size. It now waits for a limit that is near enough to explain the alarm (`node.TestAnAlarmIsNotBlamedOnALimitThatIsFarOff`).

@@ -174,11 +174,11 @@ func (c *Checkpointer) roomNearlyOut() bool {
 }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
-// A short log is let be, or a small disk would have a checkpoint for every entry, unless it is about to take the last room for a base.
+// A short log is let be, or a small disk would have a checkpoint for every entry, unless it is about to take the last room of one under way.
 // On a disk that is quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
 // when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (c *Checkpointer) logCrowdsCheckpoint() bool {
-	lastChance := !c.shortage() && c.roomBeforeFile()-int64(c.cfg.UnsyncedLogBytes()) < c.wholeFileBytes()+c.minLogBytes()/2
+	lastChance := c.exporting && !c.shortage() && c.roomBeforeFile()-int64(c.cfg.UnsyncedLogBytes()) < c.wholeFileBytes()+c.minLogBytes()/2
 	long := c.logBytes > c.minLogBytes() || c.atReserve() || lastChance
 	return long && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
 }

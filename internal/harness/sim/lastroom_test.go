@@ -111,3 +111,20 @@ func TestNoFilesAreGivenUpWhereThatCannotHelp(t *testing.T) {
 		})
 	}
 }
+
+// The keys alone would fit, so only an attempt at a base can show the shortage.
+func TestAShortLogNeverWaitsForABaseThatIsNotDue(t *testing.T) {
+	t.Parallel()
+	c, put := onSmallDisks(t, 0, 2<<20)
+	mustPutAll(t, put, 250)
+	mustPutAll(t, put, 250)
+	c.Run(time.Second)
+	for _, m := range c.Machines {
+		m.process.files.Log.Yield(1 << 30)
+		m.Disk.SetCapacity(m.Disk.Used() + m.store.Bytes()*9/8)
+	}
+	for key := range 20 {
+		c.Run(time.Second)
+		requireADelete(t, c, 5*time.Second, key)
+	}
+}
