@@ -25,6 +25,7 @@ import (
 type grpcProxy struct {
 	*httptest.Server
 	withToken atomic.Int32 // streams
+	misroute  atomic.Int32 // so many more go to a path that the replica does not know
 }
 
 // startProxy's proxy hangs up without a word on anything but HTTP/2, unless it also takes HTTP/1.
@@ -38,6 +39,9 @@ func startProxy(t *testing.T, replica string, withHTTP1 bool) *grpcProxy {
 		Transport: upstream, ErrorLog: zap.NewStdLog(zap.NewNop()),
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "http", Host: replica})
+			if proxy.misroute.Add(-1) >= 0 {
+				r.Out.URL.Path += "Unknown"
+			}
 			if r.In.Header.Get(rpctypes.TokenFieldNameGRPC) != "" {
 				proxy.withToken.Add(1)
 			}
@@ -100,14 +104,45 @@ func TestBehindAProxyWritesApplyOnceAndAWatchMissesNothing(t *testing.T) {
 	}
 }
 
+// enableRoot turns authentication on, and returns a token of root's.
+func enableRoot(t *testing.T, replica string) string {
+	must := func(_ any, err error) { t.Helper(); check(t, err) }
+	ctx, cli := patience(t), connect(t, replica)
+	must(cli.UserAdd(ctx, "root", "root"))
+	must(cli.UserGrantRole(ctx, "root", "root"))
+	must(cli.AuthEnable(ctx))
+	login, err := cli.Authenticate(ctx, "root", "root")
+	check(t, err)
+	return login.Token
+}
+
+func TestATunnelIsKeptIfItsTokenIsOnlyNewToTheRelay(t *testing.T) {
+	c := localtest.Start(t, 1, "--bcrypt-cost", "4")
+	token := enableRoot(t, c.Endpoints()[0])
+	relay, err := c.StartRelay("relay")
+	check(t, err)
+	defer relay.Close()
+	ctx, proxy := patience(t), startProxy(t, relay.Endpoint(), true)
+	if _, err := connect(t, relay.Endpoint()).Get(ctx, "k"); !errors.Is(err, rpctypes.ErrUserEmpty) { // It serves.
+		t.Fatal(err)
+	}
+	cli, err := client.New(clientv3.Config{Endpoints: []string{proxy.URL}, Token: token, Logger: zap.NewNop()})
+	check(t, err)
+	defer cli.Close()
+	for range 3 {
+		_, err = cli.Put(ctx, "k", "v")
+		check(t, err)
+	}
+	if n := proxy.withToken.Load(); n != 1 {
+		t.Errorf("it opened %d tunnels", n)
+	}
+}
+
 // Otherwise the replica would read it only at the pace that all strangers share.
 func TestATunnelIsOpenedAgainWithTheTokenOfALogin(t *testing.T) {
 	replica := localtest.Start(t, 1, "--bcrypt-cost", "4").Endpoints()[0]
-	must := func(_ any, err error) { t.Helper(); check(t, err) }
-	ctx, root, proxy := patience(t), connect(t, replica), startProxy(t, replica, true)
-	must(root.UserAdd(ctx, "root", "root"))
-	must(root.UserGrantRole(ctx, "root", "root"))
-	must(root.AuthEnable(ctx))
+	ctx, proxy := patience(t), startProxy(t, replica, true)
+	enableRoot(t, replica)
 	cli, err := client.New(clientv3.Config{Endpoints: []string{proxy.URL}, Username: "root", Password: "root", Logger: zap.NewNop()})
 	check(t, err)
 	defer cli.Close()
@@ -115,8 +150,22 @@ func TestATunnelIsOpenedAgainWithTheTokenOfALogin(t *testing.T) {
 		check(t, ctx.Err())
 		time.Sleep(10 * time.Millisecond)
 	}
-	must(cli.Put(ctx, "k", "v"))
+	_, err = cli.Put(ctx, "k", "v")
+	check(t, err)
 	if _, err := connect(t, proxy.URL).Get(ctx, "k"); !errors.Is(err, rpctypes.ErrUserEmpty) {
 		t.Errorf("a stranger on the proxy's connection got %v", err)
 	}
+}
+
+// So it is while a proxy starts, or amid an upgrade.
+func TestAProxyThatRefusesSomeTunnelsFailsNoCall(t *testing.T) {
+	proxy := startProxy(t, localtest.Start(t, 1).Endpoints()[0], true)
+	proxy.misroute.Store(1)
+	ctx, cli := patience(t), connect(t, proxy.URL)
+	_, err := cli.Put(ctx, "k", "v")
+	check(t, err)
+	proxy.misroute.Store(7)
+	proxy.CloseClientConnections()
+	_, err = cli.Put(ctx, "k", "v")
+	check(t, err)
 }

@@ -39,8 +39,9 @@ type link struct {
 	socket net.Conn // for writing; beneath secure, if there is that
 	secure *tlsconn.Conn
 	eager  *eagerWriter
-	// asStranger says that it is a tunnel whose stream named no valid token.
+	// asStranger says that it is a tunnel whose shownToken was not valid.
 	asStranger bool
+	shownToken string
 
 	// Guarded by router.mu.
 	closed      bool

@@ -143,7 +143,7 @@ func (r *router) authenticate(request *pb.AuthenticateRequest) (*pb.Authenticate
 func (a *account) logIn(at *attempt, request *pb.AuthenticateRequest) {
 	resp, err := a.authenticate(request)
 	a.mu.Lock()
-	defer a.mu.Unlock()
+	defer a.unlock()
 	a.pending, at.err = nil, a.take(resp, err)
 	if at.err == nil {
 		a.tokenInUse(a.token, time.Now())

@@ -25,7 +25,7 @@ type endpoint struct {
 	address  address
 	history  api.History // that it was last heard serving
 	stranger bool        // that history is of an unrelated cluster, and had a leader
-	failure  error       // of its latest connection, until another has brought a notice
+	refusals refusals
 	route    *route
 	link     *link
 
@@ -190,7 +190,7 @@ func (p *pool) fail(l *link, now time.Time, err error) {
 }
 
 func (p *pool) logFailure(e *endpoint, err error) {
-	e.failure = err
+	e.refusals.note(err, time.Now())
 	p.poll.Hear(e.name, nil, time.Time{})
 	p.changed = p.changed || p.onlyHTTP()
 	if e.route.Failures() == 1 {
@@ -287,7 +287,7 @@ func (p *pool) noticed(l *link, n *api.Notice, now time.Time) {
 		}
 		p.identify(n.Members)
 	}
-	l.notice, l.probedAt, l.endpoint.failure = n, time.Time{}, nil
+	l.notice, l.probedAt, l.endpoint.refusals.hasWorked = n, time.Time{}, true
 	p.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, p.clock.read(now))

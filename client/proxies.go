@@ -24,7 +24,8 @@ import (
 	"github.com/quarrystone/steadyhand/api/tunnel"
 )
 
-// ErrNotNative ends calls, and new watches, while no endpoint takes the native protocol, either directly or in a gRPC stream.
+// ErrNotNative ends calls, and new watches, once every endpoint has refused the native protocol for two seconds,
+// both directly and in a gRPC stream, and none has ever taken it.
 var ErrNotNative = status.Error(codes.FailedPrecondition, // the code that clientv3 gives any watch's error
 	"steadyhand: the endpoint speaks only HTTP, and does not pass the gRPC stream "+tunnel.FullMethod+
 		" to a replica or a relay that knows it; pass that or plain TCP through, or use clientv3.New")
@@ -34,6 +35,8 @@ const (
 	promptAfter = 200 * time.Millisecond
 	// reopenRest is the least time between two attempts to have an endpoint count its tunnel as a user's.
 	reopenRest = 10 * time.Second
+	// A proxy may be starting, or lead elsewhere next time. So its refusals are believed only after notNativeAfter, and never if it has worked.
+	notNativeAfter = 2 * time.Second
 )
 
 // connect returns a connection to a replica or a relay, and what has been read from it. It tunnels if the endpoint is a proxy.
@@ -116,6 +119,7 @@ func (l *link) openTunnel(ctx context.Context) (grpc.ClientStream, error) {
 	r.mu.Lock()
 	token := string(r.pool.latestToken)
 	r.mu.Unlock()
+	l.shownToken = token
 	var md metadata.MD
 	// It may be one that no header can hold.
 	if token != "" && !strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
@@ -146,19 +150,37 @@ func (l *link) enterTunnel(ctx context.Context, stream grpc.ClientStream) (net.C
 func (r *router) tokenInUse(token []byte, now time.Time) {
 	r.pool.latestToken = token
 	for _, e := range r.pool.endpoints {
-		if l := e.link; l == nil || !l.ready() || !l.asStranger {
+		if l := e.link; l == nil || !l.ready() || !l.asStranger || l.shownToken == string(token) {
 			continue
 		}
 		if now.Sub(e.reopenedAt) >= reopenRest || e.reopenedLogins != r.account.logins {
 			e.reopenedAt, e.reopenedLogins = now, r.account.logins
-			r.pool.reset(e.link)
+			r.policy.Reset(e.route)
+			r.setAside(e.link)
 			r.schedulePlan(now)
 		}
 	}
 }
 
-// onlyHTTP reports whether every endpoint's latest connection ended with ErrNotNative.
+// refusals follow an endpoint's answers to the native protocol.
+type refusals struct {
+	first, latest time.Time // of those in a row
+	hasWorked     bool
+}
+
+// note is told why a connection ended.
+func (f *refusals) note(err error, now time.Time) {
+	if !errors.Is(err, ErrNotNative) {
+		*f = refusals{hasWorked: f.hasWorked}
+		return
+	}
+	f.first, f.latest = earlier(f.first, now), now
+}
+
+// onlyHTTP reports whether ErrNotNative applies.
 func (p *pool) onlyHTTP() bool {
-	mayBeNative := func(e *endpoint) bool { return !errors.Is(e.failure, ErrNotNative) }
+	mayBeNative := func(e *endpoint) bool {
+		return e.refusals.hasWorked || e.refusals.latest.Sub(e.refusals.first) < notNativeAfter
+	}
 	return len(p.endpoints) > 0 && !slices.ContainsFunc(p.endpoints, mayBeNative)
 }

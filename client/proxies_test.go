@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc"
 )
 
-func TestCallsSayAtOnceThatTheEndpointSpeaksOnlyHTTP(t *testing.T) {
+func TestCallsSayThatTheEndpointSpeaksOnlyHTTP(t *testing.T) {
 	web := httptest.NewServer(http.NotFoundHandler())
 	defer web.Close()
 	secure := httptest.NewTLSServer(http.NotFoundHandler())

@@ -605,6 +605,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B953](bugs/b953-merged-progress-requests.md): ten calls of RequestProgress gave one notice.
 - [B954](bugs/b954-blind-tests.md): tests that never ran, were eased, or did not test what users run.
 - [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
+- [B1323](bugs/b1323-tunnels-given-up-too-soon.md): the client gave up a tunnel, or a proxy, too soon.
 - [B1322](bugs/b1322-tunnels-fill-the-strangers-share.md): a few hundred clients behind a gRPC proxy shut out every further login.
 - [B1321](bugs/b1321-json-bursts-refused.md): a burst of JSON puts was refused.
 - [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.

@@ -3,6 +3,7 @@
 **Found by** an independent test of the fix for [B951](b951-grpc-proxy.md), which caused it.
 
 **How it showed.** Through nginx or HAProxy, 276 idle clients with a password logged in to three replicas of 2 GiB, and no more could. When 1,000 started at once, nginx took the refusals for failed upstreams, and etcd's clients got 502.
+And a restart of nginx cost 574 of 800 leases whose holders' fixed JWT had expired. It now costs none.
 
 **Cause.** A tunnel was charged 16 KB as a call's handler, which is more than a stranger's connection has free. One that was opened for a login kept that part of the strangers' share until its client's next call.
 

@@ -20,6 +20,6 @@ None failed or ran twice, no event was missed, and no lease was lost. HAProxy ca
 **Cost.** A connection through a proxy can take 200 ms longer to open, and has three goroutines at its replica. An endpoint that hangs up at once is dialled twice for each attempt.
 A client with one endpoint has one connection, so the freeze held it up for 5 s, as behind any balancer. By default nginx ends a stream after 1 MB of requests: 18 MB then took 13 s, against 1.6.
 
-**An independent attempt to break it** found [B1322](b1322-tunnels-fill-the-strangers-share.md).
+**An independent attempt to break it** found [B1322](b1322-tunnels-fill-the-strangers-share.md) and [B1323](b1323-tunnels-given-up-too-soon.md).
 
-**Test.** `client.TestAPutGoesThroughAGRPCProxy` failed without the fix. `TestBehindAProxyWritesApplyOnceAndAWatchMissesNothing`, `TestATunnelIsOpenedAgainWithTheTokenOfALogin` and `TestCallsSayAtOnceThatTheEndpointSpeaksOnlyHTTP`.
+**Test.** `client.TestAPutGoesThroughAGRPCProxy` failed without the fix. `TestBehindAProxyWritesApplyOnceAndAWatchMissesNothing`, `TestATunnelIsOpenedAgainWithTheTokenOfALogin` and `TestCallsSayThatTheEndpointSpeaksOnlyHTTP`.

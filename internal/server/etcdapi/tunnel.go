@@ -25,8 +25,7 @@ func (s *Server) tunnel(stream grpc.ServerStream) error {
 	if !known || s.serveTunnel == nil {
 		return errTunnelClosed
 	}
-	if s.holderOf(ctx).Party == share.Strangers {
-		s.recognize(ctx) // so that a relay knows a good token next time
+	if s.recognize(ctx).Party == share.Strangers {
 		if err := stream.SendMsg(new(wrapperspb.BytesValue)); err != nil {
 			return err
 		}
