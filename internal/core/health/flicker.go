@@ -26,7 +26,7 @@ func (f *flicker) observe(shortest, harmful, elapsed time.Duration) bool {
 		return false
 	}
 	// A long queue changes by only a small share at a time, and a step that large shows as a silence anyway.
-	alike := (rise - f.rise).Abs() <= rise/alikePart && rise <= 2*pauseRule.margin
+	alike := (rise-f.rise).Abs() <= rise/alikePart && rise <= 2*pauseRule.margin
 	if f.rise = rise; !alike {
 		f.score--
 		return false
