@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -122,6 +123,12 @@ func (s Scope) Bytes() []byte {
 func ScopeOfReceipt(receipt []byte) Scope {
 	scopeAt := len(TokenOfReceipt(receipt)) + 8 + len(Token{}.Seal)
 	return ParseScope(receipt[min(len(receipt), scopeAt):])
+}
+
+// BlankReceipt is what a client shows when it asks for a Receipt and has none. It has lapsed, and its seal is the client's own secret.
+// A relay, which gives no receipts, knows the client by that on its next connection.
+func BlankReceipt(token []byte, secret [16]byte, scope Scope) []byte {
+	return slices.Concat(token, make([]byte, 8), secret[:], scope.Bytes())
 }
 
 // ReceiptLife is how long a Receipt serves after it was given, or after its token's expiry if that is later.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"strings"
@@ -42,6 +43,8 @@ func (p purpose) canWait(now time.Time) bool {
 
 // receipts are shared by a router and its bypass. A nil one has none.
 type receipts struct {
+	secret [16]byte // see api.BlankReceipt
+
 	mu   sync.Mutex
 	kept map[purpose]keptReceipt
 }
@@ -87,8 +90,11 @@ func (r *router) keepReceipt() {
 }
 
 func (r *router) holdReceipt(p purpose) (release func()) {
-	rs := cmp.Or(r.account.receipts, &receipts{kept: map[purpose]keptReceipt{}})
-	r.account.receipts = rs
+	if r.account.receipts == nil {
+		r.account.receipts = &receipts{kept: map[purpose]keptReceipt{}}
+		_, _ = rand.Read(r.account.receipts.secret[:]) // It never fails.
+	}
+	rs := r.account.receipts
 	if isNew := rs.change(p, func(kept *keptReceipt) { kept.holders++ }); isNew {
 		for _, l := range r.pool.links {
 			rs.ask(l, p, time.Now())
@@ -124,8 +130,12 @@ func (rs *receipts) ask(l *link, p purpose, now time.Time) {
 	if !l.notice.GetServing() {
 		l.receiptDue = time.Time{}
 	} else if !p.canWait(now) {
+		shown := rs.get(p)
+		if shown == nil {
+			shown = api.BlankReceipt([]byte(p.token), rs.secret, p.scope)
+		}
 		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{
-			Credential: []byte(p.token), Receipt: rs.get(p), WantReceipt: true, WantedScope: p.scope.Bytes(),
+			Credential: []byte(p.token), Receipt: shown, WantReceipt: true, WantedScope: p.scope.Bytes(),
 		})
 	}
 }

@@ -632,6 +632,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1164](bugs/b1164-expired-jwt-sent-away.md): a slow replica sends away a client whose only credential is an expired JWT (open).
 - [B1300](bugs/b1300-proxy-reconnects.md): behind nginx, a slow replica bounced every attempt of a call.
 - [B1301](bugs/b1301-in-step-amid-a-roll.md): amid a rolling upgrade, renewals stayed at a cut-off replica.
+- [B1302](bugs/b1302-stand-in-lost-on-redial.md): a relay's short outage cost a client with an expired JWT its leases.
 - [B1166](bugs/b1166-busy-client-stays.md): by chance, a busy client stayed at a slow replica for over five seconds.
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.

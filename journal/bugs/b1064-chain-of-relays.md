@@ -15,4 +15,4 @@ To pass the replicas' receipts on was rejected. Their frames name no request, so
 `TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay` required one token at a time. It now requires the new limit, and that all lapse.
 
 **An independent attempt to break it did.** Every stand-in lapsed a minute after it was last asked for, so a client that was paused for 67 s lost a lease of 90 s. A connection's first for renewals again lasts as long as the connection,
-and others as long as a receipt would, up to five minutes. `TestAStandInLastsAsLongAsAReceiptAndTheFirstAsLongAsItsConnection` fails otherwise. A relay that reaches no replica for 6 s still closes its connections, and their stand-ins go with them.
+and others as long as a receipt would, up to five minutes. `TestAStandInLastsAsLongAsAReceiptAndTheFirstAsLongAsItsConnection` fails otherwise. It also found [B1302](b1302-stand-in-lost-on-redial.md).

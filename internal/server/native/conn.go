@@ -318,7 +318,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		return err
 	}
 	if c.request.WantReceipt {
-		c.standIn(presented, c.request.WantedScope)
+		c.standIn(presented, nil, c.request.WantedScope)
 		c.sendReceipt(call.command.Credential, c.request.Receipt, c.request.WantedScope)
 	}
 	call.class, call.began = hedge.ClassOf(call.command.Op), c.server.clock()

@@ -206,6 +206,34 @@ func TestAStandInLastsAsLongAsAReceiptAndTheFirstAsLongAsItsConnection(t *testin
 	})
 }
 
+func TestARelayKnowsAClientThatConnectsAgainOnlyByItsSecretAndNotForLong(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server = NewServer(&keeper{backend: r.backend}, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		token, scope := unsignedJWT(time.Now().Unix()+1), api.ScopeOfRenewals()
+		renews := func(token, blank []byte) bool {
+			p := r.connect()
+			defer p.conn.Close()
+			p.control(&api.WatchControl{Credential: token, Receipt: blank, WantReceipt: true, WantedScope: scope.Bytes()})
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: api.Op_OP_LEASE_RENEW, Credential: token}}))
+			return bytes.Equal(r.calls[len(r.calls)-1].Command.Credential, token)
+		}
+		own := api.BlankReceipt(token, [16]byte{1}, scope)
+		renews(token, own)
+		renews(token, nil)
+		time.Sleep(10 * time.Second)
+		if renews(token, nil) || renews(token, api.BlankReceipt(token, [16]byte{2}, scope)) || renews(unsignedJWT(time.Now().Unix()-1), own) {
+			r.Error("an expired token was believed without its secret")
+		}
+		if !renews(token, own) {
+			r.Error("the client was not known again")
+		}
+		if time.Sleep(api.ReceiptLife + time.Second); renews(token, own) {
+			r.Error("the client was known for too long")
+		}
+	})
+}
+
 func TestARelayStandsInOnlyForWhatAConnectionAskedInTime(t *testing.T) {
 	simulate(t, func(r rig) {
 		r.server = NewServer(&keeper{backend: r.backend}, slog.New(slog.DiscardHandler))

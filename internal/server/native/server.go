@@ -78,6 +78,7 @@ type Server struct {
 	spareRoom                      *share.Limit // see conn.spare
 	offerRoom, standInRoom         *share.Limit
 	results                        waitingResults
+	stubs                          stubs
 	listed                         relayList
 
 	idle           atomic.Pointer[idle.Gate]

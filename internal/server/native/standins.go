@@ -12,7 +12,7 @@ import (
 // A relay can neither give a receipt nor check one. Asked for one, it keeps its own, which stands in on the connection that asked.
 //
 // Invariants, as for a receipt:
-//   - Only a token that has not expired gets a stand-in for a new scope.
+//   - Only a token that has not expired gets a stand-in for a new scope. A client's next connection gets its last one's: see stubs.
 //   - A stand-in lapses unless it is asked for again. But a connection's first for renewals lasts as long as the connection.
 
 // Each costs its token and standInBytes, but for that first. Beyond allStandInsBytes, requests for more are ignored.
@@ -43,8 +43,8 @@ func (s *standIns) lifeOf(p purpose, token api.Token) time.Duration {
 	return min(max(time.Until(token.Expiry()), 0)+api.ReceiptLife, longestStandIn)
 }
 
-// standIn takes a request for a receipt. It runs on the reader, and does nothing at a replica.
-func (c *conn) standIn(presented, wantedScope []byte) {
+// standIn takes a request for a receipt, and the api.BlankReceipt that came with it, if any. It runs on the reader, and does nothing at a replica.
+func (c *conn) standIn(presented, blank, wantedScope []byte) {
 	keeper, isRelay := c.server.backend.(service.ReceiptKeeper)
 	if !isRelay {
 		return
@@ -58,7 +58,8 @@ func (c *conn) standIn(presented, wantedScope []byte) {
 		reschedule(lapse, s.lifeOf(p, parsed))
 		return
 	}
-	if !isToken || !service.UseToken(c.server.backend, parsed) {
+	stub := stubOf(p, blank)
+	if !isToken || !service.UseToken(c.server.backend, parsed) && !c.server.stubs.has(stub) {
 		return
 	}
 	cost := int64(len(token) + standInBytes)
@@ -71,12 +72,14 @@ func (c *conn) standIn(presented, wantedScope []byte) {
 		s.lapses = map[purpose]*time.Timer{}
 	}
 	release := keeper.KeepReceipt(token, p.scope)
+	c.server.stubs.count(stub, 1)
 	s.lapses[p] = time.AfterFunc(s.lifeOf(p, parsed), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.lapses, p)
 		release()
 		c.server.standInRoom.Release(holder, cost)
+		c.server.retireStub(stub, holder)
 	})
 }
 

@@ -49,7 +49,7 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		return err
 	}
 	if control.WantReceipt {
-		c.standIn(control.Credential, control.WantedScope)
+		c.standIn(control.Credential, control.Receipt, control.WantedScope)
 		c.sendReceipt(credential, control.Receipt, control.WantedScope)
 	}
 	request := new(pb.WatchRequest)
