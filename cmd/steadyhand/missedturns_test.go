@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
@@ -83,6 +85,17 @@ func TestAnEvictedWaiterDoesNotUndoItsCallersUnlock(t *testing.T) {
 	}) == nil {
 		t.Error("it took the lock")
 	}
+}
+
+func TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine(t *testing.T) {
+	t.Parallel()
+	var err error
+	if lockWithLateClaim(t, func(cli *clientv3.Client, _ *v3lockpb.LockRequest) error {
+		return failure(cli.Delete(patient(t), "l/", clientv3.WithPrefix()))
+	}) == nil {
+		err = errors.New("it took the lock")
+	}
+	knownbug.Expect(t, "B140", "took the lock", err)
 }
 
 func TestAnEvictedWaiterLeavesItsRetryAlone(t *testing.T) {

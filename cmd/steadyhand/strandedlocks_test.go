@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -59,12 +60,25 @@ func TestACallWhoseWriteIsNeverAnsweredCannotReleaseItsRetrysLock(t *testing.T) 
 
 func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
 	t.Parallel()
+	must(t, lockBehindAKilledWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
+		return failure(v3lockpb.NewLockClient(conn).Lock(patient(t), req))
+	}))
+}
+
+func TestACandidateWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "B140", "DeadlineExceeded", lockBehindAKilledWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
+		return failure(v3electionpb.NewElectionClient(conn).Campaign(patient(t), &v3electionpb.CampaignRequest{Name: req.Name, Lease: req.Lease}))
+	}))
+}
+
+func lockBehindAKilledWaiter(t *testing.T, wait func(*grpc.ClientConn, *v3lockpb.LockRequest) error) error {
 	c := localtest.Start(t, 3)
 	ctx, cli := patient(t), connect(t, c.Endpoints()[1:]...)
-	doomed, other := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[0])), v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[1]))
+	doomed, other := connectGRPC(t, c.Endpoints()[0]), v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[1]))
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
 	req, ended := lockRequest(t, cli), make(chan error)
-	go func() { ended <- failure(doomed.Lock(ctx, req)) }()
+	go func() { ended <- wait(doomed, req) }()
 	awaitContenders(t, cli, 2)
 	c.Kill(0)
 	<-ended
@@ -72,8 +86,7 @@ func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
 	next := lockRequest(t, cli)
 	brief, cancel := context.WithTimeout(ctx, 6*time.Second)
 	defer cancel()
-	_, err := other.Lock(brief, next)
-	must(t, err)
+	return failure(other.Lock(brief, next))
 }
 
 // A heldUpCall runs a function before one of a call's steps, and then takes as long as a fault of the network would.

@@ -1,4 +1,4 @@
-# B140: a Lock whose write ran, but timed out, left its key in the line
+# B140: a Lock whose write ran, but timed out, left its key in the line (partly open)
 
 **Found by** reading the code that mended [B11](b11-late-join.md).
 
@@ -51,8 +51,8 @@ so one that was repeated across an upgrade ran twice. The bytes are as they were
 That left the key of a waiter whose replica or relay was killed, or stopped without a quorum. It took the lock, and kept it for as long as its lease was renewed.
 "No fix is possible" was true only of the instant of the answer. A wait can last for hours, and nothing in the log said that it was still a wait.
 
-**Fix.** From cluster version 3, a key that the service creates behind others is *unclaimed*. The service logs a claim before it gives a caller the turn. So nobody holds a lock by an unclaimed key, and to delete one is safe at any time.
-A Mutex that takes the key, a Proclaim and a plain put also end that state. A claim makes no revision and no event.
+**Fix.** From cluster version 3, a key that Lock creates behind others is *unclaimed*. The service logs a claim before it gives a caller the turn. So nobody holds a lock by an unclaimed key, and to delete one is safe at any time.
+A Mutex that takes the key, and a plain put, also end that state. A claim makes no revision and no event.
 
 Each store looks for unclaimed keys at the heads of lines. Once one has been there for 3 s, and for thirty ticks, the leader names it in a tick, which evicts it unless it has been claimed or written since.
 Further keys of that server get 0.2 s each, until it writes again. A waiter whose server was only frozen finds out that its key was evicted (`api.NotEvicted`), and joins the end of the line.
@@ -77,3 +77,14 @@ A free lock and the `concurrency` package cost what they did. A waiter whose ser
 So the record is now by the waiter's own write, and one transaction checks it and puts the key back. A relay's receipt covers that transaction. `TestAWaiterWhoseClaimComesTooLateJoinsAgain` has both cases.
 An evicted Campaign also overwrote what its retry had proclaimed. It now gets `Aborted` (`TestAnEvictedWaiterLeavesItsRetryAlone`). In 26,596 grants under faults, no two held a lock and no holder lost its key. Twenty dead waiters in one line went in 9 s.
 But a relay built between the tickets and the claims lost its holders' keys. So a ticket now says, by being even, that its turn will be claimed.
+
+## A candidate cannot be evicted
+
+A second independent attempt found two leaders. A candidate whose Campaign had broken was named by Leader, and went on with `concurrency.ResumeElection`. Its key was evicted 3 s later.
+That is a proper use of etcd's API, and a read leaves no trace in the log. So the cluster cannot tell a candidate that leads from one that has left, and eviction is undone for Campaign.
+`TestACandidateWhoseReplicaIsKilledLeavesNoKey` is expected to fail. A lock has no such way to resume, but for a Mutex's, which is logged.
+
+It also found that an evicted waiter failed at a full quota. No key is now evicted while puts are refused (`store.TestNoKeyIsEvictedWhileItCouldNotBePutBack`).
+
+**Left by eviction.** A call that cannot hear its caller joins again though its line was deleted by prefix after the eviction, or its lease's ID was granted anew. `TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine` is expected to fail.
+And of two open calls with one lease whose key is evicted, one gets `Aborted`. Each needs a server that stalls for 3 s just at that key's turn, where the old bug needed only a kill.

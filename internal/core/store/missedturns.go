@@ -51,6 +51,9 @@ func (s *Store) timeTurns(t *wire.Tick) {
 	m := &s.turns
 	m.clock += min(t.ElapsedMs, turnTickMillis)
 	m.missed = nil
+	if s.noSpace || s.noPuts || s.liveBytes > s.quotaLimit || len(s.Alarms()) > 0 {
+		return // A waiter that was only held up could not put its key back.
+	}
 	s.findHeads()
 	maps.DeleteFunc(m.suspects, func(_ uint64, at int64) bool { return m.clock-at > suspectMillis })
 	var late []string

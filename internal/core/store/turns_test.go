@@ -112,3 +112,14 @@ func TestACopyForgetsEvictionsWhenItsSourceDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestNoKeyIsEvictedWhileItCouldNotBePutBack(t *testing.T) {
+	s := storeWithLine(t, version.Third, "l", 1)
+	must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
+	for want, quota := range []int64{1, DefaultQuotaBytes} {
+		setLimits(s, DefaultHistoryBytes, quota)
+		if n := leadFor(s, 100, 100); n != int64(want) {
+			t.Errorf("with a quota of %d, %d keys were evicted", quota, n)
+		}
+	}
+}

@@ -22,7 +22,7 @@ var (
 
 // Lock waits until the caller holds the lock, and returns the key that stands for it.
 func (s *Service) Lock(ctx context.Context, req *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
-	p := &place{name: req.Name, lease: req.Lease}
+	p := &place{name: req.Name, lease: req.Lease, evictable: true}
 	header, err := s.takeTurn(ctx, p)
 	if err != nil {
 		return nil, err

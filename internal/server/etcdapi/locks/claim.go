@@ -52,7 +52,7 @@ func (s *Service) undoEviction(ctx context.Context, p *place) (_ *pb.ResponseHea
 	if err := callerLeft(ctx); err != nil {
 		return nil, false, err
 	}
-	p.ticket, p.creates = newTicket(), true
+	p.ticket, p.creates = p.newTicket(), true
 	req.Compare = append(req.Compare, hasProperty(p.key, api.Contending, p.ticket))
 	req.Failure = p.writeAndLook(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease})
 	resp, first, err := s.write(ctx, p, req)

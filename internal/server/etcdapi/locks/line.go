@@ -124,8 +124,8 @@ type place struct {
 	written int64 // the revision of this call's last write to the key
 	// yields says that nobody can have been told of this key's turn before that write.
 	yields bool
-	// claimed says that the cluster can no longer evict the key.
-	claimed bool
+	// A lock's key is evictable until its turn is claimed. A candidate's never is, since it may learn that it leads by a read.
+	evictable, claimed bool
 	// ticket goes with the write by which it joins, and creates says that this can succeed only if there is no key.
 	ticket  int64
 	creates bool
@@ -180,7 +180,7 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 
 	p.cameAt = time.Now()
 	header, first, err := s.join(ctx, p, max(s.Revision(), s.revisionSeen.Load()))
-	for err == nil && !p.claimed {
+	for err == nil && (!first || p.evictable && !p.claimed) {
 		if first {
 			header, first, err = s.claim(ctx, p)
 		} else {
@@ -281,7 +281,7 @@ func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.Respon
 		return nil, false, err
 	}
 	atFirst := found(resp, 0)
-	p.ticket = newTicket()
+	p.ticket = p.newTicket()
 	for tries := 0; ; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
 		if err := p.checkCaller(ctx, !resp.Succeeded); err != nil {

@@ -22,11 +22,15 @@ const (
 	noTicket       = 0
 )
 
-// newTicket returns an even one, which promises that the turn will be claimed. See api.Contending.
-func newTicket() int64 {
+// newTicket returns an even one if the key may be evicted. See api.Contending.
+func (p *place) newTicket() int64 {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	return int64(binary.LittleEndian.Uint64(random[:])<<2 | 2)
+	ticket := int64(binary.LittleEndian.Uint64(random[:]) | 1)
+	if p.evictable {
+		return ticket << 1
+	}
+	return ticket
 }
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
