@@ -116,6 +116,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [store-layout](store-layout.md): keys and values live in pages off the Go heap, and not in Pebble.
 - [lease-clock](lease-clock.md): leases expire by capped ticks in the log.
 - [Renewals as sets](lease-sets.md): a table for a million leases, and ticks in true time.
+- [held-up-renewals](held-up-renewals.md): three doubts about when leases end, none of which was a bug.
 - [quiet-watches](quiet-watches.md): a watch resumes from before the trimmed history by proving that it missed nothing.
 - [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
 - [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
@@ -343,7 +344,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B131](bugs/b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
 - [B132](bugs/b132-future-notice.md): A relay announced a revision that did not exist.
 - [B133](bugs/b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
-- [B140](bugs/b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line.
+- [B140](bugs/b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line (partly open).
 - [B141](bugs/b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
 - [B142](bugs/b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
 - [B143](bugs/b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.

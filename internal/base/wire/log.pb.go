@@ -1055,7 +1055,7 @@ func (x *Tick) GetMissedTurns() []*MissedTurn {
 	return nil
 }
 
-// A MissedTurn is a key that has been at the head of its line for too long, with no Lock or Campaign call to claim it.
+// A MissedTurn is a key that has been at the head of its line for too long, with no Lock call to claim it.
 type MissedTurn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// A key that the Lock or Election service has put behind others is unclaimed until the service logs that it is about to
+// A key that the Lock service has put behind others is unclaimed until the service logs that it is about to
 // tell its caller of the turn. So nobody holds a lock by an unclaimed key, and a tick may evict one at any time.
 // Which it names is up to the leader: see missedturns.go.
 
