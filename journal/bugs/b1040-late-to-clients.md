@@ -13,6 +13,7 @@ And a client took every late probe for a backlog, since `Router.distance` was th
 **Fix** (`routing/ways.go`). A client or relay probes a connection whose answers have all been late for a second. If every probe of the next second takes longer than a call used to, the replica counts as slow, unless no other may be nearer.
 A steady round trip also raises the distance. A far replica that is dialled again gets no calls until a probe has shown that it has healed. Every run of the sweep must now recover.
 On real processes, with two replicas 100 ms late each way, clients and a relay had left within 4 s, and stayed away for the other 88.
+Of ten shorter runs on an overloaded machine, nine were back to its noise within 5 s. One had a second with a p99 of 240 ms after 8. The mild delay was lost in that noise.
 
 **Tried,** in the model of a fleet unless a scenario is named.
 

@@ -11,11 +11,11 @@ It was not run on real replicas.
 
 **Cost.** A replica that is accused, and then cut off, holds itself slow for 2.7 s longer.
 
-**Not mended, but [within the promises](#b1044-beside-etcd) (B1044).** The writes that it has taken can still time out. Every way out of the machine loses as much, and TCP doubles its wait at each loss, from 200 ms before Linux 6.15.
+**Still open (B1044).** The writes that it has taken can still time out. Every way out of the machine loses as much, and TCP doubles its wait at each loss, from 200 ms before Linux 6.15.
 Detours are no cure: of the four runs that had them, one failed 290 commands, at a load under which the eight without them failed none. Sending each write on all connections at once was not tried.
 The simulator lacks the hedge through the peers, which real replicas have, and which did not save those writes.
 
-**Test.** `health.TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow` fails without the fix.
+**Test.** `health.TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow` fails without the fix. Expected to fail: `scenario.TestAReplicaThatLosesAFifthOfItsPacketsAnswersWhatItHasTaken`.
 
 ## B1044 on real replicas
 
@@ -42,5 +42,5 @@ Promise 8 is broken only by calls "that would have succeeded on etcd". So both w
 
 etcd also lost 7 and 10 leases. The timeouts seen earlier are real, and the simulator, with an older kernel's waits and no forwarding, fails up to 3,200 calls of clients that cannot leave. But no remedy causes them, and etcd has far more.
 
-The expected failure required that none of those fail, which is not promised. `scenario.TestAReplicaThatLosesAFifthOfItsPacketsHarmsOnlyThoseWhoCannotLeave` has the same fault.
+The expected failure requires that none of those fail, which is more than is promised. `scenario.TestAReplicaThatLosesAFifthOfItsPacketsHarmsOnlyThoseWhoCannotLeave` has the same fault.
 It holds clients with other endpoints to promise 3, with no failure, and requires that the others recover once the loss has ended.

@@ -10,7 +10,7 @@
 size, and no longer by 2 ms each. A refusal for overload reaches the client as before. At 2 and 5 GiB all 4,000 now succeed, with 1, 16 or 20 KB each.
 
 **Still open:** a burst that is larger than the caller's share of the limit on messages. HTTP/2 lets each new call send 20 KB unasked, and what cannot be held must be refused. At 1 GiB, 1,832 of the 4,000 puts of 20 KB
-still failed, and 334 with 16 KB (measured when calls waited for a quarter of their timeout). JSON was mended apart ([B1321](b1321-json-bursts-refused.md)).
+still failed, and 334 with 16 KB (measured when calls waited for a quarter of their timeout). JSON does not wait either ([B1321](b1321-json-bursts-refused.md)).
 
 **Tried, and undone.** A connection was told that it may have only as many calls as half of the limit on messages holds (about 1,200 for each GiB), and more as it opened calls that last. The rest waited in the client, and all 4,000
 succeeded at 1 GiB. But a new stream of renewals waited in the same line, and leases expired ([B219](b219-renewals-behind-calls.md)). That is worse than a refusal, so the limit is gone. A low `--max-concurrent-streams`

@@ -1,6 +1,6 @@
 # B435: a leader whose link is a little too narrow stays for 300 ms
 
-**Within the promises,** and not mended. It began with [spreading every batch](../fan-out.md#without-a-flag).
+**Open.** It began with [spreading every batch](../fan-out.md#without-a-flag).
 
 **How it shows.** In `peak-bandwidth-pauses` the leader's link is cut to 400 Mbit/s. It used to be replaced within 75 ms, and now that takes about 300. Recovery takes 300 ms, where it took 100.
 
@@ -8,9 +8,9 @@
 
 **Tried.** A share of 80% gave 89 ms, and made a leader's pause on noisy machines miss its limit. A stricter rule gained nothing.
 
-**A wrong step.** The limit of 75 ms was at first moved to a run with spreading turned off, which hid the miss. It was then put back on the default settings, as an expected failure.
+**A wrong step.** The limit of 75 ms was at first moved to a run with spreading turned off, which hid the miss. It is back on the default settings, as an expected failure.
 
-**Test.** `scenario.TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedInTime`.
+**Test.** `scenario.TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce`.
 
 ## A later trace
 
@@ -20,4 +20,4 @@ So no share for the rule on narrowing can meet the 75 ms. The rule for a link th
 ## Why it breaks no promise
 
 Promise 3 is that "p99 is back within twice its healthy value in 5 s". On four seeds that takes 0.2 to 0.9 s, with one change of leader and no failed call.
-The 75 ms was what an earlier design happened to reach, and no document promises it. The test now requires both the change and the recovery within 2 s. With spreading off, `TestAFaultAtPeak` still requires 75 ms.
+The 75 ms was what an earlier design happened to reach, and no document promises it. `TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedInTime` requires both the change and the recovery within 2 s. With spreading off, `TestAFaultAtPeak` still requires 75 ms.

@@ -12,13 +12,13 @@ Separately, the rule for a mild delay on a pair compared a path with its own bes
 Of the eight seeds that were run again, all of which had failed, one still does: its leader pauses for 15 ms before any other machine has paused at all. That cannot be told from a frozen leader on
 quiet machines, which `TestAFrozenLeaderIsReplacedBeforeAnyVerdict` requires to be replaced within 18 ms.
 
-**That part [breaks no promise](#within-the-promises).** It is the likely cause of the changes in a new cluster's first second, when no pause has been seen yet, but that is not shown.
+**That part is still open.** It is the likely cause of the changes in a new cluster's first second, when no pause has been seen yet, but that is not shown.
 Bulk loads changed no leader in the simulator (400 MB a second offered, in values of 1 and 16 KB, two seeds each). The misses that were put down to the host have not been rerun on real replicas.
 The simulator did find [two late reactions on noisy machines](b86-chosen-seeds.md).
 
 **Cost.** On most real machines a frozen leader is now replaced after about 21 ms of silence, where it was 10 ms at best.
 
-**Test.** `sim.TestWhereMachinesPauseBrieflyALeaderMayPauseLonger`, `sim.TestPathsThatAllGrowLongerAccuseNobody`.
+**Test.** `sim.TestWhereMachinesPauseBrieflyALeaderMayPauseLonger`, `sim.TestPathsThatAllGrowLongerAccuseNobody`. Expected to fail: `sim.TestTheFirstPauseOfAllReplacesNoLeader`.
 
 ## Why the first pause stays
 
@@ -41,4 +41,4 @@ No limit serves both. Always allowing 16 ms would end this bug and remove a rule
 
 [slowness.md](../../docs/slowness.md#who-leads) says that a follower wants a change after "10 ms of silence on quiet machines", and that a mistake costs "about 5 ms, once". A pause of 15 ms is such a silence.
 What is promised is that changes do not keep coming, and that p99 is back within 5 s. Nothing says that a leader which pauses is kept.
-So the expected failure gave way to `sim.TestTheFirstPauseOfAllCostsAtMostOneChangeOfLeader`, with the same pause and seeds. It requires at most one change, no delay much beyond the pause, and a normal p99 after 100 ms.
+`sim.TestTheFirstPauseOfAllCostsAtMostOneChangeOfLeader` has the same pause and seeds. It requires at most one change, no delay much beyond the pause, and a normal p99 after 100 ms.

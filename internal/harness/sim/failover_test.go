@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -297,6 +298,22 @@ func TestASpentBudgetKeepsNoMildlySlowLeaderForLong(t *testing.T) {
 }
 
 // Until the pause ends it looks like a freeze, which must be over sooner. Nor has any machine paused before.
+func TestTheFirstPauseOfAllReplacesNoLeader(t *testing.T) {
+	t.Parallel()
+	var replaced error
+	for seed := uint64(1); seed <= 8 && replaced == nil; seed++ {
+		cfg := busy()
+		cfg.Seed = seed
+		c := founded(t, cfg)
+		c.Run(500 * ms)
+		c.Leader().Pause(15 * ms)
+		if c.Run(100 * ms); c.Elections() > 1 {
+			replaced = errors.New("one pause of 15 ms replaced a new cluster's leader")
+		}
+	}
+	knownbug.Expect(t, "B85", "replaced", replaced)
+}
+
 func TestTheFirstPauseOfAllCostsAtMostOneChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	const pause = 15 * ms

@@ -63,22 +63,6 @@ func (m *Meter) Hold(bytes int) error {
 	return nil
 }
 
-// AwaitRoom waits until a request that has yet to be read can be charged so many bytes. It gives up in a line that is
-// stuck, and does nothing for a stranger. Hold then decides.
-func (m *Meter) AwaitRoom(ctx context.Context, bytes int) {
-	limits := &m.server.limits
-	more := min(bytes-freeMeterBytes, int(limits.Bytes.Capacity()/4))
-	if more <= 0 || m.IsStranger() {
-		return
-	}
-	gone := func() bool { return ctx.Err() != nil }
-	if m.takeInTurn(h2.Claim{Bytes: more, Later: limits.Room.PromiseCost(promisedBytes), Optional: true, Gone: gone}) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.request += more
-	}
-}
-
 // Release gives back all that is held. Nothing can be held afterwards.
 func (m *Meter) Release() {
 	m.mu.Lock()
@@ -124,31 +108,21 @@ func (m *Meter) awaitHold(ctx context.Context, bytes int) error {
 
 // await adds to the charge for the response, and reports whether it has.
 func (m *Meter) await(more int, optional bool, gone func() bool) bool {
-	m.mu.Lock()
-	holdsRequest := m.request > 0
-	m.mu.Unlock()
-	if !m.takeInTurn(h2.Claim{Bytes: more, Ahead: holdsRequest, Optional: optional, Gone: gone}) {
-		return false
+	limits, done := &m.server.limits, make(chan bool, 1)
+	if !limits.Room.TakeInTurn(m.holder, more) {
+		limits.Room.Wait(h2.Claim{Holder: m.holder, Bytes: more, Optional: optional, Gone: gone, Done: func(taken bool) { done <- taken }})
+		if !<-done {
+			return false
+		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.released {
-		m.server.limits.Bytes.Release(m.holder, int64(more))
+		limits.Bytes.Release(m.holder, int64(more))
 	} else {
 		m.response += more
 	}
 	return true
-}
-
-func (m *Meter) takeInTurn(claim h2.Claim) bool {
-	room, done := m.server.limits.Room, make(chan bool, 1)
-	if room.TakeInTurn(m.holder, claim.Bytes+claim.Later) {
-		m.server.limits.Bytes.Release(m.holder, int64(claim.Later))
-		return true
-	}
-	claim.Holder, claim.Done = m.holder, func(taken bool) { done <- taken }
-	room.Wait(claim)
-	return <-done
 }
 
 // reservationKey holds the service.ResultRoom for the command that is started with a context.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,20 @@ func TestAFollowerDoesNotFillItsNarrowLinkWithCopies(t *testing.T) {
 		if p99 := r.Sheet.P99(7*second, r.Lasts); r.Failed() > 0 || p99 > 300*ms {
 			t.Errorf("with 19 Mbit/s of writes over a link of 50, %d commands failed and p99 was %v", r.Failed(), p99)
 		}
+	})
+}
+
+// Its clients reach it well, so every call that fails is one that it had taken.
+func TestAReplicaThatLosesAFifthOfItsPacketsAnswersWhatItHasTaken(t *testing.T) {
+	t.Parallel()
+	peers := []Seat{L, B, C, D}
+	s := onLinks("loses-a-fifth", true, Fault{Seat: A, Kind: Loss, Amount: 20, Out: peers, In: peers})
+	s.Machines.OldKernel = true
+	expectMiss(t, "B1044", "of the fault's first two seconds failed", s, func(r *Result) error {
+		if failed := r.Sheet.Failures(0, r.Faults[0].At+2*second); failed > 0 {
+			return fmt.Errorf("%d commands of the fault's first two seconds failed", failed*r.Scale)
+		}
+		return nil
 	})
 }
 

@@ -165,6 +165,11 @@ func replacedAtOnce(r *Result) error {
 	return nil
 }
 
+func TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	expectMiss(t, "B435", "the changes of leader were", narrowedAmidPauses(), replacedAtOnce)
+}
+
 func TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedInTime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 4, func(uint64) Scenario { return narrowedAmidPauses() }, func(t *testing.T, r *Result) {

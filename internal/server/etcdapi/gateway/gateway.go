@@ -90,9 +90,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			r.URL.Path = "/v3/" + rest
 		}
 		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
-		if body.unary {
-			body.awaitRoom()
-		} else {
+		if !body.unary {
 			streaming, end := context.WithCancelCause(ctx)
 			defer end(nil)
 			r, body.endStream = r.WithContext(streaming), end

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -132,17 +131,6 @@ type meteredBody struct {
 	unpaced int // cost
 	timed   bool
 	refusal error
-}
-
-// awaitRoom leaves a request of a known length in its socket until there is room to decode it, so that a burst is not refused.
-func (b *meteredBody) awaitRoom() {
-	const usualValues = 16
-	if b.length <= 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(b.ctx, messageStall/4)
-	defer cancel()
-	b.meter.AwaitRoom(ctx, b.headers+int(min(b.length, math.MaxInt32/(2*costOfByte)))*costOfByte+usualValues*costOfValue)
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {

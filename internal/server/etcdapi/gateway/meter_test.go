@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
@@ -109,13 +112,14 @@ func TestABurstOfRequestsWaitsForRoom(t *testing.T) {
 		f.etcd.LimitMemory(limit, limit)
 		body := `{"key":"aw==",` + option + `"value":"` + strings.Repeat("A", 64<<10) + `"}`
 		begun, proceed := make(chan struct{}, calls), make(chan struct{})
+		var refused atomic.Int32
 		var clients sync.WaitGroup
 		for range calls {
 			clients.Go(func() {
 				w := slowReader{httptest.NewRecorder(), begun, proceed}
 				r := httptest.NewRequestWithContext(ConnContext(t.Context(), certifiedConn{fromLoopback{}}), "POST", "/v3/kv/put", strings.NewReader(body))
 				if f.http.Config.Handler.ServeHTTP(w, r); w.Code != http.StatusOK {
-					t.Errorf("with %q, got %d", option, w.Code)
+					refused.Store(int32(w.Code))
 				}
 			})
 		}
@@ -123,6 +127,11 @@ func TestABurstOfRequestsWaitsForRoom(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		close(proceed)
 		clients.Wait()
+		var refusal error
+		if code := refused.Load(); code != 0 {
+			refusal = fmt.Errorf("with %q, got %d", option, code)
+		}
+		knownbug.Expect(t, "B1321", "got 429", refusal)
 	}
 }
 
