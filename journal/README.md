@@ -455,7 +455,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B433](bugs/b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B510](bugs/b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
 - [B434](bugs/b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
-- [B435](bugs/b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for up to a second. Within the promises.
+- [B435](bugs/b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for up to a second. Open.
 - [B436](bugs/b436-burst-closes-connection.md): a burst beyond the limit could close its connection.
 - [B438](bugs/b438-client-misses-only-member.md): a simulated client never asked the only member.
 - [B630](bugs/b630-large-write-stops-every-leader.md): a write that stopped every replica for 150 ms replaced every leader.
@@ -593,7 +593,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B943](bugs/b943-copies-fill-narrow-link.md): a follower filled its own narrow link with copies.
 - [B1040 and B1041](bugs/b1040-late-to-clients.md): clients stayed with replicas that were late only to them (open for etcd's).
 - [B1042](bugs/b1042-narrow-way-in.md): a leader with a narrow way in was kept.
-- [B1043, and B1044](bugs/b1043-lossy-replica-calls-itself-healthy.md), which is within the promises: a replica that lost 20% of its packets called itself healthy, and times writes out.
+- [B1043, and B1044](bugs/b1043-lossy-replica-calls-itself-healthy.md), which is open: a replica that lost 20% of its packets called itself healthy, and times writes out.
 - [B1045](bugs/b1045-slow-replicas-fill-donor.md): two slow replicas filled a healthy one's link by catching up. It has what is known of B945.
 - [B1046](bugs/b1046-hedged-error-waits.md): a hedged write whose result was an error waited for the slow replica.
 - [B1001](bugs/b1001-salvage-leaves-changes-unlisted.md): a salvage lost acknowledged writes, and did not list them.
@@ -608,7 +608,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
 - [B1323](bugs/b1323-tunnels-given-up-too-soon.md): the client gave up a tunnel, or a proxy, too soon.
 - [B1322](bugs/b1322-tunnels-fill-the-strangers-share.md): a few hundred clients behind a gRPC proxy shut out every further login.
-- [B1321](bugs/b1321-json-bursts-refused.md): a burst of JSON puts was refused.
+- [B1321](bugs/b1321-json-bursts-refused.md): a burst of JSON puts is refused. Open.
 - [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.

@@ -452,4 +452,3 @@ The first six were checked apart from the work that made them. [B954](bugs/b954-
 | B1024's test waits a second before it accepts the risk | Two readings found it stricter than the expected failure, but it skips the 250 ms before the notice. |
 | B1032's test runs in a control group; `TestASmallStateOfAnySizeCanBeReadBack` lost its padding; unread ranges in package `watch` get distinct events | An independent reading found the first stronger where it is not skipped, and the last as strict. The second no longer has a gigabyte to read. |
 | `TestALimitThatIsNoLongerSharedKeepsNoLeader` got **another workload after it failed** | The first is B1152's expected failure. Nobody else has checked this. |
-| The expected failures of [B85](bugs/b85-healthy-leader-replaced.md), [B435](bugs/b435-nearly-wide-enough.md) and [B1044](bugs/b1043-lossy-replica-calls-itself-healthy.md) became tests of what is promised | The faults are the same, and the assertions **looser**: the old ones asked for more than any promise. Nobody else has checked this. |
