@@ -62,6 +62,6 @@ So `health/flicker.go` scores a point for a late reply that is within an eighth 
 
 - In the simulator, 2.2 ms on two replicas, in spells of 10 or 30 ms, is left behind in 0.4 s. Spells of 3 and 5 ms were caught too. Four of 14 cases were not, in which the delay was 1.2 ms or less, or filled 4% of the time. Their p99 stayed under twice its healthy value.
 - Eight healthy runs with nearly full cards changed no leader, and the other scenarios pass.
-- Five healthy real replicas on a quiet machine had five loads for 12 s each, three times. The highest score was 2. The fault itself was not staged on real replicas.
+- Five healthy real replicas on a quiet machine had five loads for 12 s each, three times. The highest score was 2. So it was in four runs of 90 s on an overloaded machine, two of them with round trips of 2 ms and one with quotas. The fault itself was not staged on real replicas.
 
 `scenario.TestAMildDelayInVeryShortSpellsIsLeftBehind` failed without it. `health.TestOnlyRepliesThatAreLateByOneSmallStepFlicker` has the cases that must draw nothing.
