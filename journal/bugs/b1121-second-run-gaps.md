@@ -31,7 +31,7 @@ The two do not take turns by themselves: a leader lets in only a run that hears 
 | B1240: the first run applied an entry that was never committed | the simulator | A heartbeat's commit index rests on the leader's `Match`, which was the second run's. | It counts only for the run that it is addressed to, and is not sent to one that does not count. |
 | B1241: two leaders in a term | the model | Both runs stood in one term, one of them unanimously. Raft repeats a vote for the same member. | A unanimous request gets no repeated vote. |
 | B1242: a unanimous election let in a second run unknown to a voter | reading, and then the model | Only the first entry named the electors, and the floor for everyone erased those that name a run. | The request names the newcomers, a vote sets their floors, and named floors stay. |
-| B1243: a log could pass a floor without holding its entry | reading | A later leader can commit an entry of an earlier term, while the first run has one of a term between. That also spared a record that was left behind. | A floor lets its run in only within the term of the entry. No test shows this one: it needs four terms, which the model does not reach. |
+| B1243: a log could pass a floor without holding its entry | reading | A later leader can commit an entry of an earlier term, while the first run has one of a term between. That also spared a record that was left behind. | A floor lets its run in only within the term of the entry. The script `rejoin-entry-of-earlier-term` holds the rule. No test stages the harm, which needs four terms. |
 
 | Option | Why not |
 |---|---|
@@ -57,6 +57,11 @@ That cannot be helped, since to them the leader and the second run may be going 
 
 Three terms, three entries and a reboot were stopped at 27 million, with no violation. Seven broken rules are each caught, both gaps and B1122 among them. Five members, reads and two moved members are left to the simulator.
 Before the fix, 14 of its first 100 seeds with second runs broke safety, and 38 left a member shut out.
+On real processes, each of the three cases that had shown the bugs then held in 10 runs of 10.
+
+The longer messages shifted simulated time, and three tests failed that had passed by luck. Each was a fault of its own, and was fixed: a status that lagged, a short log that took the room of the next base, and [B1041](b1040-late-to-clients.md).
+
+One lead was left alone: a risk can be accepted in the 250 ms before a starting member gives notice. That is the same as if it had started 250 ms later, which no rule can prevent.
 
 **Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
-`sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.
+`sim.TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst`, `sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.

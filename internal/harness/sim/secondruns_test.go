@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -94,4 +95,38 @@ func TestAFloorAheadOfTheTermShutsNobodyOut(t *testing.T) {
 		c.Run(time.Second)
 		within(t, c, 5*time.Second, "a write", func() bool { return c.Whole() && c.Put(member, 0) != 0 })
 	}
+}
+
+// The first run led, so its log ends in entries that were replaced. The ledger fails the test if it applies one.
+func TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Doubles: 1, Records: true})
+	first, second := c.Leader(), c.doubles()[0]
+	c.Run(time.Second)
+	first.pairWith(second)
+	setApart(c, first)
+	for range 100 {
+		offer(c, first, service.Call{Command: putOf(0, 1)})
+		c.Run(5 * ms)
+	}
+	applied := first.Status().Applied
+	second.Start()
+	within(t, c, 5*time.Second, "the move", serve(second))
+	c.Run(time.Second)
+	c.setCuts(func(from, to *Machine) bool { return from == first || to == second })
+	if c.Run(time.Second); first.Status().Applied != applied {
+		t.Errorf("the first run went on from %d%s", applied, c.describe())
+	}
+}
+
+func TestARunThatTrustedItsDiskIsOustedToo(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Doubles: 1, Records: true, TrustDisk: true})
+	witness, first := seats(c)[1], seats(c)[2]
+	first.Kill()
+	first.Start()
+	c.Run(time.Second)
+	first.pairWith(c.doubles()[0])
+	setApart(c, first)
+	first.double.Start()
+	within(t, c, 5*time.Second, "the move", serve(first.double))
+	requireOneMajority(t, c, witness, first)
 }
