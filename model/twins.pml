@@ -50,7 +50,7 @@ hidden byte twoLeadersInATerm, committedEntryLost, shutOut;
 #endif
 #define elector(p, f) (f % 2 == p / N && f / 2 % 16 == 1)
 #define short(p, at, f) (member(p) == 0 && at < f / 2 && !elector(p, f))
-#define ousted(p, judge) (r[p].standing != UNCONFIRMED && short(p, r[p].footing, r[judge].floor) && bound(p, judge))
+#define ousted(p, judge) (r[p].standing != UNCONFIRMED && r[judge].standing != UNCONFIRMED && short(p, r[p].footing, r[judge].floor) && bound(p, judge))
 
 #define follow(p) r[p].role = FOLLOWER; r[p].votes = 0; r[p].asked = 0; r[p].newcomer = 0
 #define enter(p, itsTerm) WHEN(itsTerm > r[p].term, r[p].term = itsTerm; r[p].vote = 0; follow(p))

@@ -63,5 +63,8 @@ The longer messages shifted simulated time, and three tests failed that had pass
 
 One lead was left alone: a risk can be accepted in the 250 ms before a starting member gives notice. That is the same as if it had started 250 ms later, which no rule can prevent.
 
+**An independent attempt to break it** found that the fix had brought B1245. An `accept-risk` among five failed, and the member that had missed its vote went on with the two that returned.
+The two that had voted held that campaign's floor against it, so they never saw a quorum, and never served again. Now a replica with neither standing nor claim ousts nobody (`sim.TestTheVotersInAFailedRiskHearTheOneThatWentOnWithoutThem`).
+
 **Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
 `sim.TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst`, `sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.

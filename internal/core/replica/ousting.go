@@ -52,8 +52,9 @@ func (r *Replica) missedAdmission(member, run uint64, footing *wire.Mark) bool {
 }
 
 // isOusted reports whether a message is from such a run, and answers its reports with the reason.
+// A replica with neither standing nor claim hears them all. It is in no quorum, and its floors may be from a campaign that came to nothing.
 func (r *Replica) isOusted(p *peer, m *wire.Message) bool {
-	if !r.missedAdmission(p.ID, m.Boot, m.Footing) {
+	if !r.recovery.admitted() && r.claim() == nil || !r.missedAdmission(p.ID, m.Boot, m.Footing) {
 		return false
 	}
 	if m.Report != nil {

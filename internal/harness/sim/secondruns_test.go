@@ -130,3 +130,23 @@ func TestARunThatTrustedItsDiskIsOustedToo(t *testing.T) {
 	within(t, c, 5*time.Second, "the move", serve(first.double))
 	requireOneMajority(t, c, witness, first)
 }
+
+func TestTheVotersInAFailedRiskHearTheOneThatWentOnWithoutThem(t *testing.T) {
+	c, candidate, stay, away := awaitOperator(t, 5)
+	term := stay[0].Status().Term
+	c.overhear = func(from, _ *Machine, _ *wire.Message) {
+		if from == candidate && candidate.Status().Term > term+1000 {
+			setApart(c, candidate, stay[0])
+		}
+	}
+	candidate.Fsync = 50 * ms // so that its requests leave after that
+	if err := candidate.AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 5*time.Second, "one vote", func() bool { return stay[0].Status().Term > term+1000 })
+	c.overhear = nil
+	startAll(away...)
+	within(t, c, 5*time.Second, "going on", serve(stay[1], away[0], away[1]))
+	setApart(c)
+	within(t, c, 10*time.Second, "their return", c.Whole)
+}
