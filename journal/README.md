@@ -658,10 +658,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1021, B1022, B1024](bugs/b1021-gaps-in-accept-risk.md): `client.AcceptRisk` passed over a starting member, and a write in flight ran in the new history.
 - [B1023, B1110, B1111](bugs/b1023-three-former-voters.md): former voters forgot a call, and passed over flags, a logged promotion or a doubt.
 - [B1112](bugs/b1112-init-missed-the-record.md): `init` did not end the wait that it was advised for.
-- [B1113 to B1116, and B1244](bugs/b1113-abandoned-history-resumes.md): an old folder revived an abandoned history, and records and learners were not heeded.
+- [B1113 to B1116, B1244 and B1247](bugs/b1113-abandoned-history-resumes.md): an old folder revived an abandoned history, and records and learners were not heeded.
 - [B1117](bugs/b1117-two-runs-two-majorities.md): two runs of one member made two majorities (fixed in part).
 - [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk`.
-- [B1121, B1122 and B1240 to B1243](bugs/b1121-second-run-gaps.md): the run that a move left behind could still make a second majority, and a stray one could oust the rightful one.
+- [B1121, B1122, B1240 to B1243, B1245 and B1246](bugs/b1121-second-run-gaps.md): the run that a move left behind could still make a second majority, and a stray one could oust the rightful one.
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
 - [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders kept changing when the load overloaded every link.

@@ -65,6 +65,8 @@ One lead was left alone: a risk can be accepted in the 250 ms before a starting 
 
 **An independent attempt to break it** found that the fix had brought B1245. An `accept-risk` among five failed, and the member that had missed its vote went on with the two that returned.
 The two that had voted held that campaign's floor against it, so they never saw a quorum, and never served again. Now a replica with neither standing nor claim ousts nobody (`sim.TestTheVotersInAFailedRiskHearTheOneThatWentOnWithoutThem`).
+Worse (B1246), they passed that floor on. It replaced the member's true one, and was then dropped as out of reach, so a run that a move had left behind made a second majority.
+Now nobody takes in a floor of an era that it has not entered (`sim.TestAFloorOfAFailedRiskErasesNoneOfThisEra`). The model has no eras, and had missed both.
 
 **Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
 `sim.TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst`, `sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.

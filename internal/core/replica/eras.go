@@ -50,15 +50,15 @@ func (r *Replica) noteTerm(term uint64) {
 	}
 }
 
-// renewClaim is given a report whose floors have been learnt. Testimony from the later era
-// refutes the old records of that era's electors, one of whom is in every quorum, and the old history stays ended.
+// renewClaim looks at p's latest report. Testimony from the later era refutes the old records
+// of that era's electors, one of whom is in every quorum, so the old history stays ended.
 func (r *Replica) renewClaim(p *peer) {
 	k := &r.record
-	if k.suspended == nil || !k.kept || p.report.Testimony == nil {
+	if k.suspended == nil || !k.kept || p.report.Testimony == nil || p.report.LastTerm < lineage.Era(k.suspendedIn) {
 		return
 	}
-	if term := p.report.LastTerm; term >= lineage.Era(k.suspendedIn) && k.floors.allow(r.cfg.ID, k.suspended) {
-		r.adoptTerm(term)
+	r.adoptTerm(p.report.LastTerm)
+	if r.learnFloors(p.report.Testimony); k.floors.allow(r.cfg.ID, k.suspended) {
 		k.reached, k.suspended, r.gossip.urgent = k.suspended, nil, true
 		r.keepRecord()
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
@@ -87,7 +89,7 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 		conflict = lineage.Parted
 	}
 	if conflict != lineage.None || m.Report != nil {
-		p.history.wentOn = conflict == lineage.Forks && theirs.WentOnFrom(r.lineage())
+		p.history.wentOn = conflict == lineage.Forks && theirs.WentOnFrom(r.lineage()) && r.leader == raft.None
 		r.noteConflict(p, conflict)
 	}
 	if conflict != lineage.None {
@@ -113,8 +115,8 @@ func (r *Replica) noteLaterHistory(conflict lineage.Conflict, m *wire.Message) {
 	}
 }
 
-// wasAbandoned reports whether a peer's last word was that an operator has given this history up. A run that stays
-// confirmed beside that helps nobody to resume, and leaves its next run no claim.
+// wasAbandoned reports whether a peer's last word was that an operator has given this history up, and it has had no leader since.
+// A run that stays confirmed beside that helps nobody to resume, and leaves its next run no claim.
 func (r *Replica) wasAbandoned() bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.history.wentOn })
 }

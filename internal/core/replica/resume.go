@@ -41,8 +41,18 @@ func (r *Replica) raiseFloor(member uint64, to *wire.Mark) {
 	}
 }
 
+func (r *Replica) outOfReach(floor *wire.Floor) bool { return r.inLaterEra(floor.At.GetTerm()) }
+
+// withinReach leaves out the floors of later eras. This one may go on, and must not lose its own to them.
+func (r *Replica) withinReach(all *wire.Floors) *wire.Floors {
+	if !slices.ContainsFunc(all.GetList(), r.outOfReach) {
+		return all
+	}
+	return &wire.Floors{List: slices.DeleteFunc(slices.Clone(all.List), r.outOfReach)}
+}
+
 func (r *Replica) learnFloors(theirs *wire.Floors) {
-	if r.record.floors.merge(theirs, r.roster.Removed) {
+	if r.record.floors.merge(r.withinReach(theirs), r.roster.Removed) {
 		r.heedFloors()
 	}
 }
@@ -59,15 +69,14 @@ func (r *Replica) learnRosterFloors() {
 // passFloors leaves no floor ahead of a working replica's term, where it would refute every record until the next election.
 // Such a floor is from a campaign whose voters have all forgotten it.
 func (r *Replica) passFloors() {
-	outOfReach := func(floor *wire.Floor) bool { return r.inLaterEra(floor.At.Term) }
 	switch known := r.record.floors.known.GetList(); {
 	case r.fetcher.importing():
 	case !r.recovery.current():
 		if r.reportedLeader() != nil { // or else that could never let this run in
 			r.adoptTerm(r.admission(r.cfg.ID).GetTerm())
 		}
-	case slices.ContainsFunc(known, outOfReach): // Those stand for none that this replica helped with beyond its own log.
-		r.record.floors = floors{&wire.Floors{List: slices.DeleteFunc(slices.Clone(known), outOfReach)}}
+	case slices.ContainsFunc(known, r.outOfReach): // Those stand for none that this replica helped with beyond its own log.
+		r.record.floors = floors{r.withinReach(r.record.floors.known)}
 		r.assumeFloors()
 	default:
 		for _, floor := range known {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -207,4 +209,21 @@ func TestOneWordOfALaterHistoryKeepsAWitnessFromRevivingItsOwn(t *testing.T) {
 			t.Errorf("the abandoned history serves (the witness restarted: %t)%s", restarts, c.describe())
 		}
 	}
+}
+
+func TestAHistoryThatStillWorksForgetsAWordOfALaterOne(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Records: true})
+	c.Run(time.Second)
+	s := seats(c)
+	s[2].Kill()
+	mustPut(t, c, s[0], 1)
+	c.stopChecking()
+	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEra(0, c.rand))
+	for _, m := range s[:2] {
+		m.process.post(input{from: s[2].id, message: &wire.Message{Boot: 1, Report: new(wire.Report), Lineage: later.Encode()}})
+	}
+	c.Run(time.Second)
+	s[1].Kill()
+	s[1].Start()
+	within(t, c, 5*time.Second, "resuming", serve(s[:2]...))
 }

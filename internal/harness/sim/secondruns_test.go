@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
 )
 
 func TestSeedsWithSecondRuns(t *testing.T) {
@@ -149,4 +150,16 @@ func TestTheVotersInAFailedRiskHearTheOneThatWentOnWithoutThem(t *testing.T) {
 	within(t, c, 5*time.Second, "going on", serve(stay[1], away[0], away[1]))
 	setApart(c)
 	within(t, c, 10*time.Second, "their return", c.Whole)
+}
+
+func TestAFloorOfAFailedRiskErasesNoneOfThisEra(t *testing.T) {
+	c, leader, witness, first, second := withSecondMachine(t)
+	setApart(c, first)
+	second.Start()
+	within(t, c, 5*time.Second, "the move", serve(second))
+	c.Run(time.Second)
+	floors := &wire.Floors{List: []*wire.Floor{{Member: first.id, At: &wire.Mark{Term: lineage.NextEra(0, c.rand), Run: 1}}}}
+	witness.process.post(input{from: leader.id, message: &wire.Message{Floors: floors}})
+	c.Run(time.Second)
+	requireOneMajority(t, c, witness, first)
 }
