@@ -67,6 +67,17 @@ One lead was left alone: a risk can be accepted in the 250 ms before a starting 
 The two that had voted held that campaign's floor against it, so they never saw a quorum, and never served again. Now a replica with neither standing nor claim ousts nobody (`sim.TestTheVotersInAFailedRiskHearTheOneThatWentOnWithoutThem`).
 Worse (B1246), they passed that floor on. It replaced the member's true one, and was then dropped as out of reach, so a run that a move had left behind made a second majority.
 Now nobody takes in a floor of an era that it has not entered (`sim.TestAFloorOfAFailedRiskErasesNoneOfThisEra`). The model has no eras, and had missed both.
+Its 134 random moves lost no write. A process of `cae2f07e` whose live move is undone never catches up, as among its own kind, since it cannot be told.
 
 **Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
 `sim.TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst`, `sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.
+
+## B1248: a heal stops a cluster that a stray kept going (open)
+
+**Found by** the same attempt. It is older than this fix. As in B1122, a stray is let in while the moved member is cut off. But the third member dies before the heal.
+
+**Cause.** The transport turns back to the member's address as soon as that answers. The run there is rightly ousted, and no quorum is left to let it in.
+
+No fix has been tried. **Left to try:** keep to the stray's own connections while it is the run that counts, so that it can hand over. Or let in no process at another address, once one has answered at the member's.
+
+**Test.** `sim.TestAHealStopsNoClusterThatAStrayKeptGoing`, which is expected to fail.

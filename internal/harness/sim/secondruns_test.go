@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
@@ -35,8 +37,8 @@ func requireOneMajority(t *testing.T, c *Cluster, witness, first *Machine) {
 	t.Helper()
 	setApart(c, witness, first)
 	mustPut(t, c, first.double, 1)
-	if c.RunUntil(5*time.Second, func() bool { return c.Put(witness, 0) != 0 }) {
-		t.Fatalf("both sides take writes%s", c.describe())
+	if c.RunUntil(5*time.Second, func() bool { return c.Leader() == witness || c.Leader() == first }) || c.Put(witness, 0) != 0 {
+		t.Fatalf("both sides have a majority%s", c.describe())
 	}
 }
 
@@ -162,4 +164,22 @@ func TestAFloorOfAFailedRiskErasesNoneOfThisEra(t *testing.T) {
 	witness.process.post(input{from: leader.id, message: &wire.Message{Floors: floors}})
 	c.Run(time.Second)
 	requireOneMajority(t, c, witness, first)
+}
+
+func TestAHealStopsNoClusterThatAStrayKeptGoing(t *testing.T) {
+	c, leader, witness, rightful, stray := withSecondMachine(t)
+	setApart(c, rightful)
+	stray.Start()
+	within(t, c, 5*time.Second, "letting the stray in", serve(stray))
+	witness.Kill()
+	mustPut(t, c, leader, 1)
+	setApart(c)
+	c.Run(10 * time.Second)
+	var err error
+	if c.Put(leader, 1) == 0 {
+		err = errors.New(leader.Status().Waiting)
+	}
+	knownbug.Expect(t, "B1248", "waiting for "+witness.name, err)
+	witness.Start()
+	within(t, c, 5*time.Second, "the third's return", c.Whole)
 }
