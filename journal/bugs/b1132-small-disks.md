@@ -26,9 +26,9 @@ An independent test, which only read the next two fixes, killed a replica 60 ms 
 
 **Test.** `sim.TestBriefWaitsForBasesChangeNoLeader` has 34 new terms without the fix.
 
-A short log could still take the last room of a base, which then failed. It now waits for a file that is under way.
-A first version also made it wait when none was due. That stopped the cluster for good, as an independent test showed with 103 MiB left beside 100 MB (`sim.TestAShortLogNeverWaitsForABaseThatIsNotDue`).
-Making a checkpoint due instead failed the first test in 3 timings of 12. As it is now that passes in all 12, though in 4 a base still fails once.
+That test then passed only by luck. A base could still fail at its very end, since it holds again what is overwritten meanwhile. The second's pause after that changed the leader.
+Four ways of holding the log sooner each failed it in some timing. One also stopped the cluster for good, as an independent test showed with 103 MiB left beside 100 MB: the log waited for a base that was not due (`sim.TestAShortLogNeverWaitsForABaseThatIsNotDue`).
+Now such a base is written again at once, and is no shortage. That alone failed in one timing of 12, so a disk's limit is also lower by one window of entries, where that is under a sixteenth of it. All 12 then passed.
 
 ## B1134: after a restart, the log blamed the wrong limit
 
@@ -54,5 +54,7 @@ No message changes. If the keys and leases alone do not fit the emptied folder, 
 
 **Cost.** Writes stop for those 15 s and the copy: 22 s in the case above, with 100 MB on a busy machine. The history is lost if it did not fit.
 Should the short one restart amid its copy, the cluster waits for the dead member or for `accept-risk`, where more room used to be enough.
+An independent test showed the worst of that. If the dead member has also lost its disk, only `accept-risk` ends the wait, though it loses nothing. That restart also hands back the room that was kept for the copy.
+The fix was kept, since this takes three faults, the last within the seconds of a copy, and a disk that was lost a moment after the files had gone always had that effect.
 
 **Tests.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` was expected to fail, and now also kills the leader. `sim.TestAPowerCutJustAfterThatShortDiskIsEmptiedLosesNothing` guards it.

@@ -360,7 +360,11 @@ func (c *Checkpointer) fail(err error, now time.Duration) {
 	c.publishing = nil
 	c.forgetDeferred() // as the chain has
 	c.retryAt = now + retryBackoff
-	if errors.Is(err, vfs.ErrFull) {
+	// Writes may have made a base outgrow its room. It fits if the log stands still.
+	outgrown := c.failures == 1 && c.file.own && c.file.base && c.file.logSince > 0 && c.file.bytes > c.wholeFileBytes()
+	if full := errors.Is(err, vfs.ErrFull); full && outgrown {
+		c.retryAt = now
+	} else if full {
 		c.disk.ranOut = true
 		c.disk.baseRanOut = c.disk.baseRanOut || c.file.base
 	}

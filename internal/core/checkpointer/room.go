@@ -101,7 +101,8 @@ func (c *Checkpointer) minLogBytes() int64 {
 func (c *Checkpointer) DiskHolds() int64 {
 	capacity := c.disk.capacity
 	// A window of entries may be taken after the log has become too long, and the state may grow by as much.
-	holds := (capacity - c.minLogBytes() - min(2*c.cfg.WindowBytes, capacity/8)) / 2
+	// The last base may be larger by as much again, since it has the values that were overwritten as it was written.
+	holds := (capacity - c.minLogBytes() - min(4*c.cfg.WindowBytes, capacity/8)) / 2
 	if holds/4 > c.cfg.Store.ExportBytes+max(c.cfg.HistoryBytes, c.cfg.Store.HistoryBytes)+c.cfg.WindowBytes {
 		return 0
 	}
@@ -174,12 +175,11 @@ func (c *Checkpointer) roomNearlyOut() bool {
 }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
-// A short log is let be, or a small disk would have a checkpoint for every entry, unless it is about to take the last room of one under way.
+// A short log is let be, or a small disk would have a checkpoint for every entry.
 // On a disk that is quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
 // when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (c *Checkpointer) logCrowdsCheckpoint() bool {
-	lastChance := c.exporting && !c.shortage() && c.roomBeforeFile()-int64(c.cfg.UnsyncedLogBytes()) < c.wholeFileBytes()+c.minLogBytes()/2
-	long := c.logBytes > c.minLogBytes() || c.atReserve() || lastChance
+	long := c.logBytes > c.minLogBytes() || c.atReserve()
 	return long && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
 }
 
