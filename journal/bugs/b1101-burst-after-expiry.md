@@ -22,3 +22,5 @@ Two runs were too few. An independent attempt saw etcd's client hung up on in 6 
 
 **Test.** A case in `h2.TestStrangersAreReadOnlyAsFastAsTheirAllowance`, and `client.TestABurstIsNotSentWithATokenThatExpiredWhileTheClientWasIdle`. Both fail without the fix.
 So do the four tests in `h2/strangersburst_test.go` without theirs. One of them replaces `TestWaitingStrangersShareALimitOnWhatWasRead`, with the same bound on real sockets, and no connection closed.
+
+**A further independent attempt to break it** made 10,000 puts after an expiry, and saw no error. Of 20,000 small ones at once some are still refused, as with a valid token.

@@ -35,3 +35,5 @@ None of 180 leases of 3 to 5 s was then lost, in six runs.
 
 **Test.** `etcdapi.TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt` fails without the fix, and `TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe` without the refusals.
 The tests of [B201](b201-renewals-in-step.md) now open their streams as `KeepAlive` does: with no deadline, requiring a leader, and half a second apart.
+
+**An independent attempt to break it** lost no lease. It did not use clients with few attempts.

@@ -9,4 +9,6 @@
 **Options,** weighed and not built. A repetition has less time left than the original, but many calls have no deadline. A repetition by gRPC comes within a round trip, but so does a busy client's next read.
 To send such a client away regardless would strand one that has no other endpoint.
 
+To hold the bounce for some milliseconds would make the time left a sure sign, but still only for calls with a deadline. That was not built either.
+
 **Test.** `etcdapi.TestAClientThatKeepsMakingOneRequestLeavesASlowReplica` is expected to fail.

@@ -42,7 +42,8 @@ for it to apply the log, until it was so far behind that it forwarded everything
 
 **Fix.** Renewals now go where the writes do, those already waiting included. So do linearizable reads, if the replica is starved. Behind a narrow link their answers would only add to the load.
 
-A follower had 3% of a core, and 1,200 clients beside the 20. The machine was crowded.
+A follower had 3% of a core, and 1,200 clients beside the 20. The machine was crowded, and overloaded in the second run before the fix.
+The first run in each of the first two rows had a fault of 14 s, and the others one of 20 s.
 
 | | Lost leases of the 20 | Their failed calls |
 |---|---|---|
