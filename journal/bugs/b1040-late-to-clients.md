@@ -37,6 +37,8 @@ Of ten shorter runs on an overloaded machine, nine were back to its noise within
 
 In the last two a client tries each replica: once behind queues, and else every 30 s until the distance has become usual.
 
+**An independent attempt to break it** found no fault that is left later than before.
+
 **Test.** `scenario.TestClientsLeaveAReplicaThatIsMildlyLateOnlyToThem` and `TestClientsLeaveTwoReplicasThatAreLateToThemButToNoMajority` failed without the fix.
 `TestClientsDoNotReturnToReplicasThatAreStillLateToThem` and `routing.TestClientsThatBecomeFarFromAllSettleAndHoldNothingBack` guard the rest.
 
