@@ -3,6 +3,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -57,7 +58,9 @@ func startProxy(t *testing.T, replica string, withHTTP1 bool) *grpcProxy {
 func TestAPutGoesThroughAGRPCProxy(t *testing.T) {
 	replica := localtest.Start(t, 1).Endpoints()[0]
 	for _, withHTTP1 := range []bool{true, false} {
-		_, err := connect(t, startProxy(t, replica, withHTTP1).URL).Put(patience(t), "k", "v")
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		_, err := connect(t, startProxy(t, replica, withHTTP1).URL).Put(ctx, "k", "v")
+		cancel()
 		check(t, err)
 	}
 }

@@ -38,12 +38,12 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	var served atomic.Int64
-	native := func() {
+	native := func(ctx context.Context) {
 		if _, err := greedy.Get(ctx, "000", clientv3.WithRange("270")); err == nil {
 			served.Add(1)
 		}
 	}
-	asJSON := func() {
+	asJSON := func(ctx context.Context) {
 		const upTo115 = `{"key": "MDAw", "range_end": "MTE1"}`
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v3/kv/range", strings.NewReader(upTo115))
 		if response, err := http.DefaultClient.Do(request); err == nil {
@@ -53,7 +53,7 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 			}
 		}
 	}
-	unread := func() {
+	unread := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		defer cancel()
 		if stream, err := idle.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.KV_Range_FullMethodName); err == nil {
@@ -62,10 +62,10 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 		<-ctx.Done()
 	}
 	var readers sync.WaitGroup
-	for _, read := range []func(){native, native, asJSON, asJSON, asJSON, unread} {
+	for _, read := range []func(context.Context){native, native, asJSON, asJSON, asJSON, unread} {
 		readers.Go(func() {
 			for ctx.Err() == nil {
-				read()
+				read(ctx)
 			}
 		})
 	}
@@ -75,6 +75,14 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 		}
 	}
 	readers.Wait()
+	// All of those may have been refused or cut short, so each kind is now read whole.
+	for name, read := range map[string]func(context.Context){"native": native, "JSON": asJSON} {
+		for ctx, before := patient(t), served.Load(); served.Load() == before; read(ctx) {
+			if ctx.Err() != nil {
+				t.Fatalf("no %s response was read", name)
+			}
+		}
+	}
 	peak := peakResidentBytes(t, c.PID(0))
 	t.Logf("%d MiB were resident, and %d responses were read", peak>>20, served.Load())
 	if peak > budget {

@@ -35,6 +35,8 @@ type cluster struct {
 	replacement bool
 	// unnamed makes unanimous campaigns name no newcomers, like those of the last release.
 	unnamed bool
+	// footless makes messages show no footing, like those of the last release, so that no run is ousted.
+	footless bool
 	// processor is what every replica's system says.
 	processor health.Processor
 	// unread is how long clients' input has waited, by replica.
@@ -185,6 +187,9 @@ func (c *cluster) deliver(p packet) {
 	}
 	m := new(wire.Message)
 	must(m.UnmarshalVTUnsafe(p.data))
+	if c.footless {
+		m.Footing = nil
+	}
 	if c.unnamed && m.Raft != nil {
 		m.Raft.Newcomers = nil
 	}

@@ -182,6 +182,11 @@ func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 		if k.kept.Load() > most || k.released.Load() > 0 {
 			r.Errorf("%d receipts were kept and %d released", k.kept.Load(), k.released.Load())
 		}
+		flooded := k.kept.Load()
+		r.connect().control(&api.WatchControl{Credential: tokenOf(1), WantReceipt: true, WantedScope: api.ScopeAt(5).Bytes()})
+		if k.kept.Load() == flooded {
+			r.Error("the flood left another connection no room")
+		}
 		if time.Sleep(api.ReceiptLife + time.Second); k.released.Load() != k.kept.Load()-1 || r.server.standInRoom.Total() > 0 {
 			r.Errorf("of %d receipts, %d lapsed", k.kept.Load(), k.released.Load())
 		}

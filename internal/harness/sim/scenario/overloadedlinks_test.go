@@ -62,10 +62,12 @@ func TestAnOverloadOfEveryLinkKeepsNoLeaderOnceTheOthersHaveMended(t *testing.T)
 	}
 }
 
-// The leader sends every write itself, so its link stays too narrow when its clients have left.
 func TestALimitThatIsNoLongerSharedKeepsNoLeader(t *testing.T) {
 	t.Parallel()
-	s := unspread(mendedButFor(Fault{Kind: Bandwidth, Amount: 310}, smallWrites(), 310))
+	s := mendedButFor(Fault{Kind: Bandwidth, Amount: 130}, smallWrites(), 130)
+	eachSeed(t, 2, func(uint64) Scenario { return s }, lastVictimIsReplaced)
+	// The leader sends every write itself, so its link stays too narrow when its clients have left.
+	s = unspread(mendedButFor(Fault{Kind: Bandwidth, Amount: 310}, smallWrites(), 310))
 	eachSeed(t, 4, func(uint64) Scenario { return s }, lastVictimIsReplaced)
 }
 
