@@ -3,7 +3,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -35,37 +37,55 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 	if !errors.Is(err, rpctypes.ErrNoSpace) {
 		t.Fatal(err)
 	}
+	readNatively := func(ctx context.Context, keys int) bool {
+		_, err := greedy.Get(ctx, "000", clientv3.WithRange(fmt.Sprintf("%03d", keys)))
+		return err == nil
+	}
+	readJSON := func(ctx context.Context, keys int) bool {
+		body, _ := json.Marshal(map[string][]byte{"key": []byte("000"), "range_end": fmt.Appendf(nil, "%03d", keys)})
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v3/kv/range", bytes.NewReader(body))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		n, _ := io.Copy(io.Discard, response.Body)
+		return n > int64(keys)<<20
+	}
+	// A larger range is refused at once, and so would need no memory.
+	largestServed := func(read func(context.Context, int) bool, keys int) int {
+		for ctx := patient(t); !read(ctx, keys); keys-- {
+			if keys<<20 <= budget/16 {
+				t.Fatal("no oversized response was read")
+			}
+		}
+		return keys
+	}
+	nativeKeys, jsonKeys := largestServed(readNatively, 270), largestServed(readJSON, 115)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	var served atomic.Int64
-	native := func(ctx context.Context) {
-		if _, err := greedy.Get(ctx, "000", clientv3.WithRange("270")); err == nil {
-			served.Add(1)
-		}
-	}
-	asJSON := func(ctx context.Context) {
-		const upTo115 = `{"key": "MDAw", "range_end": "MTE1"}`
-		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v3/kv/range", strings.NewReader(upTo115))
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			defer response.Body.Close()
-			if n, _ := io.Copy(io.Discard, response.Body); n > 115<<20 {
+	counting := func(read func(context.Context, int) bool, keys int) func() {
+		return func() {
+			if read(ctx, keys) {
 				served.Add(1)
 			}
 		}
 	}
-	unread := func(ctx context.Context) {
+	native, asJSON := counting(readNatively, nativeKeys), counting(readJSON, jsonKeys)
+	unread := func() {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		defer cancel()
 		if stream, err := idle.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.KV_Range_FullMethodName); err == nil {
-			_ = stream.SendMsg(&pb.RangeRequest{Key: []byte("000"), RangeEnd: []byte("270")})
+			_ = stream.SendMsg(&pb.RangeRequest{Key: []byte("000"), RangeEnd: fmt.Appendf(nil, "%03d", nativeKeys)})
 		}
 		<-ctx.Done()
 	}
 	var readers sync.WaitGroup
-	for _, read := range []func(context.Context){native, native, asJSON, asJSON, asJSON, unread} {
+	for _, read := range []func(){native, native, asJSON, asJSON, asJSON, unread} {
 		readers.Go(func() {
 			for ctx.Err() == nil {
-				read(ctx)
+				read()
 			}
 		})
 	}
@@ -75,16 +95,8 @@ func TestOversizedResponsesStayWithinTheBudget(t *testing.T) {
 		}
 	}
 	readers.Wait()
-	// All of those may have been refused or cut short, so each kind is now read whole.
-	for name, read := range map[string]func(context.Context){"native": native, "JSON": asJSON} {
-		for ctx, before := patient(t), served.Load(); served.Load() == before; read(ctx) {
-			if ctx.Err() != nil {
-				t.Fatalf("no %s response was read", name)
-			}
-		}
-	}
 	peak := peakResidentBytes(t, c.PID(0))
-	t.Logf("%d MiB were resident, and %d responses were read", peak>>20, served.Load())
+	t.Logf("%d MiB were resident, and %d responses of %d or %d MiB were read", peak>>20, served.Load(), nativeKeys, jsonKeys)
 	if peak > budget {
 		t.Error("that is over the budget")
 	}
