@@ -26,4 +26,3 @@ Three more then tried to break the fixes, for 15 to 25 minutes each, on a busy m
 - A second goodbye may bounce a further range of calls. A stream that opens just as the first arrives may get no answer.
 - This module's client ends a call at its fourth refused token, and throttles a login that renewals wait for.
 - Frequent backups to the data disk stalled writes for 9 to 15 s, in one run.
-- `TestOversizedResponsesStayWithinTheBudget` reads no response, so it may prove little.

@@ -451,4 +451,24 @@ The first six were checked apart from the work that made them. [B954](bugs/b954-
 | Tests of stepping aside show a login first, or a marked token; one waits a second for the lobby's count | The same reading found them **narrower or slightly looser**. They follow [the new rule](fewer-guesses.md). It did not check the test that replaced those of sparing large requests. |
 | B1024's test waits a second before it accepts the risk | Two readings found it stricter than the expected failure, but it skips the 250 ms before the notice. |
 | B1032's test runs in a control group; `TestASmallStateOfAnySizeCanBeReadBack` lost its padding; unread ranges in package `watch` get distinct events | An independent reading found the first stronger where it is not skipped, and the last as strict. The second no longer has a gigabyte to read. |
-| `TestALimitThatIsNoLongerSharedKeepsNoLeader` got **another workload after it failed** | The first is B1152's expected failure. Nobody else has checked this. |
+| `TestALimitThatIsNoLongerSharedKeepsNoLeader` got **another workload after it failed** | The first is B1152's expected failure. An independent check found the second sharper: without the repeated tests of links it fails on four seeds of four, and the first on none. The first passes again, and is back beside it. |
+
+## Since `e33ab5f9`
+
+All were read apart from the work that made them.
+
+| Change | Judgment |
+|---|---|
+| The expected failures of B85, B435 and B1044 became easier tests | **Looser.** They are back as they were. |
+| `TestOversizedResponsesStayWithinTheBudget` did not change, but its ranges exceeded the largest response | **It proved nothing**, since every read was refused at once. It now finds the largest that are served, 247 MiB and 106 as JSON, and fails if none is. Six runs peaked at 904 to 928 MiB of 1,024. |
+| Once any copy has gone lean, every machine may start with a hollow history | **Looser.** It now excuses only a machine that has begun a copy, though for the rest of the run. |
+| Four planted bugs also remove a newer rule, which would hide them | All are caught. But for two, **no script noticed the loss of the first rule alone**. `replica/loneguards_test.go` now does. The third fails `lapsed-risk-late-vote`. `resume-without-rejoin-floor` was not tried alone. |
+| `replica/twins_test.go` moved to the simulator | Stricter, but **the plain case was lost**. `TestARunIsOustedOnceASecondIsLetIn` is back. |
+| Renewals past a cut-off member, with users off, rest and have no deadline | **Looser**, and the old test often fails. But it asked for each stream's peer, which stops gRPC from repeating a refused stream. `TestHastyRenewals...` has its six attempts and asks afterwards. It passed 30 times of 30. |
+| B129's sum leaves out the loans | **Looser**, by design, and nothing tested when they are recalled. `TestLoansAreRecalledOnlyWhileTheHeapIsCrowded` does. No test shows a recall in a real process. |
+| A connection may have a relay keep thousands of receipts, and not one | **Looser**, as B1064's fix needs. It is still bounded, and the test now also requires room for another connection. |
+| The put through a gRPC proxy has two minutes | **Looser.** Its 20 s are back. |
+| Waiting strangers are tested on real sockets | The old test fails, since it hands over 64 KiB at once, which a stranger's socket no longer does. The bound for 100 is the same, but it now grows with their number. |
+| B67's test has real replicas | The old one asked for one particular fix. The new one is stricter. |
+| The tests of B951, B1033, B1103, B1105, B1120 and B1135 were rewritten as their bugs were fixed | Each old test passes on the new code, when made to require success. |
+| B1087's test requires "auth store is old"; a salvage keeps one more revision; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |

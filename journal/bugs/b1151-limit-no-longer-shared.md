@@ -16,7 +16,7 @@ Testing during its probation too did not help, and kept a leader in another run.
 
 **Test.** `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` fails without the repeated tests on three seeds of four.
 It first used the two seeds above that recovered soonest, until a change of timing made one show B1152. Its leader's link is now too narrow even without clients.
-That first scenario is kept for B1152. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
+That first scenario passes again, so the test runs both. A longer one is kept for B1152. Expected to fail: `TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll`.
 
 ## An attempt on B1152
 
