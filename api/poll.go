@@ -40,7 +40,7 @@ func (p *Poll) Hear(endpoint string, n *Notice, now time.Time) {
 
 // Decide closes the poll and returns a notice of the chosen cluster, if the endpoints that are still awaited could not
 // outvote it, or if so many are enough and none is against it. Otherwise it returns when to ask again, or zero.
-// A cluster that does not serve with a leader counts against another only for StrandedAfter, and never against its successor.
+// A cluster that does not serve with a leader does not count against its successor, nor after StrandedAfter against what may be that.
 func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *Notice, again time.Time) {
 	if p.began.IsZero() {
 		return nil, time.Time{}
@@ -68,15 +68,17 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes, noes, awaited int) {
 	for _, endpoint := range endpoints {
 		other, tried := p.heard[endpoint]
-		theirs := Ancestry(other.GetAncestry())
+		theirs := Ancestry(other.GetAncestry()) // Only one that serves says so.
+		differ := n.ClusterId != other.GetClusterId() || len(theirs) > 0 && theirs.Name() != Ancestry(n.Ancestry).Name()
 		switch {
-		case len(theirs) > 0 && theirs.Name() == Ancestry(n.Ancestry).Name():
+		case other.GetClusterId() != 0 && !differ:
 			ayes++
-		case len(theirs) > 0:
-			if other.Serving && other.Leader != 0 || waited < StrandedAfter && !Ancestry(n.Ancestry).MaySucceed(theirs) {
+		case other.GetClusterId() != 0:
+			replaced := len(n.Ancestry) > 1 && Ancestry(n.Ancestry).MaySucceed(theirs) && (len(theirs) > 0 || waited >= StrandedAfter)
+			if other.Serving && other.Leader != 0 || !replaced {
 				noes++
 			}
-		case n.advertises(endpoint) || len(n.Ancestry) == 0:
+		case n.advertises(endpoint) || n.ClusterId == 0:
 			ayes++
 		case !tried && waited < pollPatience:
 			awaited++

@@ -6,9 +6,13 @@ import (
 )
 
 func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
-	serving := func(ancestry ...uint64) *Notice { return &Notice{Serving: true, Leader: 1, Ancestry: ancestry} }
-	ours, stranger, restored, starting := serving(1), serving(2), serving(3, 1), &Notice{Ancestry: []uint64{1}}
-	named := &Notice{Serving: true, Ancestry: []uint64{1}, Members: []*Member{{ClientUrls: []string{"http://b"}}}}
+	serving := func(ancestry ...uint64) *Notice {
+		return &Notice{Serving: true, Leader: 1, ClusterId: ancestry[0], Ancestry: ancestry}
+	}
+	ours, named, stranger, restored, starting := serving(1), serving(1), serving(2), serving(3, 1), &Notice{ClusterId: 1}
+	named.Members = []*Member{{ClientUrls: []string{"http://b"}}}
+	forgotten, refounded := serving(1), serving(4)
+	forgotten.Leader, refounded.ClusterId = 0, 1
 	type heard = map[string]*Notice
 	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
 	for name, test := range map[string]struct {
@@ -22,12 +26,14 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 		"a stranger among three":          {three, 3, heard{"a": stranger, "b": ours, "c": ours}, 0, ours},
 		"two strangers among five":        {five, 2, heard{"a": stranger, "b": stranger, "c": ours, "d": ours, "e": ours}, 0, ours},
 		"a restored copy among three":     {three, 3, heard{"a": restored, "b": ours, "c": ours}, 0, ours},
+		"a stranger with the same ID":     {three, 3, heard{"a": refounded, "b": ours, "c": ours}, 0, ours},
 		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
 		"one that advertises another":     {three, 3, heard{"a": named}, 0, named},
 		"the others have failed":          {three, 3, heard{"a": ours, "b": nil}, 0, ours},
 		"the others are silent":           {three, 3, heard{"a": ours}, pollPatience, ours},
-		"the others never come to serve":  {three, 3, heard{"a": stranger, "b": starting, "c": starting}, StrandedAfter, stranger},
-		"the others' backup was restored": {three, 3, heard{"a": restored, "b": starting, "c": starting}, 0, restored},
+		"the others never come to serve":  {three, 3, heard{"a": stranger, "b": starting, "c": starting}, StrandedAfter, nil},
+		"and one has been restored":       {three, 3, heard{"a": restored, "b": starting, "c": starting}, StrandedAfter, restored},
+		"the others' backup was restored": {three, 3, heard{"a": restored, "b": forgotten, "c": forgotten}, 0, restored},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var p Poll
@@ -41,7 +47,7 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 				now = again
 				chosen, again = p.Decide(test.endpoints, test.enough, now)
 			}
-			if chosen != test.want || now.Sub(began) != test.after || p.Open() {
+			if chosen != test.want || now.Sub(began) != test.after || p.Open() != (chosen == nil) {
 				t.Errorf("it chose %v after %v", chosen, now.Sub(began))
 			}
 		})

@@ -13,6 +13,9 @@ A client holds two connections, so two that agree are enough for it.
 
 Moving later, once a majority is heard, was rejected: writes would be lost meanwhile, and a client whose endpoints are given away one by one would leave its cluster, which is B22.
 
+**An independent attempt to break it** found that replicas which answer but do not serve had no say, since they name no ancestry. After a power cut, one stranger outvoted four.
+They now count by their cluster's ID. Beside dead, frozen and restored endpoints, clients and relays had started within 1.1 s.
+
 **What no rule can tell.** If half of the endpoints that answer lead to a stranger, nothing that a client is given says which cluster is meant.
 A client can also be misled by two strangers among five endpoints, and its administrative calls before its first notice go unchecked. TLS with names of the cluster's own keeps all those out.
 
