@@ -43,3 +43,10 @@ In the second, the cluster stopped after 190 s: one replica had begun its copy, 
 Nor are files given up on a disk whose last room went to another program, which would take theirs too. Both are a majority of full disks.
 
 **Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` was expected to fail. `sim.TestNoFilesAreGivenUpWhereThatCannotHelp` and `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` guard it.
+
+## B1284: a restart amid the copy hands back its room
+
+This is **open**, and was found by an independent test of the fix. A start removes the discarded chain as damaged. The other program then takes its room, and the copy cannot fit until room is freed: in three runs of three.
+The other two then fill their disks, as all three did before the fix, but this replica is left without its files. No fix was tried. A start could keep those files until the next base needs their room.
+
+`checkpoint.TestADiscardedChainKeepsItsRoomAcrossARestart` is expected to fail.

@@ -36,25 +36,16 @@ The alarm is part of the state, but a start doubts its disk's size for 15 s. So 
 
 ## B1135: beside a short disk that needs a copy, one death stops the cluster
 
+It is **still open**.
+
 **How it showed.** A follower of three had too little room for two bases, so it fell behind for 15 s before each copy. The other follower then died. No delete or renewal was answered until there was room.
 
-**Cause.** The short one can acknowledge nothing until it has stored a copy. It gave up its files for that only while a quorum worked without it.
+**Cause.** The short one can acknowledge nothing until it has stored a copy. It gives up its files for that only while a quorum works without it.
 
-**A wrong guess** held the fix back: that the leader would have the only copy of what those two confirmed. But the short one gives up its files only if an entry beyond its own was committed without it.
-So all that it holds is on a quorum of other disks, and the dead one's disk is still one of those. The cluster is then just as if the files had been given up a moment before the death, which was always possible.
+**A fix that was undone.** The short one gives up its files only if an entry beyond its own was committed without it. All that it holds was then on a quorum of other disks, so the fix counted a member that had since gone down.
+Deletes then resumed within 22 s on real processes. But an independent test let that member lose its disk, and restarted the short one amid its copy. One lost disk then ended in a wait for `accept-risk`, with all three up.
+Nobody can know what an absent member still has, so only those present count again.
 
-**Fix.** Four things stood in the way.
+A copy without the history, for when the whole did not fit and no trim could be committed, was undone with it.
 
-- `othersHaveItAll` now counts a member that is down, unless it last said that its disk had lost something.
-- Once puts were refused, the short one took the entries that it had missed until its disk was quite full. It now stops at the last eighth of its room, if the others have it all.
-- It gave up nothing with less room than a quarter of the state, or with only a log. It does once puts have been refused for 15 s.
-- The copy may not fit with its history, and the leader cannot commit a trim. So from then on such a copy is lean, and the leader trims what it lacks. A lean export now keeps what the newest revision replaced, since no trim can pass that.
-
-No message changes. If the keys and leases alone do not fit the emptied folder, two disks of three are out, and no write can be on a majority.
-
-**Cost.** Writes stop for those 15 s and the copy: 22 s in the case above, with 100 MB on a busy machine. The history is lost if it did not fit.
-Should the short one restart amid its copy, the cluster waits for the dead member or for `accept-risk`, where more room used to be enough.
-An independent test showed the worst of that. If the dead member has also lost its disk, only `accept-risk` ends the wait, though it loses nothing. That restart also hands back the room that was kept for the copy.
-The fix was kept, since this takes three faults, the last within the seconds of a copy, and a disk that was lost a moment after the files had gone always had that effect.
-
-**Tests.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` was expected to fail, and now also kills the leader. `sim.TestAPowerCutJustAfterThatShortDiskIsEmptiedLosesNothing` guards it.
+**Test.** `sim.TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.

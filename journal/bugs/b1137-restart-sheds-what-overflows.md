@@ -12,3 +12,5 @@ After a kill and a start it answered no read in the 40 s tried, as in a second r
 **Cost.** Such a start is as slow as its disk, where shedding was quick. A lone member still sheds at once, since it trims for itself.
 
 **Test.** `node.TestAFollowerShedsNoHistoryThatItsOverflowFileHolds` was expected to fail.
+
+In one run of an independent test, a restart of every replica with less memory peaked at 475 MiB, with a budget of 439. Before the fix it was 382. That has not been looked into.

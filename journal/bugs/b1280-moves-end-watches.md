@@ -26,3 +26,4 @@
 
 B1280's hid any response that came amid fragments and had no new event. The answer to a creation does come there, if the fragmented watch is being canceled, and etcd's client then hung in six runs of six.
 Only a fragment is now hidden (`forward.TestACreationIsAnsweredThoughAnotherWatchIsCanceledAmidFragments`).
+The same case then passed six runs of six.

@@ -78,7 +78,7 @@ func TestASalvageKeepsNoHollowHistory(t *testing.T) {
 			request.AllowStale = true
 			_, err := Run(t.Context(), request, st)
 			must(t, err)
-			const oldestWhole = leanAt + 1 // the checkpoint's last, since the first put took revision 2
+			const oldestWhole = leanAt + 2 // the first put took revision 2
 			if st.LacksHistory() || st.Compacted() != oldestWhole {
 				t.Errorf("the history begins at revision %d, want %d; it is hollow: %v", st.Compacted(), oldestWhole, st.LacksHistory())
 			}

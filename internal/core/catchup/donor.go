@@ -29,8 +29,6 @@ type Source interface {
 	Term() uint64
 	// StateBytes is about the size of a whole copy.
 	StateBytes() int64
-	// OmitsHistory reports whether a copy should be lean.
-	OmitsHistory(to *Peer) bool
 	Again()
 }
 
@@ -160,7 +158,6 @@ func (d *Donor) sendPiece(s *outStream, entries []*wire.LogEntry, term, applied 
 // export asks the state loop for as many chunks as the credit and the budget allow.
 func (d *Donor) export(s *outStream) {
 	run := &state.ExportRun{Cursor: s.cursor, ChunkBytes: s.pieceBytes, Done: func(run *state.ExportRun) { d.sendChunks(s, run) }}
-	run.Lean = d.source.OmitsHistory(s.to)
 	for more := true; more; {
 		run.Count++
 		d.source.Spend(run.ChunkBytes)

@@ -45,7 +45,6 @@ func (*slowSource) Applied() (uint64, bool) { return 0, true }
 func (*slowSource) MayWork() bool           { return true }
 func (*slowSource) Spend(int)               {}
 func (*slowSource) Term() uint64            { return 1 }
-func (*slowSource) OmitsHistory(*Peer) bool { return false }
 func (*slowSource) StateBytes() int64       { return 0 }
 func (*slowSource) Again()                  {}
 

@@ -55,9 +55,6 @@ type Limit struct {
 
 // A Limiter serves one leader for one term. The zero value is ready.
 type Limiter struct {
-	// TrimTo is the end of the history that a voter's copy has had no room for. The owner sets it.
-	TrimTo int64
-
 	limit        Limit
 	tighterSince time.Duration // for want of a voter, or zero
 }

@@ -39,11 +39,6 @@ func (s donorSource) Again()                 { s.r.again() }
 
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
 
-func (s donorSource) OmitsHistory(to *catchup.Peer) bool {
-	p := s.r.peer(to.ID)
-	return p != nil && !p.Learner && s.r.copyOmitsHistory(p.report)
-}
-
 func (s donorSource) Applied() (index uint64, sound bool) {
 	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged && !s.r.awaitsEra()
 }

@@ -27,7 +27,7 @@ func (r *Replica) trimTo() int64 {
 			read = mvcc.OlderRead(read, p.report.OldestRead)
 		}
 	}
-	if rev := max(r.summary.Horizon.TrimTo(read), r.summary.ShedBefore, r.leaderState.disks.TrimTo); rev > max(r.summary.Compacted, 1) {
+	if rev := max(r.summary.Horizon.TrimTo(read), r.summary.ShedBefore); rev > max(r.summary.Compacted, 1) {
 		return rev
 	}
 	return 0

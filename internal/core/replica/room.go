@@ -102,13 +102,6 @@ func (r *Replica) stepDiskLimit() {
 	before := o.disks.Limit()
 	o.disks.Decide(r.diskView(make([]disklimit.Voter, 0, 8)), r.now)
 	limit := o.disks.Limit()
-	copiesLean := func(p *peer) bool { return p.attends(r.now) && p.report.Importing && r.copyOmitsHistory(p.report) }
-	if o.disks.TrimTo < r.summary.Revision && slices.ContainsFunc(r.peers, copiesLean) {
-		if o.disks.TrimTo == 0 {
-			r.log.Warn("the history is given up, since a voter's copy has no room for it")
-		}
-		o.disks.TrimTo = r.summary.Revision
-	}
 	if limit.NoGrowth && !before.NoGrowth && r.now >= o.warnOfDisksAt {
 		o.warnOfDisksAt = r.now + warnOfDisksEvery
 		r.log.Warn("a quorum's disks are too small for more data, so growth is refused: delete some, or give them room",
@@ -145,20 +138,16 @@ func (r *Replica) awaitsRoom(b wire.EncodedBatch) bool {
 	return r.putsWait() && slices.ContainsFunc(b.Decode().GetCommands(), store.Adds)
 }
 
-// othersHaveItAll reports whether a quorum without this replica has committed more than it holds. Each of them
-// then has on its disk every write that this one has. That stays true of one that has since gone down.
+// othersHaveItAll reports whether a quorum works without this replica, and has committed more than it holds.
+// Each of them then has on its disk every write that this one has.
 func (r *Replica) othersHaveItAll() bool {
-	intact, leader := 0, r.reportedLeader()
+	confirmed, leader := 0, r.reportedLeader()
 	for _, p := range r.peers {
-		sound := p.report.Standing == wire.Standing_STANDING_CONFIRMED
-		if !p.present(r.now) {
-			sound = sound || p.report.Whole || p.report.Term == 0 // The last has not reported to this run.
-		}
-		if !p.Learner && sound && !p.report.Importing {
-			intact++
+		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Importing {
+			confirmed++
 		}
 	}
-	return intact >= r.quorum && leader != nil && leader.report.Applied > r.memLog.last().Index
+	return confirmed >= r.quorum && leader != nil && leader.report.Applied > r.memLog.last().Index
 }
 
 func (r *Replica) othersCanGoOn() bool {
@@ -170,13 +159,6 @@ func (r *Replica) othersCanGoOn() bool {
 		}
 	}
 	return working >= r.quorum
-}
-
-// copyOmitsHistory reports whether the cluster is waiting for a peer whose disk cannot hold a copy with that.
-// The leader would trim it, but may be unable to commit so without that peer.
-func (r *Replica) copyOmitsHistory(peer *wire.Report) bool {
-	tooSmall := peer.NoRoomForBase && peer.DiskHolds > 0 && 2*peer.DiskHolds < r.summary.WholeExportBytes
-	return tooSmall && r.checkpoints.PutsLongRefused() && r.summary.HistoryBytes > 2*r.diskView(nil).LeastHistory
 }
 
 // stuckForRoom reports whether only a copy can help. This replica takes no entries until it has written a base

@@ -10,7 +10,6 @@ import (
 type ExportRun struct {
 	Cursor            store.Cursor
 	Count, ChunkBytes int
-	Lean              bool // as in store.ExportLean
 	// Buffers, if any, are used for the first chunks.
 	Buffers [][]byte
 	// Inspect, unless nil, is called on the state loop once the chunks are made. It may read the store.
@@ -24,7 +23,7 @@ type ExportRun struct {
 
 func (e *ExportRun) run(l *Loop) {
 	for at := e.Cursor; len(e.Chunks) < e.Count; {
-		chunk, err := l.export(at, e.nextBuffer(), e.Lean)
+		chunk, err := l.store.Export(at, e.nextBuffer())
 		if err != nil {
 			e.Err = err
 			return

@@ -26,13 +26,12 @@ type Export struct {
 	Err   error
 }
 
-func (e *Export) run(l *Loop) { e.Chunk, e.Err = l.export(e.Cursor, e.Buffer, e.Lean) }
-
-func (l *Loop) export(from store.Cursor, buffer []byte, lean bool) (store.Chunk, error) {
-	if lean {
-		return l.store.ExportLean(from, buffer)
+func (e *Export) run(l *Loop) {
+	export := l.store.Export
+	if e.Lean {
+		export = l.store.ExportLean
 	}
-	return l.store.Export(from, buffer)
+	e.Chunk, e.Err = export(e.Cursor, e.Buffer)
 }
 
 // A Rewind prepares for a copy of the whole state.

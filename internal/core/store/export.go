@@ -73,7 +73,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	}
 	w := recordWriter{next: at.Seq, end: s.nextSeq}
 	if lean {
-		w.omitUntil = s.rev - 1 // A trim can pass that without waiting for another write.
+		w.omitUntil = s.rev
 	}
 	if s.Deleting() {
 		w.end = max(at.Seq, s.writing[0].next) // a cursor must never pass a missing marker
@@ -103,7 +103,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 func (x *exporter) towards(small *smallExport, b []byte, room int) (c Chunk) {
 	h := small.header
 	h.From = small.next
-	w := recordWriter{next: small.next, end: h.Next.Seq, omitUntil: small.revision - 1}
+	w := recordWriter{next: small.next, end: h.Next.Seq, omitUntil: small.revision}
 	b = w.appendRecords(x.from, b, room-chunkHeaderBytes)
 	h.RecordBytes = uint64(len(b) - chunkHeaderBytes)
 	h.Next.Seq = w.next

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 const discards = "checkpoints discarded"
@@ -19,46 +20,34 @@ func requireADelete(t *testing.T, c *Cluster, limit time.Duration, key int) {
 	}
 }
 
-// B1135. Neither the missed entries fit, nor a copy with the history.
 func TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
-	for _, dies := range []string{"follower", "leader"} {
-		for _, missed := range []int64{100, 600} {
-			t.Run(fmt.Sprint(dies, missed), func(t *testing.T) {
-				t.Parallel()
-				c, short, dead := besideANewlyShortDisk(t)
-				putUntilBehind(t, c, short, missed)
-				if dies == "leader" {
-					dead = c.Leader()
-				}
-				dead.PowerOff()
-				c.Run(3 * time.Second)
-				requireADelete(t, c, 37*time.Second, 0)
-				within(t, c, 5*time.Second, "its service", func() bool { return short.Status().Serving })
-				dead.Start()
-				short.PowerOff()
-				short.Start()
-				within(t, c, 10*time.Second, "the return", c.Whole)
-			})
-		}
-	}
-}
-
-// The short one has no checkpoint, so it gives up only its log.
-func TestAPowerCutJustAfterThatShortDiskIsEmptiedLosesNothing(t *testing.T) {
 	t.Parallel()
 	c, short, roomy := besideANewlyShortDisk(t)
 	putUntilBehind(t, c, short, 100)
-	revision := c.Leader().store.Revision()
 	roomy.PowerOff()
-	within(t, c, 40*time.Second, "the discard", func() bool { return c.Reached[discards] > 0 })
-	c.Run(200 * ms)
+	deletion := command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})
+	knownbug.Expect(t, "B1135", "no answer", answerWithin(c, 40*time.Second, deletion))
+	if c.Reached[discards] > 0 {
+		t.Error("files were given up, though the absent member may have lost its disk")
+	}
 	short.Disk.SetCapacity(0)
+	if err := answerWithin(c, 5*time.Second, deletion); err != nil {
+		t.Errorf("with room again: %v", err)
+	}
+}
+
+func TestAPowerCutAmidATurnAtACopyLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, _ := withNoRoomForTheLeases(t, 100<<10)
+	revision := c.Leader().store.Revision()
+	within(t, c, 2*time.Minute, "the discard", func() bool { return c.Reached[discards] > 0 })
 	for _, m := range c.Machines {
 		m.PowerOff()
+		m.Disk.SetCapacity(0)
 		m.Start()
 	}
 	within(t, c, 10*time.Second, "the return", c.Whole)
-	if got := short.store.Revision(); got != revision {
+	if got := c.Leader().store.Revision(); got != revision {
 		t.Errorf("the revision is %d, and was %d", got, revision)
 	}
 }

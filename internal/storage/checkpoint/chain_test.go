@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -294,4 +295,21 @@ func TestADiscardedChainKeepsItsRoomForTheNextBase(t *testing.T) {
 	}
 	write(chunks)
 	must(t, c.Commit(Meta{}))
+}
+
+func TestADiscardedChainKeepsItsRoomAcrossARestart(t *testing.T) {
+	mem, c := threeFiles(t)
+	must(t, c.Begin(false))
+	for range 20 {
+		must(t, c.Append(make([]byte, 1<<20)))
+	}
+	must(t, c.Commit(Meta{}))
+	mem.SetCapacity(mem.Used())
+	c.Discard()
+	load(t, mem)
+	var err error
+	if mem.Free() > 4<<20 {
+		err = errors.New("the room is free for any program")
+	}
+	knownbug.Expect(t, "B1284", "is free", err)
 }
