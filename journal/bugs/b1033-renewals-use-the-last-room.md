@@ -35,7 +35,7 @@ In the second, the cluster stopped after 190 s: one replica had begun its copy, 
 | 150 MB, 40,000 leases, 13,200 renewals a second, 6 MiB left | In 300 s, one run each |
 |---|---|
 | The other program takes its room once | No stop, and one copy. |
-| It also takes whatever comes free | No stop, and 33 copies. |
+| It also takes whatever comes free | No stop, and 33 copies. In a later run of 240 s the disks filled all the same: see B1284. |
 
 **Cost.** While that lasts, one disk is often without its files and so counts as lost, and the leader changes when its own turn comes. A replica forwards its clients' calls during its copy.
 
