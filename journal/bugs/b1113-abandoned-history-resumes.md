@@ -24,7 +24,9 @@ To an empty run, any such roster seems to begin an era. Now a record of the rost
 But it covers only missing members that have heard nothing. One that stayed confirmed, and had heard of the later history from less than a quorum, still vouched for the old folder, and so did its next run (B1244).
 Now it vouches for nobody, and stores no claim, while a peer's last word is of a history that went on from its own. That stops no working cluster, and a history that the operator has gone back to is not affected.
 `sim.TestOneWordOfALaterHistoryKeepsAWitnessFromRevivingItsOwn` fails without it.
-An independent attempt to break that found that one word from a stray then kept a working cluster from ever resuming (B1247). So it holds only until this history next has a leader (`sim.TestAHistoryThatStillWorksForgetsAWordOfALaterOne`).
+An independent attempt to break that found that one word from a stray then kept a working cluster from ever resuming (B1247). So it holds only until this history commits a newer entry (`sim.TestAHistoryThatStillWorksForgetsAWordOfALaterOne`).
+A first mend ignored the word beside any leader, and a second attempt showed that a paused leader then vouched again. A founder that went on alone gives no such word, since it took no other member along
+(`sim.TestAWordOfALaterHistoryBindsALeaderUnlessItIsFromASoleFounder`).
 
 **Tests.** `sim.TestAFolderLeftWithItsRecordRevivesNoAbandonedHistory` and `steadyhand.TestAFolderFromBeforeAnAcceptedRiskDoesNotResume`.
 

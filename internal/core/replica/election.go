@@ -166,9 +166,6 @@ func (r *Replica) resetElection() {
 	if r.leader != raft.None {
 		e.failures, e.riskUntil, e.heardLeaderAt, e.leaderKnownAt = 0, 0, r.now, r.now
 		e.vouched = nil
-		for _, p := range r.peers {
-			p.history.wentOn = false
-		}
 	}
 	if r.role == raft.StateCandidate {
 		e.roster = r.roster.Version

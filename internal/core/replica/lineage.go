@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
@@ -33,7 +31,7 @@ type peerHistory struct {
 	lineage     lineage.Lineage
 	conflict    lineage.Conflict // with this replica's; it stands until a report shows otherwise
 	provenUntil time.Duration    // the conflict is known to be current until then
-	wentOn      bool             // an operator has abandoned this replica's history for that one
+	wentOnAt    uint64           // if an operator has abandoned this replica's history for that one: the first index logged after that word
 }
 
 // batchTag begins every entry that holds a batch.
@@ -89,7 +87,10 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 		conflict = lineage.Parted
 	}
 	if conflict != lineage.None || m.Report != nil {
-		p.history.wentOn = conflict == lineage.Forks && theirs.WentOnFrom(r.lineage()) && r.leader == raft.None
+		alone := len(m.Roster.GetMembers()) == 1 && len(m.Roster.Removed) == 0 // so no other member has left a folder behind
+		if p.history.wentOnAt = 0; conflict == lineage.Forks && theirs.WentOnFrom(r.lineage()) && !alone {
+			p.history.wentOnAt = r.memLog.last().Index + 1
+		}
 		r.noteConflict(p, conflict)
 	}
 	if conflict != lineage.None {
@@ -115,10 +116,10 @@ func (r *Replica) noteLaterHistory(conflict lineage.Conflict, m *wire.Message) {
 	}
 }
 
-// wasAbandoned reports whether a peer's last word was that an operator has given this history up, and it has had no leader since.
+// wasAbandoned reports whether a peer's last word was that an operator has given this history up, and it has committed nothing newer.
 // A run that stays confirmed beside that helps nobody to resume, and leaves its next run no claim.
 func (r *Replica) wasAbandoned() bool {
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.history.wentOn })
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.commit < p.history.wentOnAt })
 }
 
 // opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or

@@ -227,3 +227,29 @@ func TestAHistoryThatStillWorksForgetsAWordOfALaterOne(t *testing.T) {
 	s[1].Start()
 	within(t, c, 5*time.Second, "resuming", serve(s[:2]...))
 }
+
+// wordOfALaterHistory has m hear that another member has gone on at a risk, by a greeting with that one's roster.
+func wordOfALaterHistory(m, from *Machine, members ...*wire.Member) {
+	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEra(0, m.c.rand))
+	m.c.stopChecking()
+	m.process.post(input{from: from.id, message: &wire.Message{Roster: &wire.Roster{Members: members, Lineage: later.Encode()}}})
+}
+
+func TestAWordOfALaterHistoryBindsALeaderUnlessItIsFromASoleFounder(t *testing.T) {
+	for _, members := range []int{1, 3} {
+		for _, after := range []time.Duration{10 * ms, 3 * time.Second} {
+			c := founded(t, Config{Replicas: 3, Records: true})
+			c.Run(time.Second)
+			s := seats(c)
+			mustPut(t, c, s[0], 1)
+			killAll(s[1:]...)
+			c.Run(after)
+			wordOfALaterHistory(s[0], s[2], c.founders.Members[3-members:]...)
+			c.Run(3 * time.Second)
+			s[1].Start()
+			if resumed := c.RunUntil(5*time.Second, serve(s[1])); resumed != (members == 1) {
+				t.Errorf("with a word of %d members after %v, resumed is %t", members, after, resumed)
+			}
+		}
+	}
+}
