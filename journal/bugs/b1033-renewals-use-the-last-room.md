@@ -49,4 +49,6 @@ Nor are files given up on a disk whose last room went to another program, which 
 This is **open**, and was found by an independent test of the fix. A start removes the discarded chain as damaged. The other program then takes its room, and the copy cannot fit until room is freed: in three runs of three.
 The other two then fill their disks, as all three did before the fix, but this replica is left without its files. No fix was tried. A start could keep those files until the next base needs their room.
 
+One of two runs beside such a program ended so without a restart. It gains a little at each turn, and at last a copy did not fit. Only a program that takes its room once is reliably outlasted.
+
 `checkpoint.TestADiscardedChainKeepsItsRoomAcrossARestart` is expected to fail.

@@ -13,3 +13,6 @@ No quorum is prompt until a copy ends, so a large state still takes longer than 
 
 **Test.** `sim.TestACopyTurnsToTheLeaderIfEveryFollowerGivesNextToNothing` fails without the fix. On real processes, with narrow links, no call failed and latency was back within 3 s.
 With the loss it was back within 6 s, and some hundreds of calls of etcd's client were refused meanwhile.
+
+An independent test of the fix found that with a larger state the mended two fetched entries from the slow two, for 9 to 18 s. The rule now holds for entries too.
+`sim.TestAFetchOfEntriesLeavesFollowersThatHaveBecomeSlow` fails without that. Entries are not timed, so there it takes a verdict against the donor.

@@ -75,12 +75,15 @@ func (f *Fetcher) suitable(v *View, p *Peer) bool {
 	return healthy && p.Report.Applied >= needed && f.ofUse(v, p) && (!p.Report.Leading || f.needsLeader(v, p))
 }
 
-// needsLeader reports whether a copy cannot spare it, since every follower is unsuitable or has given next to nothing.
+// needsLeader reports whether a catch-up cannot spare it, since every follower is unsuitable or has given next to nothing.
 // Commits are then waiting for those followers too. A leader that does better is kept.
 func (f *Fetcher) needsLeader(v *View, leader *Peer) bool {
 	poor := float64(f.limits.CopyBytesASecond) / poorPart
 	doesBetter := leader == f.donor && v.Now < leader.yield.until && leader.yield.bytesASecond >= poor
-	return f.Copying() && !slices.ContainsFunc(v.Peers, func(p *Peer) bool {
+	onlySlow := func(p *Peer) bool {
+		return p.Slow && p.Present && !p.Report.Unfit && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
+	}
+	return (f.Copying() || slices.ContainsFunc(v.Peers, onlySlow)) && !slices.ContainsFunc(v.Peers, func(p *Peer) bool {
 		timed := v.Now < p.yield.until || doesBetter && p.yield.until > f.copy.course.began
 		return !p.Report.Leading && f.suitable(v, p) && (!timed || p.yield.bytesASecond >= poor)
 	})
