@@ -1,6 +1,6 @@
 # B1033: with no room even for an increment, renewals and ticks use up the rest
 
-**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). The last section has the fix.
+**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). It is narrower now, and **still open**.
 
 **How it showed.** Another program left 6 to 7 MiB on each disk. With 40,000 leases and 13,200 renewals a second, no renewal or delete was answered after 75 to 90 s, in both runs. With 10 MiB it held for the 180 s that were tried.
 
@@ -22,7 +22,7 @@ What is left to try: write checkpoints and segments only into files that are rec
 
 Stopping ticks and renewals early was thought through again. It would get the test's delete logged. But no base fits while the leases alone do not, so the delete would free nothing.
 
-## The fix: the replicas take turns at a copy
+## A third attempt: the replicas take turns at a copy
 
 Both attempts looked for room on one disk. But a replica needs none for a new base if it first gives up the old, and it may do that once the others have committed an entry without it.
 
@@ -30,25 +30,28 @@ Both attempts looked for room on one disk. But a replica needs none for a new ba
 If they commit meanwhile, it gives up its files and copies the state, as a lone short disk always has. That condition lets only a minority do so at once.
 
 In the first real run another program took what was freed, and a replica was left with no checkpoint and no room. So a discarded chain is now freed only as the copy needs it, and a copy that fails keeps its room.
-In the second, the cluster stopped after 190 s: one replica had begun its copy, and then took its disk for one that another program had filled. The decision now stands for the rest of the shortage.
+In the second, the cluster stopped after 190 s: one replica had begun its copy, and then took its disk for one that another program had filled. The decision now stands until the copy ends.
 
 | 150 MB, 40,000 leases, 13,200 renewals a second, 6 MiB left | In 300 s, one run each |
 |---|---|
 | The other program takes its room once | No stop, and one copy. |
-| It also takes whatever comes free | No stop, and 33 copies. In a later run of 240 s the disks filled all the same: see B1284. |
+| It also takes whatever comes free | No stop, and 33 copies. But see below. |
 
-**Cost.** While that lasts, one disk is often without its files and so counts as lost, and the leader changes when its own turn comes. A replica forwards its clients' calls during its copy.
+Two further runs of the second row ended worse than without the fix: the cluster stopped, and one replica had no files. The other program gains a little at each turn, until a copy does not fit.
+So a replica now takes its turn only if its chain alone is larger than a base. That version has not been run on real processes.
+
+**Still open:** disks whose chain has nothing to spare, as just after a base, or after one turn beside a program that takes what was freed.
+
+**Cost.** During a turn one disk is without its files and so counts as lost, and the leader changes when its own turn comes. A replica forwards its clients' calls during its copy.
 
 **What no rule can mend.** With no quorum of others, as in a cluster of one or with one of three down, a replica's files hold writes that only they make durable. Its log then ends with its room.
 Nor are files given up on a disk whose last room went to another program, which would take theirs too. Both are a majority of full disks.
 
-**Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` was expected to fail. `sim.TestNoFilesAreGivenUpWhereThatCannotHelp` and `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` guard it.
+**Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` passes where the room is taken once, and is expected to fail otherwise. `sim.TestNoFilesAreGivenUpWhereThatCannotHelp` and `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` guard it.
 
 ## B1284: a restart amid the copy hands back its room
 
-This is **open**, and was found by an independent test of the fix. A start removes the discarded chain as damaged. The other program then takes its room, and the copy cannot fit until room is freed: in three runs of three.
+This is **open**, and was found by an independent test of the turns. A start removes the discarded chain as damaged. The other program then takes its room, and the copy cannot fit until room is freed: in three runs of three.
 The other two then fill their disks, as all three did before the fix, but this replica is left without its files. No fix was tried. A start could keep those files until the next base needs their room.
-
-One of two runs beside such a program ended so without a restart. It gains a little at each turn, and at last a copy did not fit. Only a program that takes its room once is reliably outlasted.
 
 `checkpoint.TestADiscardedChainKeepsItsRoomAcrossARestart` is expected to fail.

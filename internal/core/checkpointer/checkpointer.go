@@ -377,7 +377,7 @@ func (c *Checkpointer) committed(f file) {
 	c.disk.ranOut = c.disk.baseRanOut && !f.base
 	if f.base {
 		c.beforeLast = checkpoint.Prefix{}
-		c.discarded = false
+		c.discarded, c.disk.takesTurns = false, false
 	} else if !f.replaces {
 		c.beforeLast = checkpoint.Prefix{Cursor: c.latest.Cursor, Bytes: c.chainBytes}
 	}

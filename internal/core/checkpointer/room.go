@@ -38,7 +38,7 @@ type diskMeasure struct {
 	tight      int   // the measurements since there was room for a base
 	leastUsed  int64 // by the chain and the log, since then
 	refusing   int   // the measurements since the leader logged puts
-	takesTurns bool  // it has stepped aside for a copy in this shortage
+	takesTurns bool  // it has stepped aside for a copy, which has yet to end
 	halfFilled int64 // the capacity when there last was room, less half of that room
 }
 
@@ -199,13 +199,13 @@ func (c *Checkpointer) StuckForRoom() bool {
 // chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
 // Once the cluster has long suffered for it, little room is enough.
 func (c *Checkpointer) chainTakesTheRoom() bool {
-	return c.copyFitsInPlace() && (c.chainBytes > 0 && c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes/4 || c.PutsLongRefused())
+	room, needed := c.cfg.Disk.DiskRoom(), c.cfg.Store.Bytes
+	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes-c.logBytes || c.PutsLongRefused() && c.copyFitsInPlace()
 }
 
+// copyFitsInPlace counts only the chain's room. Another program may take what is free, and what the log gives up.
 func (c *Checkpointer) copyFitsInPlace() bool {
-	room := c.cfg.Disk.DiskRoom()
-	worthIt := c.chainBytes > 0 || c.logBytes > room && !c.discarded
-	return worthIt && (c.disk.takesTurns || !c.filledByAnother()) && room > c.cfg.Store.Bytes-c.chainBytes-c.logBytes
+	return c.disk.takesTurns || c.chainBytes > c.wholeFileBytes()+c.wholeFileBytes()/32 && !c.filledByAnother()
 }
 
 // filledByAnother reports whether the last of the room went to another program, which may take what is freed too.

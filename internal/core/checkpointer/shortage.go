@@ -65,6 +65,5 @@ func (c *Checkpointer) shouldStepAside(v View) bool {
 	const spell, leastPeriod = 5, 20 // in measurements
 	noFileFits := c.incrementTakesReserve() && !c.exporting || c.failures >= troublingFailures && !c.file.base
 	due := noFileFits && c.NoRoomForBase() && c.PutsLongRefused() && c.roomTaken() > room/2
-	fits := room+c.chainBytes+c.logBytes > c.wholeFileBytes()
-	return due && fits && c.disk.tight%(leastPeriod+spell*v.Rank) < spell && c.cfg.OthersCanGoOn()
+	return due && c.disk.tight%(leastPeriod+spell*v.Rank) < spell && c.cfg.OthersCanGoOn()
 }

@@ -15,9 +15,8 @@ const damageCheck = "a torn write is not damage"
 
 func (m *Machine) checkDamage(damage []string) {
 	if len(damage) == 0 {
-		// A hollow history can also be copied from another disk that was damaged, or to one that was too small for the whole.
-		copiedLean := m.copied && m.c.Reached["the history is given up, since a voter's copy has no room for it"] > 0
-		if m.store.LacksHistory() && m.flips == 0 && m.c.Reached["damage found"] == 0 && !copiedLean {
+		// A hollow history can also be copied from another disk that was damaged.
+		if m.store.LacksHistory() && m.flips == 0 && m.c.Reached["damage found"] == 0 {
 			m.c.fail("the log makes up for lean checkpoints", "%s lacks history", m.name)
 		}
 		m.endExcuse()

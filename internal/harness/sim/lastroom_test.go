@@ -81,6 +81,10 @@ func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
 					t.Fatal("two replicas have given up their files at once")
 				}
 			}
+			if takesMore {
+				knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
+				return
+			}
 			requireADelete(t, c, 20*time.Second, 0)
 		})
 	}

@@ -72,7 +72,6 @@ type Machine struct {
 	lost    bool // its disk has lost something, and it has not been confirmed since
 	flips   int  // how many flipped bits its disk may hold
 	mended  int  // how many of those came before it last wrote its log, which mends the identity file
-	copied  bool // it has begun a copy of another's state
 	tainted bool // its state may rightly differ from the others'
 
 	chainless []*vfs.Mem // those of its disks, old copies too, whose checkpoints were discarded and not replaced

@@ -30,7 +30,6 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	if c.Reached[path]++; r.Level == slog.LevelInfo && r.Message != "checkpoint written" {
 		c.eventful = t.m
 	}
-	t.m.copied = t.m.copied || r.Message == "copying state from a peer"
 	c.trace(t.m.name, "%s", line)
 	if c.forked && strings.Contains(line, "aside") {
 		return nil // it rightly tells of two histories
