@@ -639,7 +639,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.
-- [B1033 and B1284](bugs/b1033-renewals-use-the-last-room.md), the last open: with no room even for an increment, renewals and ticks use up the rest.
+- [B1033 and B1284](bugs/b1033-renewals-use-the-last-room.md), open: with no room even for an increment, renewals and ticks use up the rest.
 - [B1130](bugs/b1130-lists-kill-relays.md): a few large lists got a relay, or a forwarding replica, killed.
 - [B1131](bugs/b1131-start-holds-results-thrice.md): after a plain restart, kept results got every start killed.
 - [B1132 to B1135](bugs/b1132-small-disks.md), the last open: on small disks a copy lacked the old log's room, leaders changed at every base, the log blamed the wrong limit, and one death can stop the cluster.

@@ -38,7 +38,7 @@ In the second, the cluster stopped after 190 s: one replica had begun its copy, 
 | It also takes whatever comes free | No stop, and 33 copies. But see below. |
 
 Two further runs of the second row ended worse than without the fix: the cluster stopped, and one replica had no files. The other program gains a little at each turn, until a copy does not fit.
-So a replica now takes its turn only if its chain alone is larger than a base. That version has not been run on real processes.
+So a replica now takes its turn only if its chain alone is larger than a base. The one real run of that version needed no turn, so it shows nothing of them.
 
 **Still open:** disks whose chain has nothing to spare, as just after a base, or after one turn beside a program that takes what was freed.
 
