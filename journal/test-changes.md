@@ -461,7 +461,7 @@ All were read apart from the work that made them.
 |---|---|
 | The expected failures of B85, B435 and B1044 became easier tests | **Looser.** They are back as they were. |
 | `TestOversizedResponsesStayWithinTheBudget` did not change, but its ranges exceeded the largest response | **It proved nothing**, since every read was refused at once. It now finds the largest that are served, 247 MiB and 106 as JSON, and fails if none is. Six runs peaked at 904 to 928 MiB of 1,024. |
-| Once any copy has gone lean, every machine may start with a hollow history | **Looser.** It now excuses only a machine that has begun a copy, though for the rest of the run. |
+| Once any copy has gone lean, every machine may start with a hollow history | **Looser.** The excuse is gone, with the fix of B1135 that needed it. |
 | Four planted bugs also remove a newer rule, which would hide them | All are caught. But for two, **no script noticed the loss of the first rule alone**. `replica/loneguards_test.go` now does. The third fails `lapsed-risk-late-vote`. `resume-without-rejoin-floor` was not tried alone. |
 | `replica/twins_test.go` moved to the simulator | Stricter, but **the plain case was lost**. `TestARunIsOustedOnceASecondIsLetIn` is back. |
 | Renewals past a cut-off member, with users off, rest and have no deadline | **Looser**, and the old test often fails. But it asked for each stream's peer, which stops gRPC from repeating a refused stream. `TestHastyRenewals...` has its six attempts and asks afterwards. It passed 30 times of 30. |
@@ -470,5 +470,6 @@ All were read apart from the work that made them.
 | The put through a gRPC proxy has two minutes | **Looser.** Its 20 s are back. |
 | Waiting strangers are tested on real sockets | The old test fails, since it hands over 64 KiB at once, which a stranger's socket no longer does. The bound for 100 is the same, but it now grows with their number. |
 | B67's test has real replicas | The old one asked for one particular fix. The new one is stricter. |
-| The tests of B951, B1033, B1103, B1105, B1120 and B1135 were rewritten as their bugs were fixed | Each old test passes on the new code, when made to require success. |
-| B1087's test requires "auth store is old"; a salvage keeps one more revision; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |
+| The tests of B951, B1033, B1103, B1105 and B1120 were rewritten as their bugs were fixed | Each old test passed on the fixed code, when made to require success. A harder case of B1033 is now an expected failure, and B1135's is back as it was. |
+| B1087's test requires "auth store is old"; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |
+| In the poll's test, replicas that do not serve name no ancestry, so a restored cluster beside them is chosen later | The old notices were wrong, since only a replica that serves names one. It is stricter about strangers. By reading. |
