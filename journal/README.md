@@ -661,7 +661,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1112](bugs/b1112-init-missed-the-record.md): `init` did not end the wait that it was advised for.
 - [B1113 to B1116, B1244 and B1247](bugs/b1113-abandoned-history-resumes.md): an old folder revived an abandoned history, and records and learners were not heeded.
 - [B1117](bugs/b1117-two-runs-two-majorities.md): two runs of one member made two majorities (fixed in part).
-- [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk`.
+- [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk` (B1249 and B1250 are open).
 - [B1121, B1122, B1240 to B1243, B1245 and B1246](bugs/b1121-second-run-gaps.md): the run that a move left behind could still make a second majority, and a stray one could oust the rightful one (B1248 is open).
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.

@@ -43,3 +43,14 @@ X then has the same messages on either machine, and a disk that agrees with its 
 - **X voted in an election that took every member, and restarts before it has caught up.** That election is held only if no quorum can vouch for the floors, so X may be on the first machine, with an old disk. Promise 5 has it catch up before it votes.
 
 **Tests.** `sim.TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority`, `sim.TestOnlyOneRecordOfAMemberThatMissedARiskResumes` and `model.TestOnlyACurrentRecordResumesAfterAMissedRisk`.
+
+## B1249 and B1250: a fault during the risk (open)
+
+**Found by** an independent attempt to break B1120's fix, on real processes. The fix held with three and five members, and 103 accepted risks lost no acknowledged write. Both waits are older than it, and no fix has been tried.
+
+| Bug | How it shows | Cause, by reading | Left to try |
+|---|---|---|---|
+| B1249 | A member dies during a risk, and a second succeeds without it. Its record then does not count. | The failed campaign gave it a floor, though it never voted, and the next era keeps that. | Only it can know that it never voted, so its record would have to name the run that was asked. |
+| B1250 | A voter is silent just after the election, and the cluster stays stopped. | The win spends the operator's word, before anybody is confirmed. | Spend it at the first commit. |
+
+**Tests.** `sim.TestAFailedRiskSpoilsNoRecordOfAMemberThatNeverVoted` and `sim.TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection`, which are expected to fail.

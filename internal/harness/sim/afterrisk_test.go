@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -252,4 +254,45 @@ func TestAWordOfALaterHistoryBindsALeaderUnlessItIsFromASoleFounder(t *testing.T
 			}
 		}
 	}
+}
+
+func goesOn(c *Cluster, machines ...*Machine) error {
+	if c.RunUntil(10*time.Second, serve(machines...)) {
+		return nil
+	}
+	return errors.New(c.describe())
+}
+
+func TestAFailedRiskSpoilsNoRecordOfAMemberThatNeverVoted(t *testing.T) {
+	c, candidate, stay, away := awaitOperator(t, 5)
+	term := candidate.Status().Term
+	candidate.Fsync = 50 * ms // so that its requests leave after the death
+	if err := candidate.AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 5*time.Second, "a campaign", func() bool { return candidate.Status().Term > term })
+	stay[1].Kill()
+	c.Run(35 * time.Second)
+	goOnAtRisk(t, c, candidate, stay[0], away[0])
+	killAll(candidate, away[0])
+	startAll(stay[1], away[1])
+	knownbug.Expect(t, "B1249", "accept-risk", goesOn(c, stay[0], stay[1], away[1]))
+}
+
+func TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection(t *testing.T) {
+	c, candidate, stay, _ := awaitOperator(t, 3)
+	c.overhear = func(_, to *Machine, m *wire.Message) {
+		if to == candidate && m.Raft.GetWarning() != 0 { // the deciding vote
+			setApart(c, candidate)
+		}
+	}
+	if err := candidate.AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 5*time.Second, "the election", func() bool { return c.Leader() == candidate })
+	c.overhear = nil
+	c.Run(3 * time.Second)
+	setApart(c)
+	knownbug.Expect(t, "B1250", "accept-risk", goesOn(c, candidate, stay[0]))
+	goOnAtRisk(t, c, candidate, stay[0])
 }
