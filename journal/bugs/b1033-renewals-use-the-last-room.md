@@ -1,6 +1,6 @@
 # B1033: with no room even for an increment, renewals and ticks use up the rest
 
-**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). It is narrower now, and **still open**.
+**Found by** an independent attempt to break the fix of [B920](b920-refused-puts-fill-disk.md). It is **still open**, after three attempts.
 
 **How it showed.** Another program left 6 to 7 MiB on each disk. With 40,000 leases and 13,200 renewals a second, no renewal or delete was answered after 75 to 90 s, in both runs. With 10 MiB it held for the 180 s that were tried.
 
@@ -26,7 +26,7 @@ Stopping ticks and renewals early was thought through again. It would get the te
 
 Both attempts looked for room on one disk. But a replica needs none for a new base if it first gives up the old, and it may do that once the others have committed an entry without it.
 
-**Fix** (`Checkpointer.shouldStepAside`). Puts have been refused for 15 s, no increment fits, and the log has taken a third of the room. A replica then takes no entries for half a second, if a quorum of others is working.
+**The design,** which commit `6ec77f3a` has (`Checkpointer.shouldStepAside`). Puts have been refused for 15 s, no increment fits, and the log has taken a third of the room. A replica then takes no entries for half a second, if a quorum of others is working.
 If they commit meanwhile, it gives up its files and copies the state, as a lone short disk always has. That condition lets only a minority do so at once.
 
 In the first real run another program took what was freed, and a replica was left with no checkpoint and no room. So a discarded chain is now freed only as the copy needs it, and a copy that fails keeps its room.
@@ -40,18 +40,19 @@ In the second, the cluster stopped after 190 s: one replica had begun its copy, 
 Two further runs of the second row ended worse than without the fix: the cluster stopped, and one replica had no files. The other program gains a little at each turn, until a copy does not fit.
 So a replica now takes its turn only if its chain alone is larger than a base. The one real run of that version needed no turn, so it shows nothing of them.
 
-**Still open:** disks whose chain has nothing to spare, as just after a base, or after one turn beside a program that takes what was freed.
+**Why it was undone.** It left open every disk whose chain has nothing to spare, and its last form had run only in the simulator. The bug is a stop that ends when there is room. The turns could instead leave a healthy cluster with one copy fewer of its data.
+The discarded chain still keeps its room, which also helps a lone short disk.
 
 **Cost.** During a turn one disk is without its files and so counts as lost, and the leader changes when its own turn comes. A replica forwards its clients' calls during its copy.
 
 **What no rule can mend.** With no quorum of others, as in a cluster of one or with one of three down, a replica's files hold writes that only they make durable. Its log then ends with its room.
 Nor are files given up on a disk whose last room went to another program, which would take theirs too. Both are a majority of full disks.
 
-**Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` passes where the room is taken once, and is expected to fail otherwise. `sim.TestNoFilesAreGivenUpWhereThatCannotHelp` and `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` guard it.
+**Tests.** `sim.TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases` is expected to fail. `checkpoint.TestADiscardedChainKeepsItsRoomForTheNextBase` covers what was kept.
 
 ## B1284: a restart amid the copy hands back its room
 
 This is **open**, and was found by an independent test of the turns. A start removes the discarded chain as damaged. The other program then takes its room, and the copy cannot fit until room is freed: in three runs of three.
-The other two then fill their disks, as all three did before the fix, but this replica is left without its files. No fix was tried. A start could keep those files until the next base needs their room.
+A lone short disk gives up its files in the same way, so this outlasts the turns. No fix was tried. A start could keep those files until the next base needs their room.
 
 `checkpoint.TestADiscardedChainKeepsItsRoomAcrossARestart` is expected to fail.

@@ -52,8 +52,6 @@ type Hooks struct {
 	PutsRefused func() bool
 	// OthersHaveItAll reports whether a quorum without this replica has every write that it has.
 	OthersHaveItAll func() bool
-	// OthersCanGoOn reports whether a quorum without this replica seems able to commit.
-	OthersCanGoOn func() bool
 }
 
 // Config is what a Checkpointer needs for good.
@@ -93,7 +91,6 @@ type Checkpointer struct {
 	// longestHistory is the most that the store has had while that log was kept.
 	longestHistory int64
 	disk           diskMeasure
-	stepsAside     bool   // see shouldStepAside
 	discarded      bool   // the chain was given up for a copy, which has yet to replace it
 	discardedAt    uint64 // the applied index then
 	notOverdueAt   time.Duration
@@ -182,7 +179,6 @@ func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && 
 func (c *Checkpointer) Step(v View) *state.Export {
 	c.longestHistory = max(c.longestHistory, c.cfg.Store.HistoryBytes)
 	c.measureDisk(v.Now)
-	c.stepsAside = c.shouldStepAside(v)
 	if !c.Overdue(v.Applied) {
 		c.notOverdueAt = v.Now
 	}
@@ -377,7 +373,7 @@ func (c *Checkpointer) committed(f file) {
 	c.disk.ranOut = c.disk.baseRanOut && !f.base
 	if f.base {
 		c.beforeLast = checkpoint.Prefix{}
-		c.discarded, c.disk.takesTurns = false, false
+		c.discarded = false
 	} else if !f.replaces {
 		c.beforeLast = checkpoint.Prefix{Cursor: c.latest.Cursor, Bytes: c.chainBytes}
 	}

@@ -29,7 +29,7 @@ func (c *Checkpointer) logForHistory() int64 {
 // Overdue reports whether the replica must take no entries until a checkpoint has ended. It is false
 // when none could help, because nothing new is applied.
 func (c *Checkpointer) Overdue(applied uint64) bool {
-	return (c.logBytes > c.LogLimit() || c.logCrowdsCheckpoint() || c.stepsAside) && applied > c.latest.Index
+	return (c.logBytes > c.LogLimit() || c.logCrowdsCheckpoint()) && applied > c.latest.Index
 }
 
 // WaitsBriefly reports, of a replica that is Overdue, whether that has only just begun and a base is likely to end it.
@@ -99,7 +99,6 @@ func (c *Checkpointer) WorthAwaiting(v View) bool {
 // PrepareForCopy gives up the files that wait for more log, which will not come. It also gives up
 // a base if an increment, which is no larger than its log, would end sooner.
 func (c *Checkpointer) PrepareForCopy() {
-	c.disk.takesTurns = c.disk.takesTurns || c.stepsAside
 	c.giveUpDeferred()
 	if c.file.base && len(c.latest.Cursor) > 0 && c.wholeFileBytes()-c.file.bytes > c.logBytes {
 		c.exporting = false

@@ -17,8 +17,6 @@ const (
 	measureEvery     = 100 * time.Millisecond
 	// leastCapacity is less than any disk has, unless something else has filled it.
 	leastCapacity = 1 << 20
-	// leastRoom is more than is left by a program that takes all the room it can get.
-	leastRoom = 32 << 10
 	// One part in outdatingPart of the log is taken to outdate what a base has written already.
 	outdatingPart = 4
 	// mostRoomRate is planned for until a file has been timed. A file that was slower was held up by a fault.
@@ -37,9 +35,6 @@ type diskMeasure struct {
 	baseRanOut bool  // that was a base, so no increment shows that the shortage is over
 	tight      int   // the measurements since there was room for a base
 	leastUsed  int64 // by the chain and the log, since then
-	refusing   int   // the measurements since the leader logged puts
-	takesTurns bool  // it has stepped aside for a copy, which has yet to end
-	halfFilled int64 // the capacity when there last was room, less half of that room
 }
 
 // startMeasuringDisk doubts a disk that is nearly full, as it would a fall.
@@ -57,22 +52,16 @@ func (c *Checkpointer) measureDisk(now time.Duration) {
 	d := &c.disk
 	d.ranOut = d.ranOut && c.roomShort() // With ample room, puts need not wait for a long file to prove it.
 	d.baseMayFit = c.roomBeforeFile() >= c.cfg.Store.Bytes
-	if room := c.cfg.Disk.DiskRoom(); room > leastRoom {
-		d.halfFilled = c.cfg.Disk.DiskCapacity() - room/2
-	}
 	d.baseRanOut = d.baseRanOut && d.ranOut
 	d.leastUsed = min(d.leastUsed, c.chainBytes+c.logBytes)
 	if !c.shortage() {
-		d.tight, d.takesTurns = 0, false
+		d.tight = 0
 		d.leastUsed = c.chainBytes + c.logBytes
 	}
 	if now/measureEvery == d.measuredAt/measureEvery {
 		return
 	}
 	d.measuredAt = now
-	if d.refusing++; !c.cfg.PutsRefused() {
-		d.refusing = 0
-	}
 	d.tight++
 	d.lower++
 	d.highest = max(d.highest, c.cfg.Disk.DiskCapacity())
@@ -175,8 +164,8 @@ func (c *Checkpointer) roomNearlyOut() bool {
 }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
-// A short log is let be, or a small disk would have a checkpoint for every entry.
-// On a disk that is quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
+// A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
+// quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
 // when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (c *Checkpointer) logCrowdsCheckpoint() bool {
 	long := c.logBytes > c.minLogBytes() || c.atReserve()
@@ -193,27 +182,16 @@ func (c *Checkpointer) NoRoomForBase() bool { return c.disk.tight > shortageMeas
 func (c *Checkpointer) StuckForRoom() bool {
 	// If all the disks shrank together, the leader is about to refuse puts, and the log can then go on.
 	leaderHasDecided := c.disk.tight > shortageMeasures+int(time.Second/measureEvery)
-	return leaderHasDecided && (c.logCrowdsCheckpoint() || c.stepsAside) && c.chainTakesTheRoom()
+	return leaderHasDecided && c.logCrowdsCheckpoint() && c.chainTakesTheRoom()
 }
 
 // chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
-// Once the cluster has long suffered for it, little room is enough.
 func (c *Checkpointer) chainTakesTheRoom() bool {
 	room, needed := c.cfg.Disk.DiskRoom(), c.cfg.Store.Bytes
-	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes-c.logBytes || c.PutsLongRefused() && c.copyFitsInPlace()
-}
-
-// copyFitsInPlace counts only the chain's room. Another program may take what is free, and what the log gives up.
-func (c *Checkpointer) copyFitsInPlace() bool {
-	return c.disk.takesTurns || c.chainBytes > c.wholeFileBytes()+c.wholeFileBytes()/32 && !c.filledByAnother()
-}
-
-// filledByAnother reports whether the last of the room went to another program, which may take what is freed too.
-func (c *Checkpointer) filledByAnother() bool {
-	return c.cfg.Disk.DiskRoom() <= leastRoom && (c.disk.halfFilled == 0 || c.cfg.Disk.DiskCapacity() < c.disk.halfFilled)
+	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes-c.logBytes
 }
 
 // shouldDiscardChain reports whether a copy needs the room of this replica's own checkpoints, and may have it.
 func (c *Checkpointer) shouldDiscardChain() bool {
-	return (c.disk.ranOut || c.disk.takesTurns) && c.NoRoomForBase() && c.chainTakesTheRoom() && c.cfg.OthersHaveItAll()
+	return c.disk.ranOut && c.NoRoomForBase() && c.chainTakesTheRoom() && c.cfg.OthersHaveItAll()
 }

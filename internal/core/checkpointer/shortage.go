@@ -5,7 +5,6 @@ package checkpointer
 //   - While puts are taken, the log and the chain may use half of the room that was left. The rest is the reserve.
 //   - While puts are refused, the frontends ration the reserve: see disklimit.Rations.
 //   - Increments free the log meanwhile. Each repeats the small state, so one that holds little else is replaced by the next.
-//   - Where not even those fit, the replicas take turns at giving up their files for a copy from the others.
 
 func (c *Checkpointer) shortage() bool { return !c.disk.baseMayFit || c.disk.ranOut }
 
@@ -16,11 +15,9 @@ func (c *Checkpointer) LogRoom() int64 {
 	return max(room-c.cfg.Store.SmallStateBytes, room/8)
 }
 
-// roomTaken is by how much the log and the chain have grown in this shortage.
-func (c *Checkpointer) roomTaken() int64 { return c.chainBytes + c.logBytes - c.disk.leastUsed }
-
 func (c *Checkpointer) atReserve() bool {
-	return c.shortage() && c.roomTaken() > max(c.LogRoom(), int64(c.cfg.ChunkBytes))
+	taken := c.chainBytes + c.logBytes - c.disk.leastUsed
+	return c.shortage() && taken > max(c.LogRoom(), int64(c.cfg.ChunkBytes))
 }
 
 // awaitsRoom reports whether no file should be written. While puts are still taken, an increment would only let more in.
@@ -46,24 +43,4 @@ func (c *Checkpointer) replacementDue() bool {
 // that, so it waits until the base has gone on failing with the history cut.
 func (c *Checkpointer) incrementHasItsTurn(v View) bool {
 	return c.disk.tight > 2*shortageMeasures && c.file.base && c.logIsLong(v) && !c.incrementTakesReserve()
-}
-
-// PutsLongRefused reports whether the cluster has taken none for ShortageLasts.
-func (c *Checkpointer) PutsLongRefused() bool { return c.disk.refusing > shortageMeasures }
-
-// shouldStepAside reports whether to take no entries even though puts are refused, since only a copy can free the log.
-func (c *Checkpointer) shouldStepAside(v View) bool {
-	if !c.Short() || !c.cfg.PutsRefused() || !c.copyFitsInPlace() {
-		return false
-	}
-	room := c.roomBeforeFile() - int64(c.cfg.UnsyncedLogBytes())
-	if c.roomTaken()/7 > room && c.cfg.OthersHaveItAll() { // The entries that it has missed would fill the disk.
-		return true
-	}
-	// Once the others have committed an entry alone, they have it all. They may be unable
-	// to, so they are left to try for short spells, of a period that differs with the rank.
-	const spell, leastPeriod = 5, 20 // in measurements
-	noFileFits := c.incrementTakesReserve() && !c.exporting || c.failures >= troublingFailures && !c.file.base
-	due := noFileFits && c.NoRoomForBase() && c.PutsLongRefused() && c.roomTaken() > room/2
-	return due && c.disk.tight%(leastPeriod+spell*v.Rank) < spell && c.cfg.OthersCanGoOn()
 }

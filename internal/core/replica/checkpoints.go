@@ -22,7 +22,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
 			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: r.othersHaveItAll,
-			OthersCanGoOn: r.othersCanGoOn, UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			UnsyncedLogBytes: r.walQueue.BacklogBytes,
 		},
 	}, from, r.now)
 }

@@ -150,17 +150,6 @@ func (r *Replica) othersHaveItAll() bool {
 	return confirmed >= r.quorum && leader != nil && leader.report.Applied > r.memLog.last().Index
 }
 
-func (r *Replica) othersCanGoOn() bool {
-	working := 0
-	for _, p := range r.peers {
-		prompt := !p.report.Unfit && time.Duration(p.report.DiskDelay) < leaderTimeout
-		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && prompt {
-			working++
-		}
-	}
-	return working >= r.quorum
-}
-
 // stuckForRoom reports whether only a copy can help. This replica takes no entries until it has written a base
 // that does not fit, so it would never hear of a delete.
 func (r *Replica) stuckForRoom() bool {

@@ -36,65 +36,28 @@ func TestADeathBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
 	}
 }
 
-func TestAPowerCutAmidATurnAtACopyLosesNothing(t *testing.T) {
-	t.Parallel()
-	c, _ := withNoRoomForTheLeases(t, 100<<10)
-	revision := c.Leader().store.Revision()
-	within(t, c, 2*time.Minute, "the discard", func() bool { return c.Reached[discards] > 0 })
-	for _, m := range c.Machines {
-		m.PowerOff()
-		m.Disk.SetCapacity(0)
-		m.Start()
-	}
-	within(t, c, 10*time.Second, "the return", c.Whole)
-	if got := c.Leader().store.Revision(); got != revision {
-		t.Errorf("the revision is %d, and was %d", got, revision)
-	}
-}
-
-func withNoRoomForTheLeases(t *testing.T, left int64) (c *Cluster, put func(key int) error) {
+func withNoRoomForTheLeases(t *testing.T, left int64) *Cluster {
 	t.Helper()
-	c, put = shrunkUnderLeases(t, 0)
+	c, _ := shrunkUnderLeases(t, 0)
 	for _, m := range c.Machines {
 		m.process.files.Log.Yield(1 << 30) // Its spare segments would be room too.
 		m.Disk.SetCapacity(m.Disk.Used() + left)
 	}
-	return c, put
+	return c
 }
 
-// B1033.
 func TestTimeAloneNeverFillsDisksThatHaveNoRoomForTheLeases(t *testing.T) {
-	const left = 100 << 10
-	for name, takesMore := range map[string]bool{"once": false, "and whatever comes free": true} {
-		t.Run("another program takes room "+name, func(t *testing.T) {
-			t.Parallel()
-			c, _ := withNoRoomForTheLeases(t, left)
-			for end := c.Now() + 8*time.Minute; c.Now() < end; c.Run(100 * ms) {
-				emptied := 0
-				for _, m := range c.Machines {
-					emptied += len(m.chainless)
-					if takesMore && len(m.chainless) == 0 && m.Disk.Free() > left {
-						m.Disk.SetCapacity(m.Disk.Used() + left)
-					}
-				}
-				if emptied > 1 {
-					t.Fatal("two replicas have given up their files at once")
-				}
-			}
-			if takesMore {
-				knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
-				return
-			}
-			requireADelete(t, c, 20*time.Second, 0)
-		})
-	}
+	t.Parallel()
+	c := withNoRoomForTheLeases(t, 100<<10)
+	c.Run(8 * time.Minute)
+	knownbug.Expect(t, "B1033", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }
 
 func TestNoFilesAreGivenUpWhereThatCannotHelp(t *testing.T) {
 	for name, left := range map[string]int64{"on quite full disks": 0, "beside a dead member": 100 << 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, _ := withNoRoomForTheLeases(t, left)
+			c := withNoRoomForTheLeases(t, left)
 			if left > 0 {
 				followers(c)[0].PowerOff()
 			}
