@@ -169,6 +169,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
+- [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
 - [admitted-faults](admitted-faults.md): the fate of each fault that was admitted outside the known issues.
 - [fleet-check](fleet-check.md): an attempt to break pooled watches, a fleet's leases, large answers, forwarding and tokens in use.
 - [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories, past pages, catching up from a disk and starts, and a review of five changed checks.

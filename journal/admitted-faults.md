@@ -33,9 +33,9 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K27 | fixed in part; the rest open with its test | A refused login no longer ends a watch ([B1162](bugs/b1162-refused-login-ends-watch.md)). Logins queue only after every replica has stopped ([B1100](bugs/b1100-logins-queue-after-a-kill.md)). |
 | K28 | within the promises | Promise 6 states both bounds, and replica.TestExpiryWaitsForWhatAFollowerHasNotRead and sim.TestOnlyALeaseBehindASilentRelayIsSparedAndOnlySoLong stage them; [fleet-check](fleet-check.md) |
 | K29 | within the promises | In the simulator repeated elections over 0.8 s round trips make expiry 9 to 15 s late, and every lease ends; the lag is still not logged; [b1200-second-outage](bugs/b1200-second-outage.md) |
-| K30 | fixed in part; the rest open with its test | Expiry lags by the whole of a recurring stall, but only for 2.5 s. [B1200](bugs/b1200-second-outage.md) |
+| K30 | fixed | From cluster version 3 a recent stall ends no lease, and the lag is at most 5 s again; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K32 | fixed | From cluster version 3 a denied or unanswered withdrawal goes by a ticket, with no credential. Skewed clocks were not staged, and a wait begun before the finalize has no ticket. [b140-unanswered-join](bugs/b140-unanswered-join.md), [b1061-voided-waiter-keeps-lock](bugs/b1061-voided-waiter-keeps-lock.md) |
-| K33 | open with its test | B1164: a slow replica cost 82 of 240 such clients their leases. [b1164-expired-jwt-sent-away](bugs/b1164-expired-jwt-sent-away.md) |
+| K33 | open with its test | Narrowed: only a client that was tried before its JWT expired is sent away. [b1164-expired-jwt-sent-away](bugs/b1164-expired-jwt-sent-away.md) |
 | K34 | within the promises | Simulated clocks that gain 0.8% end no 60 s lease early, and 5% do, beyond the stated rate; the 32,768 changes were not staged, and can only prolong a lease; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K35 | fixed | In 512 MiB a start now also survives millions of small changes, and too many keys, by keeping the rest on its disk (b1032-small-changes-are-not-shed.md). |
 | K36 | fixed in its added part; the rest within the promises | A missed change of voters no longer stops a restarted majority, from cluster version 3 (B923). The wait after a majority's reboot is promise 5's stated price. [b923-missed-learner](bugs/b923-missed-learner.md) |
@@ -52,7 +52,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K48 | not reached (it needs a whole machine; not tried) | It was traced earlier to the load generator's process using up its own heap, with the replicas idle, at 2.5 times the promised load. [stall-at-peak](stall-at-peak.md) |
 | K49 | within the promises | A generator held to one core and asked for 250,000 a second did the like: 10 s of load took 36, and the replicas received 2% of what was offered. That record showed no violation or lost lease, though porcupine gave up on ten keys. The full-size run was not repeated. [final-runs](final-runs.md) |
 | K50 | fixed | B1042: a leader hands over when detours to it prove as narrow (staged in the simulator with a stream of small writes); [b1042-narrow-way-in](bugs/b1042-narrow-way-in.md) |
-| K51 | fixed in part; the rest open with its test | B1043: the lossy replica no longer calls itself healthy (unit test and simulator only). Its timeouts are B1044, open; [b1043-lossy-replica-calls-itself-healthy](bugs/b1043-lossy-replica-calls-itself-healthy.md) |
+| K51 | open with its test | B1044: beside etcd, two real runs failed no call where etcd failed thousands; the simulator still shows it for clients that cannot leave. [b1043-lossy-replica-calls-itself-healthy](bugs/b1043-lossy-replica-calls-itself-healthy.md) |
 | K52 | not reached (not tried) | It needs 1,500 writers against starved replicas. |
 | K53 | fixed | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
 | K54 | fixed | B1046: an error that only running gives settles a hedged write; "permission denied" and "no space" still wait for both copies; [b1046-hedged-error-waits](bugs/b1046-hedged-error-waits.md) |
@@ -68,4 +68,8 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K68 | not reproduced (three backups from three members at 39 MiB/s, load 93 on 32 cores; B61's script was not rerun) | All were saved, in 3 to 9 s. [b553-bursts-outrun-backup](bugs/b553-bursts-outrun-backup.md) |
 | K69 | not reproduced (those records were not kept, and separate machines were not available) | A local run with 2.2 million failed commands showed no violation; porcupine gave up on ten keys there too, and on none in a run without failures. [machines-in-zones](machines-in-zones.md) |
 | K70 | fixed | The waits for locks, shown on a real relay; events already move to their user, by reading; sessions' rings and slow leaks were not tried; [b1203-waiters-stay-strangers](bugs/b1203-waiters-stay-strangers.md) |
-| K31, K60, K61, K65, K66 | not reached | |
+| K31 | within the promises | On real processes a relay that gets nothing through is silent and reprieved, unless its connections are reset, when it looks killed; the limit on streams is the operator's choice, and was only reasoned about; [held-up-renewals](held-up-renewals.md) |
+| K60 | fixed | Amid fragments (B1280) was staged with two real hubs in one process; the compaction during a move (B1281) shares the fix of B67, staged on real replicas with a cut-off. [b1280-moves-end-watches](bugs/b1280-moves-end-watches.md) |
+| K61 | not reproduced, in part | States of 1.1 and 4.3 GB, faults of three minutes, and a lease and a watch across a restore held. Real power loss and bad clocks were not tried. [The check](check-of-proxies-upgrades-and-slowness.md) |
+| K65 | not reached, but for one export | Five million keys were exported and imported whole. |
+| K66 | not reproduced, in part | Unix sockets, IPv6, peer TLS and real loss held. Java's clients were not tried. [The check](check-of-proxies-upgrades-and-slowness.md) |

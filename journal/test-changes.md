@@ -470,6 +470,6 @@ All were read apart from the work that made them.
 | The put through a gRPC proxy has two minutes | **Looser.** Its 20 s are back. |
 | Waiting strangers are tested on real sockets | The old test fails, since it hands over 64 KiB at once, which a stranger's socket no longer does. The bound for 100 is the same, but it now grows with their number. |
 | B67's test has real replicas | The old one asked for one particular fix. The new one is stricter. |
-| The tests of B951, B1103, B1105 and B1120 were rewritten as their bugs were fixed | Each old test passed on the fixed code, when made to require success. A harder case of B1033 is now an expected failure, and B1135's is back as it was. |
+| The tests of B951, B1103, B1105 and B1120 were rewritten as their bugs were fixed | Each old test passed on the fixed code, when made to require success. The expected failures of B1033 and B1135 are back as they were. |
 | B1087's test requires "auth store is old"; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |
 | In the poll's test, replicas that do not serve name no ancestry, so a restored cluster beside them is chosen later | The old notices were wrong, since only a replica that serves names one. It is stricter about strangers. By reading. |

@@ -1,0 +1,34 @@
+# Tests of proxies, upgrades and slowness, and attempts to break their fixes
+
+Three independent tests ran on real processes at `e33ab5f9`, after [those of restarts, disks and logins](check-of-restarts-disks-and-logins.md).
+The machine's load average was 100 to 270, so only gross effects on time were judged.
+
+| Part | Covered | Found |
+|---|---|---|
+| Slowness in new shapes, and a record against the promises | 93 runs; 3.78 million recorded requests, all clean | B1221 to B1223, B1260, B1282 |
+| Other languages, proxies and Kubernetes | Go, Node, Python, JSON and Patroni behind four proxies, with IPv6, Unix sockets, TLS and users: 193,183 calls and 80 faults | B1220, B1300, B1321 |
+| Rolling from `cae2f07e` with TLS; states of 1.1 and 4.3 GB | 3.65 million requests, 1,022 changes of program, 85 changes of members | B1301, B1320. No write was lost. |
+
+Six more then tried to break the fixes, for 20 to 35 minutes each.
+
+| Fixes | Found |
+|---|---|
+| B1120 to B1122, twice | A failed `accept-risk` could erase a floor and allow two majorities, or shut members out. Those are mended. B1248 to B1250 are open. |
+| B140, B1200, B1260 and B264, twice | Eviction undid an Unlock and a Proclaim, failed live waiters, and let two candidates lead. It is now only for Lock, and two narrow faults of it are open. B1260's first fix overstated a lease, and was replaced. |
+| B951, B1064, B1101, B1300, B1321 | B1322, B1323 and a lapse in B1064's fix, all mended; B1302. B1321's fix was undone. |
+| B67, B1033, B1135, B1280, B1281, B1283 | A hung `Watch` and a stop on a tight disk, both mended; B1284. The fixes of B1033 and B1135 were undone. |
+| B66, B230, B1040, B1041, B1220, B1221, B1223, B1282 | The fixes of B1220 and B1282 were incomplete, and were extended. B1324. |
+| B56, B84, B129, B1087, B1103, B1105, B1138, B1165, B1222, B1240 to B1243, B1320 | Only read, or not reached by the load |
+| B1302, and the last changes for B140, B1220, B1282, B1322 and B1323 | Not tried |
+
+## Leads
+
+- After interrupted risks, two voters and a learner were once shut out. The cause is unknown.
+- A member that runs `cae2f07e` stays behind after a live move is undone. A forked founder still called itself healthy 8 s after a heal.
+- Behind one balancer with no health checks, a frozen follower cost about 3% of leases of 10 s. On etcd it cost 20%.
+- Since B1137's fix, one restart with less memory peaked at 475 MiB, over its budget of 439.
+- Abandoned leases again outlived the checker's allowance amid outages, twice, by under a second. [The documented lag may explain that.](held-up-renewals.md)
+- A relay forgets the revisions that it has shown whenever a link connects, so a watch from now might begin early. It did not in 2,829 tries.
+- Large `prev_kv` answers sometimes hang behind HAProxy with TLS. A killed export leaves its `.part` folder.
+- With every peer link down for 1.5 s in every 3, all leases were lost, in one run.
+- Not run: Java, Lua, Ruby, Perl, C++, Envoy, systemd itself and a kubelet.
