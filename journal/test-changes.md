@@ -473,3 +473,4 @@ All were read apart from the work that made them.
 | The tests of B951, B1103, B1105 and B1120 were rewritten as their bugs were fixed | Each old test passed on the fixed code, when made to require success. The expected failures of B1033 and B1135 are back as they were. |
 | B1087's test requires "auth store is old"; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |
 | In the poll's test, replicas that do not serve name no ancestry, so a restored cluster beside them is chosen later | The old notices were wrong, since only a replica that serves names one. It is stricter about strangers. By reading. |
+| The script `leader-mistakes-follower-for-laggard` runs without footings | They drop its late message, so it had stopped catching its planted bug. Its expectations are the same, and it catches that again. |

@@ -220,6 +220,7 @@ func (s *script) startCluster(a arguments) {
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")
 	s.unnamed = slices.Contains(a.words(), "unnamed")
+	s.footless = slices.Contains(a.words(), "footless")
 	if slices.Contains(a.words(), "far") {
 		s.limits.DirectFrom = 0
 	}
