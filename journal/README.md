@@ -672,6 +672,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1153](bugs/b1153-busy-replicas-swamped.md): busy replicas refused nearly everything for a slow one's renewals, or a brief stall.
 - [B1200, B1201](bugs/b1200-second-outage.md): a second outage used up leases.
 - [B1260](bugs/b1260-late-answers-end-keepalive.md): with slow commits, KeepAlive gave up leases that it had just renewed.
+- [B1251](bugs/b1251-ousted-run-campaigns.md): a run that was ousted amid a change of leader campaigned, and committed entries were lost.
 - [B1220](bugs/b1220-first-cluster-is-a-stranger.md): a relay or a client began with a stranger, and kept it.
 - [B1221 and B1222](bugs/b1221-faults-that-all-links-share.md): probes filled links that were all narrow, and loss on all had most replicas convict themselves.
 - [B1223](bugs/b1223-slow-learner.md): a slow learner was never judged.

@@ -136,7 +136,7 @@ func (r *Replacer) Step(v View, voters []Voter) Order {
 	r.accountForChanges()
 	if r.Fenced(v.Term, v.Now) {
 		r.cfg.WakeAt(r.fence.until)
-		return Order{Campaign: v.Role == raft.StateFollower && r.isSuccessor()}
+		return Order{Campaign: v.Confirmed && v.Role == raft.StateFollower && r.isSuccessor()}
 	}
 	reason := r.judgeLeader()
 	heir := r.betterLinkedPeer()

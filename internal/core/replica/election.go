@@ -468,7 +468,7 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 	}
 	if m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != u.term || m.GetReject() {
 		p.warning.note(envelope.Raft.Warning, r.term)
-		if m.GetReject() || m.GetTerm() > p.warning.heardIn {
+		if m.GetReject() || m.GetTerm() > p.warning.heardIn && r.recovery.confirmed() { // Raft counts this run's own vote too.
 			r.stepRaft(m)
 		}
 		return

@@ -183,3 +183,10 @@ func TestAHealStopsNoClusterThatAStrayKeptGoing(t *testing.T) {
 	witness.Start()
 	within(t, c, 5*time.Second, "the third's return", c.Whole)
 }
+
+// This seed found B1251.
+func TestARunThatIsOustedAmidAReplacementDoesNotLead(t *testing.T) {
+	if v := SeedWithSecondRuns(609, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
