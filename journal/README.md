@@ -681,3 +681,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1280 and B1281](bugs/b1280-moves-end-watches.md): a move ended a watch amid fragments, or beside a compaction.
 - [B1282](bugs/b1282-copy-from-slow-followers.md): mended replicas copied from the slow ones, and not from the healthy leader.
 - [B1283](bugs/b1283-damaged-overflow.md): a damaged overflow file gave wrong answers.
+- [B1380](bugs/b1380-settings-after-serving.md): a test configured a server that was already serving, and failed by chance.

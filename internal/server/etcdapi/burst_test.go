@@ -61,8 +61,7 @@ func TestABurstOfLargeMessagesIsWaitedOut(t *testing.T) {
 		"large requests":           {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, length)}, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t)
-			f.server.LimitMemory(limit, defaultCallBytes)
+			f := start(t, withMemory(limit, defaultCallBytes))
 			conn, submitted := f.dial(t), f.answerInBatches(t, c.answer)
 			var burst sync.WaitGroup
 			for range calls {
@@ -88,8 +87,7 @@ func (f *fixture) hog(t *testing.T, limit int) {
 
 func TestAWriteWhoseResponseCannotBeHeldIsNotRepeated(t *testing.T) {
 	const limit = 8 << 20
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	f.hog(t, limit)
 	f.server.limits.Room.Overdraw(share.Holder{Party: 1}, limit, true)
 	kv := pb.NewKVClient(f.dial(t))
@@ -104,8 +102,7 @@ func TestAWriteWhoseResponseCannotBeHeldIsNotRepeated(t *testing.T) {
 
 func TestOneLargeEventEndsNoWatch(t *testing.T) {
 	const limit, watches, length = 8 << 20, 40, 512 << 10
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	client, event := pb.NewWatchClient(f.dial(t)), encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: rangeOfSize(length).Kvs[0]}}})
 	var streams []pb.Watch_WatchClient
 	for range watches {
@@ -134,8 +131,7 @@ func TestUnreadStreamsHoldNoMoreThanTheirShare(t *testing.T) {
 		v3electionpb.Election_Observe_FullMethodName: &v3electionpb.LeaderRequest{Name: []byte("e")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t)
-			f.server.LimitMemory(limit, defaultCallBytes)
+			f := start(t, withMemory(limit, defaultCallBytes))
 			conn, before := f.dial(t), heapBytes()
 			for range streams {
 				stream, _ := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, name)
@@ -182,8 +178,7 @@ func (f *fixture) gather(t *testing.T, n int, conn *grpc.ClientConn, method stri
 
 func TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests(t *testing.T) {
 	const limit, calls, length = 48 << 20, 20, 20 << 10
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	f.gather(t, calls, f.dial(t), pb.KV_Txn_FullMethodName, swap)
 	if held := f.server.limits.Bytes.Total(); held > 0 {
 		t.Fatalf("small transactions hold %d bytes", held)
@@ -196,8 +191,7 @@ func TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests(t *testing.T) {
 
 func TestOnlyASwapThatFailedIsRunAgain(t *testing.T) {
 	const limit = 8 << 20
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	hog := share.Holder{Party: 1}
 	f.server.limits.Bytes.Force(hog, limit)
 	kv := pb.NewKVClient(f.dial(t))
@@ -225,8 +219,7 @@ func TestOnlyASwapThatFailedIsRunAgain(t *testing.T) {
 // deleteBesidePromises has a delete return so many bytes, while nearly all of a limit of 8 MiB is promised to small writes.
 func deleteBesidePromises(t *testing.T, bytes int, asksForRoom bool) error {
 	const limit, promises = 8 << 20, 22
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	kv := pb.NewKVClient(f.dial(t))
 	done := async(func() (any, error) { return kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{PrevKv: true}) })
 	deletion := <-f.calls
@@ -278,8 +271,7 @@ func TestAWriteIsAbandonedWithItsCall(t *testing.T) {
 
 func TestSwapsWithLargeRequestsDoNotWaitForEachOther(t *testing.T) {
 	const limit, calls = 16 << 20, 60
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	large := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20)}}}
 	swap := &pb.TxnRequest{Success: []*pb.RequestOp{large}, Failure: []*pb.RequestOp{getConfig}}
 	f.answerInBatches(t, encode(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rangeOfSize(4_000_000)}}}}))
@@ -307,8 +299,7 @@ func reserve(t *testing.T, call *service.Call, bytes int) {
 
 func TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised(t *testing.T) {
 	const limit, calls, length = 8 << 20, 22, 3 << 20
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	kv, result := pb.NewKVClient(f.dial(t)), encode(&pb.DeleteRangeResponse{PrevKvs: rangeOfSize(length).Kvs})
 	var outcomes []<-chan error
 	var submitted []*service.Call
@@ -336,8 +327,7 @@ func TestANestedTransactionThatOnlyReadsIsRunAgain(t *testing.T) {
 		request *pb.TxnRequest
 		again   bool
 	}{"reads": {nested(getConfig), true}, "writes": {nested(putOwnKey), false}} {
-		f := start(t)
-		f.server.LimitMemory(limit, defaultCallBytes)
+		f := start(t, withMemory(limit, defaultCallBytes))
 		kv, hog := pb.NewKVClient(f.dial(t)), share.Holder{Party: 1}
 		done := async(func() (any, error) { return kv.Txn(t.Context(), c.request) })
 		call := <-f.calls

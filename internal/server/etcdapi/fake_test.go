@@ -111,10 +111,23 @@ type fixture struct {
 	address string
 }
 
-func start(t testing.TB) *fixture {
+// start applies the settings before it serves. To the race detector, a later one would not come before the calls that follow it.
+func start(t testing.TB, settings ...func(*Server)) *fixture {
 	f := &fixture{fakeBackend: newFakeBackend()}
-	f.serve(t, NewServer(f.fakeBackend, slog.New(slog.DiscardHandler)))
+	server := NewServer(f.fakeBackend, slog.New(slog.DiscardHandler))
+	for _, set := range settings {
+		set(server)
+	}
+	f.serve(t, server)
 	return f
+}
+
+func withMemory(messageBytes, callBytes int) func(*Server) {
+	return func(s *Server) { s.LimitMemory(messageBytes, callBytes) }
+}
+
+func withCrowd(clients int) func(*Server) {
+	return func(s *Server) { s.crowd = clients }
 }
 
 func (f *fixture) serve(t testing.TB, server *Server) {

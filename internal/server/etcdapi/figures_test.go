@@ -13,8 +13,7 @@ import (
 
 func TestTheTrialsOfAHealthyServerDoNotCountAsFailures(t *testing.T) {
 	t.Parallel()
-	f := start(t)
-	f.server.crowd = 0
+	f := start(t, withCrowd(0))
 	f.answerAll(t, service.Answer{})
 	f.keepAdopting(t, Welcoming)
 	ended := func(outcome callstats.Outcome) (calls uint64) {

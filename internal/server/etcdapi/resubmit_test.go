@@ -54,8 +54,7 @@ func TestOnlyALargeWriteThatCertainlyDidNotRunIsSubmittedAgain(t *testing.T) {
 
 func TestWritesThatWaitForRoomShareALimit(t *testing.T) {
 	const limit = 4 << 20
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	kv := pb.NewKVClient(f.dial(t))
 	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
 	const writes = 2 * limit / largeWriteBytes
@@ -122,8 +121,7 @@ func TestABurstThatFillsTheDoorIsWaitedOut(t *testing.T) {
 
 func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
 	const limit, writes = 4 << 20, 1000
-	f := start(t)
-	f.server.LimitMemory(limit, limit/3)
+	f := start(t, withMemory(limit, limit/3))
 	kv, outcomes := pb.NewKVClient(f.dial(t)), make(chan error, writes)
 	for range writes {
 		go func() { outcomes <- <-putOfSize(t.Context(), kv, 20_000) }()
@@ -142,8 +140,7 @@ func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
 
 func TestANewStreamOfRenewalsDoesNotWaitBehindOtherCalls(t *testing.T) {
 	const limit, writes = 4 << 20, 1000
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	conn := f.dial(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
@@ -171,8 +168,7 @@ func TestANewStreamOfRenewalsDoesNotWaitBehindOtherCalls(t *testing.T) {
 
 func TestStreamsDoNotCountAgainstABurst(t *testing.T) {
 	const limit, streams = 4 << 20, 1000
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	f.answerAll(t, service.Answer{})
 	conn := f.dial(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

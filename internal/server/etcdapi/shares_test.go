@@ -15,8 +15,7 @@ import (
 
 func TestHealthWatchesCannotKeepRequestsBeyondTheLimit(t *testing.T) {
 	const limit, length = 16 << 20, 256 << 10
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	health, kept := healthpb.NewHealthClient(f.dial(t)), 0
 	for range 2 * limit / length {
 		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{Service: string(make([]byte, length))})

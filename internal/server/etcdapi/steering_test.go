@@ -94,8 +94,7 @@ func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 
 // startCrowded returns a healthy server that tries its clients.
 func startCrowded(t *testing.T) *fixture {
-	f := start(t)
-	f.server.crowd = 1
+	f := start(t, withCrowd(1))
 	f.answerAll(t, service.Answer{})
 	f.keepAdopting(t, Welcoming)
 	return f
@@ -179,8 +178,7 @@ func TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse(t *testing.T) {
 // Reading a call from each of a crowd takes a starved process seconds.
 func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
 	t.Parallel()
-	healthy, starved := start(t), start(t)
-	starved.server.crowd = 1
+	healthy, starved := start(t), start(t, withCrowd(1))
 	healthy.answerAll(t, service.Answer{})
 	starved.answerAll(t, service.Answer{})
 	both, alone := stockClient(t, healthy, starved), stockClient(t, starved)
@@ -315,8 +313,7 @@ func TestAWatchThatIsMovedResumesFromWhereItHadGot(t *testing.T) {
 
 func TestStreamsOfRenewalsCostLittleAndHaveRoomOfTheirOwn(t *testing.T) {
 	const limit, leases = 4 << 20, 500
-	f := start(t)
-	f.server.LimitMemory(defaultMessageBytes, limit)
+	f := start(t, withMemory(defaultMessageBytes, limit))
 	f.answerAll(t, service.Answer{})
 	conn := f.dial(t)
 	for range 2 * limit / handlerBytes { // These never send their requests, and take all the room that there is for calls.
@@ -331,8 +328,7 @@ func TestStreamsOfRenewalsCostLittleAndHaveRoomOfTheirOwn(t *testing.T) {
 	}
 
 	// A connection's own room is enough to wait for a lock.
-	f = start(t)
-	f.server.LimitMemory(defaultMessageBytes, 0)
+	f = start(t, withMemory(defaultMessageBytes, 0))
 	refused := async(func() (any, error) {
 		return v3lockpb.NewLockClient(f.dial(t)).Lock(t.Context(), &v3lockpb.LockRequest{Lease: 1})
 	})

@@ -13,9 +13,9 @@ import (
 // A proxy may put all its clients on one connection.
 func TestATunnelTakesNoMoreOfTheLimitOnCallsThanAPut(t *testing.T) {
 	const limit, tunnels = 1 << 20, 150
-	f := start(t)
-	f.server.LimitMemory(limit, limit)
-	f.server.AcceptTunnels(func(conn net.Conn) { _, _ = conn.Write([]byte("notice")) })
+	f := start(t, withMemory(limit, limit), func(s *Server) {
+		s.AcceptTunnels(func(conn net.Conn) { _, _ = conn.Write([]byte("notice")) })
+	})
 	conn := f.dial(t)
 	for i := range tunnels {
 		stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, tunnel.FullMethod)

@@ -14,8 +14,7 @@ import (
 
 func TestAnUnreadWatchGivesWayToOneThatIsRead(t *testing.T) {
 	const limit, patience = 8 << 20, 12 * time.Second
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	watch := func(bytes int) pb.Watch_WatchClient {
 		stream, err := pb.NewWatchClient(f.dial(t)).Watch(t.Context())
 		if err != nil {
@@ -40,8 +39,7 @@ func TestAnUnreadWatchGivesWayToOneThatIsRead(t *testing.T) {
 
 func TestAnEventWithoutRoomStaysOnTheBackendsAccount(t *testing.T) {
 	const limit = 8 << 20
-	f := start(t)
-	f.server.LimitMemory(limit, defaultCallBytes)
+	f := start(t, withMemory(limit, defaultCallBytes))
 	f.server.limits.Bytes.Force(share.Holder{Party: 1}, limit)
 	stream, err := pb.NewWatchClient(f.dial(t)).Watch(t.Context())
 	if err != nil {

@@ -71,11 +71,19 @@ func (c certifiedConn) RemoteAddr() net.Addr {
 	return &service.CertifiedAddr{TCPAddr: c.Conn.RemoteAddr().(*net.TCPAddr), Caller: &service.Caller{Certified: []byte("alice")}}
 }
 
-func start(t *testing.T, cfg Config) *fixture {
+func withMemory(messageBytes, callBytes int) func(*etcdapi.Server) {
+	return func(s *etcdapi.Server) { s.LimitMemory(messageBytes, callBytes) }
+}
+
+// start applies the settings before it serves.
+func start(t *testing.T, cfg Config, settings ...func(*etcdapi.Server)) *fixture {
 	f, mux := &fixture{t: t}, http.NewServeMux()
 	f.status.Store(&service.Status{MemberID: 1, Leader: 1, Serving: true})
 	f.answer.Store(new(service.Answer))
 	f.etcd = etcdapi.NewServer(f, slog.New(slog.DiscardHandler))
+	for _, set := range settings {
+		set(f.etcd)
+	}
 	AddAPI(mux, f.etcd, cfg)
 	AddProbes(mux, f)
 	f.http = httptest.NewUnstartedServer(mux)

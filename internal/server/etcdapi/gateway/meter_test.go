@@ -39,8 +39,7 @@ func TestJSONCannotAmplifyMemory(t *testing.T) {
 }
 
 func TestAStrangersJSONIsNotDecodedBeyondTheAllowance(t *testing.T) {
-	f := start(t, Config{Enabled: true})
-	f.etcd.LimitMemory(16<<20, 16<<20)
+	f := start(t, Config{Enabled: true}, withMemory(16<<20, 16<<20))
 	body := `{"key":"aw==","value":"` + strings.Repeat("dmFs", 50_000) + `"}`
 	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/kv/put", body, "Authorization: expired")
 	if f.last.Load() != nil {
@@ -108,8 +107,7 @@ func (w slowReader) Write(p []byte) (int, error) {
 func TestABurstOfRequestsWaitsForRoom(t *testing.T) {
 	const limit, calls = 16 << 20, 100
 	for _, option := range []string{"", `"prev_kv":true,`} {
-		f := start(t, Config{Enabled: true})
-		f.etcd.LimitMemory(limit, limit)
+		f := start(t, Config{Enabled: true}, withMemory(limit, limit))
 		body := `{"key":"aw==",` + option + `"value":"` + strings.Repeat("A", 64<<10) + `"}`
 		begun, proceed := make(chan struct{}, calls), make(chan struct{})
 		var refused atomic.Int32
@@ -140,8 +138,7 @@ func TestLargeResponsesWaitForRoomBeforeTheyAreEncoded(t *testing.T) {
 	large := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, length)}}}
 	answer, _ := proto.Marshal(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: large}}}})
 	for _, body := range []string{`{"success":[{"request_range":{}}]}`, `{"success":[{"request_put":{}},{"request_range":{}}]}`} {
-		f := start(t, Config{Enabled: true})
-		f.etcd.LimitMemory(limit, limit)
+		f := start(t, Config{Enabled: true}, withMemory(limit, limit))
 		f.answer.Store(&service.Answer{Body: answer})
 		ctx := ConnContext(t.Context(), certifiedConn{fromLoopback{}})
 		begun, proceed := make(chan struct{}, calls), make(chan struct{})
@@ -171,8 +168,7 @@ type fromLoopback struct{ net.Conn }
 func (fromLoopback) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }
 
 func TestHeadersAreChargedToo(t *testing.T) {
-	f := start(t, Config{Enabled: true})
-	f.etcd.LimitMemory(128<<10, 16<<20)
+	f := start(t, Config{Enabled: true}, withMemory(128<<10, 16<<20))
 	f.expect(http.StatusOK, "header", "/v3/auth/authenticate", "{}", "Authorization: expired")
 	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/auth/authenticate", "{}", "Authorization: expired", "A: "+strings.Repeat("a", 15<<10))
 }
@@ -195,8 +191,7 @@ func (w stalledReader) SetWriteDeadline(time.Time) error {
 }
 
 func TestAStalledReaderGivesWay(t *testing.T) {
-	f := start(t, Config{Enabled: true})
-	f.etcd.LimitMemory(16<<20, 16<<20)
+	f := start(t, Config{Enabled: true}, withMemory(16<<20, 16<<20))
 	answer, _ := proto.Marshal(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 2<<20)}}})
 	f.answer.Store(&service.Answer{Body: answer})
 	get := func(w http.ResponseWriter) {
