@@ -8,7 +8,7 @@
 could begin at a replica a moment behind the one that had answered the write.
 
 **Fix.** The creation carries a floor (`api.SetFloor`): the highest revision that its replica or relay has shown any client. A replica that has not reached it sends no event up to it. That replaces B750's second floor, and its comparison with the published revision.
-A relay forgets its floor whenever it makes a new connection. The cluster may have been put back to copies of its folders, and a floor from before would hide events. So a write from before such a connection can still be shown.
+A relay forgot its floor whenever it made a new connection. The cluster may have been put back to copies of its folders, and a floor from before would hide events. [B1400](b1400-relays-floor.md) replaced that rule.
 
 **Cost.** A few bytes in each creation. An older replica ignores the floor, and may show the write as before.
 

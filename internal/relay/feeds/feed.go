@@ -284,7 +284,7 @@ func (f *feed) create(t *topic) {
 	f.creating = append(f.creating, creation{topic: t})
 	request := f.cursorOf(t).Request(t.spec.request(t.id))
 	if t.cursor.Next == 0 {
-		t.cursor.Floor = max(t.floor, f.set.shown)
+		t.cursor.Floor = max(t.floor, f.set.floor())
 		api.SetFloor(request.GetCreateRequest(), t.cursor.Floor)
 	}
 	f.send(t.credential, request)

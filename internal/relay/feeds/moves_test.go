@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing"
@@ -59,19 +60,46 @@ func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
 	}
 }
 
-func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
+// watchAfterWrite answers a write that the replicas have yet to apply, and then watches from now.
+func watchAfterWrite(t *testing.T, between func(*bench)) error {
 	b := newBench(t, 0)
 	b.settle()
 	written := int64(len(b.keys))
 	b.Shown(written)
+	between(b)
 	c := b.watchFrom(0)
 	b.settle()
 	b.put("k")
 	b.put("k")
 	b.settle()
 	if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
-		t.Errorf("after a write at revision %d, got %v", written, got)
+		return fmt.Errorf("after a write at revision %d, got %v", written, got)
 	}
+	return nil
+}
+
+func loseEveryLink(b *bench) {
+	b.reconnect(0)
+	b.reconnect(1)
+}
+
+func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
+	for name, between := range map[string]func(*bench){
+		"nothing happens": func(*bench) {},
+		"a link connects": func(b *bench) { b.reconnect(0) },
+		"a replica stops serving": func(b *bench) {
+			b.replicas[0].state = routing.NotServing
+			b.Connected(b.replicas[0])
+		},
+	} {
+		if err := watchAfterWrite(t, between); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAWatchFromNowBeginsAfterAWriteThoughEveryLinkWasLost(t *testing.T) {
+	knownbug.Expect(t, "B1402", `revision 2, got .*mod_revision: *2\b`, watchAfterWrite(t, loseEveryLink))
 }
 
 // A replica of cluster version 2 ignores the floor. One that lags then sends older events, perhaps in one response with newer.
@@ -130,15 +158,31 @@ func TestNoNoticeComesFromBelowAFloorThatTheReplicaIgnores(t *testing.T) {
 }
 
 func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack(t *testing.T) {
-	b := newBench(t, 0)
-	b.Shown(1000)
-	b.reconnect(0)
-	b.reconnect(1)
-	c := b.watchFrom(0)
-	b.settle()
-	b.put("k")
-	if b.settle(); len(c.responses) != 2 {
-		t.Errorf("got %v", c.responses)
+	lingers := func(state routing.State) func(*bench) {
+		return func(b *bench) {
+			b.replicas[1].state = state
+			b.reconnect(0)
+		}
+	}
+	for name, putBack := range map[string]func(*bench){
+		"every link is lost": loseEveryLink,
+		"one is only silent": lingers(routing.Silent),
+		"one has no leader":  lingers(routing.Leaderless),
+		"they lead to relays, which stay": func(b *bench) {
+			b.replicas[0].state, b.replicas[1].state = routing.NotServing, routing.NotServing
+			b.Connected(b.replicas[0])
+			b.replicas[0].state = routing.Healthy
+		},
+	} {
+		b := newBench(t, 0)
+		b.Shown(1000)
+		putBack(b)
+		c := b.watchFrom(0)
+		b.settle()
+		b.put("k")
+		if b.settle(); len(c.responses) != 2 {
+			t.Errorf("%s: got %v", name, c.responses)
+		}
 	}
 }
 

@@ -77,6 +77,7 @@ type link struct {
 	feeds   list.List     // of *feed
 	load    int           // what they weigh
 	drainAt time.Duration // none is taken from it before this
+	shown   int64         // see Set.Shown
 }
 
 // A Set is all of a relay's watches.
@@ -86,7 +87,6 @@ type Set struct {
 	linked map[uint64]*feed // by the number of its stream at the replica
 	visits queue.Schedule[*feed]
 
-	shown      int64 // see Shown
 	lastStream uint64
 	// The IDs that the relay gives to topics and guards follow alias. That is random, and no client is shown any of them.
 	alias, lastID int64
@@ -140,12 +140,20 @@ func (set *Set) indexOf(l Link) int {
 	return slices.IndexFunc(set.links, func(known *link) bool { return known.Link == l })
 }
 
-// Connected adds a link, unless it is known.
+// Connected adds a link, unless it is known. Call it at each notice, before that changes the link's state.
 func (set *Set) Connected(l Link) {
-	if set.indexOf(l) < 0 {
-		set.links = append(set.links, &link{Link: l})
-		set.shown = 0 // The cluster may have been put back to copies of its folders, and a watch would then miss its events.
+	if i := set.indexOf(l); i >= 0 {
+		if l.State() == routing.NotServing {
+			set.links[i].shown = 0 // It may lead to a relay, which outlasts its cluster.
+		}
+		return
 	}
+	for _, old := range set.links {
+		if old.State() >= routing.Leaderless {
+			old.shown = 0 // Its cluster may be gone.
+		}
+	}
+	set.links = append(set.links, &link{Link: l})
 }
 
 // Lost removes a link, if it is known. Its feeds wait for their turns at the others.
@@ -220,8 +228,28 @@ func (set *Set) EndAll() {
 	for set.visits.Len() > 0 {
 		set.visits.First().eachStream(func(s *stream) { s.end(api.ErrNotServing) })
 	}
-	set.parted.places, set.shown = nil, 0
+	set.parted.places = nil
+	for _, l := range set.links {
+		l.shown = 0
+	}
 }
 
 // Shown says that a client has had an answer at a revision. Later watches from now begin after it, whichever replica has them.
-func (set *Set) Shown(revision int64) { set.shown = max(set.shown, revision) }
+//
+// That lasts only while one of the present links does. Once all have broken off, the cluster may have been put back to
+// copies of its folders, and a watch would then miss its events.
+func (set *Set) Shown(revision int64) {
+	for _, l := range set.links {
+		l.shown = max(l.shown, revision)
+	}
+}
+
+// floor is the revision after which a watch from now begins.
+func (set *Set) floor() (revision int64) {
+	for _, l := range set.links {
+		if l.State() != routing.NotServing {
+			revision = max(revision, l.shown)
+		}
+	}
+	return revision
+}

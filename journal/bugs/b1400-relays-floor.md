@@ -1,0 +1,23 @@
+# B1400 to B1402: a relay forgot its floor too often, and once too seldom
+
+**Found by** a review of [B1050](b1050-watch-before-own-write.md)'s fix, and then staged on real processes. The *floor* is the highest revision that a relay has answered with. A watch from now begins after it.
+
+| Bug | How it showed | Before | After |
+|---|---|---|---|
+| B1400 | A follower was cut off just before a put through a relay. Another link of the relay then connected, and watches from now showed that put. | 8 of 48 watches, and none of 48 with no connection | none of 48 |
+| B1401 | Every folder was put back from a copy within seconds, under a chain of two relays. A new watch at the second was created at revision 102, and missed a put at 4 with no error. | 3 of 3 runs, but not one that was down for 10 s | none of 3 |
+| B1402, open | As B1400, but every link is reset. | not run | 1 of 48 |
+
+**Cause.** A floor from before a cluster was put back hides events, so the relay forgot it at each new connection. That is too often, since a link that has lasted shows that the cluster has too.
+It is also too seldom, since a link to another relay outlasts the cluster. `cae2f07e` has no floor, and so lacks B1401.
+
+**Fix** (`feeds.Set.Shown`). Each link keeps the revisions that were shown during its time, and the floor is the highest. A link loses its own when its far end stops serving, or if it is silent or has no leader when another connects.
+A replica's own floor ends with its process, and Steadyhand's client [checks its floor](b143-watch-after-rollback.md), so neither has these faults.
+
+**Cost.** A machine that vanishes without closing its connection keeps the floor until it counts as silent, after 2.5 s. A cluster that was put back and served again within that time would meet the old floor. That was not staged.
+
+**Still open: B1402.** Once every link has broken off, a relay cannot tell a replica that lags from a cluster that was put back. To keep the floor loses events, as B1401 did, where to forget it shows a true event from a moment too early.
+Only a linearizable read can tell. A relay would have to hold each creation for one, with its client's credential, and could not while there is no quorum. That was not built. A watch that names its revision is not affected.
+
+**Tests.** `feeds.TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered` and `TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack` each have a case that fails without the fix.
+`TestAWatchFromNowBeginsAfterAWriteThoughEveryLinkWasLost` is expected to fail.
