@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -98,5 +99,70 @@ func TestACreationIsAnsweredThoughAnotherWatchIsCanceledAmidFragments(t *testing
 	r.replica.step(allTasks)
 	if last := r.responses[len(r.responses)-3:]; !last[0].Fragment || !last[1].Created || !last[2].Canceled {
 		t.Error("a fragment is not followed by the creation and the cancellation")
+	}
+}
+
+// amidFragments returns a rig whose client has had one fragment of watch 0's response. Watch 1 is of the key "other".
+// The peers have applied nothing.
+func amidFragments(t *testing.T) *rig {
+	r := newRig(t)
+	for i := range 4 {
+		r.apply(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, "k", i), Value: make([]byte, 1<<20)})
+		r.revision++
+	}
+	create := &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true, ProgressNotify: true}
+	r.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	r.watch("other")
+	r.replica.step(allTasks)
+	r.full = true
+	r.apply(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+	r.revision++
+	r.replica.step(allTasks)
+	if !r.responses[len(r.responses)-1].Fragment {
+		t.Fatal("no response is incomplete")
+	}
+	r.full = false
+	return r
+}
+
+// B1403.
+func TestNoNoticeOvertakesTheWatchesThatWaitForResentFragments(t *testing.T) {
+	r := amidFragments(t)
+	r.put("other")
+	r.stream.Request(watching.ProgressRequest)
+	r.setBehind(true)
+	r.setBehind(false)
+	r.responses = nil
+	for range 2 { // The second is for the requests that were deferred.
+		r.peers.step(allTasks)
+	}
+	var order []int64
+	for _, response := range r.responses {
+		order = append(order, response.WatchId)
+	}
+	if order = slices.Compact(order); !slices.Equal(order, []int64{0, 1, watching.WholeStream}) {
+		t.Errorf("the responses are for %v", order)
+	}
+	r.setBehind(false)
+	r.peers.step(allTasks)
+	if r.setBehind(false); len(r.local.some(1)) == 0 {
+		t.Error("the stream has not come back")
+	}
+}
+
+func TestALaggingPeersNoticeDoesNotEndAResentResponse(t *testing.T) {
+	r := amidFragments(t)
+	r.peers.step(len(r.peers.tasks) - 1)
+	deletion := r.peers.tasks
+	r.peers.tasks = nil
+	r.setBehind(true)
+	r.peers.step(allTasks)
+	for hour := range time.Duration(3) {
+		r.peers.hub.Pump(hour*time.Hour, 1000)
+	}
+	r.peers.tasks = slices.Concat(deletion, r.peers.tasks)
+	r.peers.step(allTasks)
+	if got := r.keysOf(t, 0); !slices.Equal(got, []string{"k0", "k1", "k2", "k3"}) {
+		t.Errorf("got %v", got)
 	}
 }

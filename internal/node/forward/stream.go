@@ -192,10 +192,11 @@ func (st *stream) moveTo(to Source, set *streamSet) {
 }
 
 // comeBack takes one step of a stream's return to the replica. It first asks the relay how far it has got.
+// That waits while a response is resent, since the answer would not speak for the deferred watches.
 func (st *stream) comeBack() {
 	st.mu.Lock()
 	ready := st.watches.knowsPlaces()
-	if st.leg != nil && !ready && st.watches.beginProbe() {
+	if st.leg != nil && !ready && !st.partial.resent && st.watches.beginProbe() {
 		st.leg.source.Request(watching.ProgressRequest)
 	}
 	st.mu.Unlock()
@@ -222,6 +223,9 @@ func (l *leg) Send(head, events []byte) (room bool) {
 		return true
 	}
 	id, response := feeds.ParseHead(head, events)
+	if st.partial.resent && isNotice(response) { // The source lags, and its notice would pass for the last fragment.
+		return true
+	}
 	if response.Created && !response.Canceled {
 		head = st.watches.creationHead(id, response.Revision, head)
 	}

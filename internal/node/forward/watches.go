@@ -139,12 +139,15 @@ func (ws *watches) takeReplies() (replies [][]byte) {
 	return replies
 }
 
+// isNotice reports whether a response tells only of progress.
+func isNotice(r watching.Response) bool { return r == watching.Response{Revision: r.Revision} }
+
 // take notes a response of the present source.
 func (ws *watches) take(id int64, r watching.Response) verdict {
 	if r.Created {
 		return ws.takeCreation(id, r)
 	}
-	if id == watching.WholeStream && r == (watching.Response{Revision: r.Revision}) {
+	if id == watching.WholeStream && isNotice(r) {
 		return ws.takeProgress(r)
 	}
 	w := ws.byID[id]
