@@ -112,6 +112,9 @@ func (w *listWriter) stage(t *table) func([]byte, int) ([]byte, bool) {
 
 // shortList lists some of the records between two numbers, and returns where the next list starts.
 func (x *exporter) shortList(after, end uint64, limit, most int) (list []byte, next uint64) {
+	if x.from.Deleting() {
+		end = min(end, x.from.writing[0].next) // Another store may have sent the markers that this one lacks.
+	}
 	if after+1 >= end {
 		after = 0
 	}

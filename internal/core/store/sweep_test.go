@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // churns are write patterns that keep making the store forget deletions. Each is called with
@@ -226,4 +228,36 @@ func BenchmarkSweep(b *testing.B) {
 		b.ReportMetric(float64(len(times)), name+"-slices")
 		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")
 	}
+}
+
+// B1381.
+func TestADonorThatHasYetToWriteItsMarkersHasNoneSweptAway(t *testing.T) {
+	const keys = 100
+	prompt, late, to := newStore(t), newStore(t), newStore(t)
+	for _, s := range []*Store{prompt, late} {
+		setLimits(s, 1<<20, 0)
+		fill(s, keys, 1)
+		apply(s, &wire.Entry{DeleteSliceKeys: 1})
+		deleted := must[*pb.DeleteRangeResponse](t, s, deleteKeys(0, keys))
+		for i := range keys {
+			must[proto.Message](t, s, putOf(keyName(keys+i), 1000))
+		}
+		must[proto.Message](t, s, &pb.CompactionRequest{Revision: deleted.Header.Revision})
+	}
+	prompt.writeAllMarkers()
+	at, _ := WithLists(to.Cursor())
+	for _, donor := range []*Store{prompt, prompt, late} {
+		if place, _, _ := decodeCursor(at); donor == late {
+			at = place.encode(cursorDetail{listed: keys + keys/2}) // The last list ended amid the markers.
+		}
+		chunk, err := donor.Export(at, make([]byte, 0, 16<<10))
+		if err == nil {
+			at, _, err = to.Import(chunk.Data)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	transfer(t, prompt, to, at, 0)
+	sameHistory(t, to, prompt)
 }
