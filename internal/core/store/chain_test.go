@@ -65,7 +65,7 @@ func (c *copier) takeChunk(g generator, donor *Store) (ended bool) {
 // Histories are tiny, donors change with every chunk, and a donor may itself have been swept.
 func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 	swept := 0
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return swept > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		var copiers []*copier

@@ -33,7 +33,7 @@ func deleteKeys(from, to int) *pb.DeleteRangeRequest {
 
 func TestADeletionInSlicesIsLikeOneDoneAtOnce(t *testing.T) {
 	var overlaps int
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return overlaps > 0 }, func(t *rapid.T) {
 		sliced, plain := New(), New()
 		defer sliced.Close()
 		defer plain.Close()

@@ -24,7 +24,7 @@ func (f *leanFile) add(from *Store, chunk Chunk) {
 
 func TestTheLogMakesUpForALeanExport(t *testing.T) {
 	var restarts, earlyEnds, overtakenEnds int
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return min(restarts, earlyEnds, overtakenEnds) > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		c.maxCost = rapid.SampledFrom([]int64{0, 14_000}).Draw(t, "cost")

@@ -15,6 +15,17 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
+// checkUntil is rapid.Check, with a few more rounds if chance has left out a kind of case that the test needs.
+func checkUntil(t *testing.T, metEveryKind func() bool, property func(*rapid.T)) {
+	t.Helper()
+	const mostRounds = 8
+	for range mostRounds {
+		if rapid.Check(t, property); metEveryKind() {
+			return
+		}
+	}
+}
+
 func TestAnswersMatchTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, m := New(), newModel()
@@ -175,7 +186,7 @@ func sameSurveys(t failer, s *Store, truth []position, keys []string) {
 
 func TestTransferEndsWithTheExportersState(t *testing.T) {
 	var finals, sweeps, missed, unsettled int
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return unsettled > 0 && finals > sweeps && sweeps > missed && missed > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		c.maxKeys = rapid.SampledFrom([]int64{0, 0, 2}).Draw(t, "limit")

@@ -10,7 +10,7 @@ import (
 
 func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
 	var shed, misread int
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return shed > 0 && misread > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New()}, sliceKeys: rapid.Int64Range(0, 2).Draw(t, "slice")}
 		whole, small := c.replicas[0], c.replicas[1]
 		defer whole.Close()
@@ -51,7 +51,7 @@ func TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot(t *testing.T) {
 
 func TestASecondReplayShedsAllButWhatTheLogReads(t *testing.T) {
 	saved := 0
-	rapid.Check(t, func(t *rapid.T) {
+	checkUntil(t, func() bool { return saved > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}, sliceKeys: rapid.Int64Range(0, 2).Draw(t, "slice")}
 		whole, first, second := c.replicas[0], c.replicas[1], c.replicas[2]
 		defer whole.Close()

@@ -20,6 +20,7 @@ func resident(t *testing.T, address uintptr) bool {
 func TestMemoryIsTouchedOnlyAheadOfGrowth(t *testing.T) {
 	const size, grown = 512 << 20, 16 << 20
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	debug.FreeOSMemory() // which other tests have touched
 	g := newGround(size)
 	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, g.base, hugePage, unix.MADV_POPULATE_WRITE); errno != 0 {
 		t.Skip("this kernel cannot touch memory on request:", errno)

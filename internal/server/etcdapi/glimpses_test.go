@@ -1,8 +1,10 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"testing"
@@ -11,18 +13,68 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
+// A promptConn reads the server's settings, and no more until it has sent a put of "k".
+type promptConn struct {
+	net.Conn
+	settings io.Reader
+	sent     context.Context
+	proceed  func()
+}
+
+func (c *promptConn) Read(p []byte) (int, error) {
+	if c.settings == nil {
+		var head bytes.Buffer
+		frame, err := http2.ReadFrameHeader(io.TeeReader(c.Conn, &head))
+		if err != nil {
+			return 0, err
+		}
+		c.settings = io.MultiReader(&head, io.LimitReader(c.Conn, int64(frame.Length)))
+	}
+	if n, _ := c.settings.Read(p); n > 0 {
+		return n, nil
+	}
+	<-c.sent.Done()
+	return c.Conn.Read(p)
+}
+
+func (c *promptConn) Write(p []byte) (int, error) {
+	if bytes.Contains(p, encode(&pb.PutRequest{Key: []byte("k")})) {
+		defer c.proceed()
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *promptConn) Close() error {
+	c.proceed()
+	return c.Conn.Close()
+}
+
+// promptClient is stockClient, but however busy the machine is, a put of "k" that is waiting does not miss its glimpse.
+func promptClient(t *testing.T, replicas ...*fixture) *clientv3.Client {
+	return dialStockClient(t, replicas, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		sent, proceed := context.WithCancel(t.Context())
+		return &promptConn{Conn: conn, sent: sent, proceed: proceed}, nil
+	}))
+}
+
 // sendAwayOne returns a client of two servers, once it is in the lobby of the second.
-func sendAwayOne(t *testing.T) (cli *clientv3.Client, healthy, slow *fixture) {
+func sendAwayOne(t *testing.T, connect func(*testing.T, ...*fixture) *clientv3.Client) (cli *clientv3.Client, healthy, slow *fixture) {
 	healthy, slow = start(t), start(t)
 	healthy.answerAll(t, service.Answer{})
 	slow.answerAll(t, service.Answer{})
-	cli = stockClient(t, healthy, slow)
+	cli = connect(t, healthy, slow)
 	slow.keepAdopting(t, Slow)
 	for n := 0; slow.inLobby() == 0; n++ {
 		if _, err := cli.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
@@ -35,7 +87,7 @@ func sendAwayOne(t *testing.T) (cli *clientv3.Client, healthy, slow *fixture) {
 func TestAClientThatWasSentAwayStaysAwayWhileTheReplicaIsSlow(t *testing.T) {
 	t.Parallel()
 	const handshakeTimeout, samples = 20 * time.Second, 100
-	_, _, slow := sendAwayOne(t)
+	_, _, slow := sendAwayOne(t, stockClient)
 	time.Sleep(handshakeTimeout)
 	away := 0
 	for range samples {
@@ -99,7 +151,7 @@ func putsGoThrough(t *testing.T, cli *clientv3.Client) {
 
 func TestAGuestThatLosesItsOtherEndpointsIsLetIn(t *testing.T) {
 	t.Parallel()
-	cli, healthy, _ := sendAwayOne(t)
+	cli, healthy, _ := sendAwayOne(t, promptClient)
 	healthy.server.Close()
 	putsGoThrough(t, cli)
 }
@@ -110,12 +162,12 @@ func TestANewcomerInAnothersPlaceIsLetIn(t *testing.T) {
 	f.answerAll(t, service.Answer{})
 	f.keepAdopting(t, Slow)
 	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
-	putsGoThrough(t, stockClient(t, f))
+	putsGoThrough(t, promptClient(t, f))
 }
 
 func TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost(t *testing.T) {
 	t.Parallel()
-	cli, _, slow := sendAwayOne(t)
+	cli, _, slow := sendAwayOne(t, stockClient)
 	bounces := func() int {
 		slow.server.usher.mu.Lock()
 		defer slow.server.usher.mu.Unlock()
@@ -153,7 +205,9 @@ func TestALeaseOutlastsTheStarvationOfBothItsClientsEndpoints(t *testing.T) {
 		f.server.Adopt(Welcoming)
 	}
 	for _, f := range servers {
+		f.server.mu.Lock()
 		f.server.glimpses.nextAt = time.Now().Add(lobbyPatience)
+		f.server.mu.Unlock()
 		f.keepAdopting(t, Starved)
 	}
 	for began := time.Now(); servers[0].inLobby()+servers[1].inLobby() < 2 && time.Since(began) < ttl; {

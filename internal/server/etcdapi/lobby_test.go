@@ -24,7 +24,7 @@ func TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns(t *testing.T) {
 	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
 	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience/2)
 	defer cancel()
-	newcomer := stockClient(t, f)
+	newcomer := promptClient(t, f)
 	put := async(func() (any, error) { return newcomer.Put(ctx, "k", "v") })
 	for f.inLobby() == 0 && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)

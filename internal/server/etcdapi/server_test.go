@@ -68,7 +68,11 @@ func TestOnlyARefusalIsBounced(t *testing.T) {
 }
 
 func stockClient(t *testing.T, replicas ...*fixture) *clientv3.Client {
-	cfg := clientv3.Config{Logger: zap.NewNop()}
+	return dialStockClient(t, replicas)
+}
+
+func dialStockClient(t *testing.T, replicas []*fixture, options ...grpc.DialOption) *clientv3.Client {
+	cfg := clientv3.Config{Logger: zap.NewNop(), DialOptions: options}
 	for _, f := range replicas {
 		cfg.Endpoints = append(cfg.Endpoints, f.address)
 	}

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,31 +103,41 @@ func (w slowReader) Write(p []byte) (int, error) {
 	return w.ResponseRecorder.Write(p[:min(len(p), 100)])
 }
 
+// A refusedReader is a slowReader that reports at once if it is refused.
+type refusedReader struct {
+	slowReader
+	refusals chan<- int
+}
+
+func (w refusedReader) WriteHeader(code int) {
+	if code != http.StatusOK {
+		w.refusals <- code
+	}
+}
+
 func TestABurstOfRequestsWaitsForRoom(t *testing.T) {
 	const limit, calls = 16 << 20, 100
 	for _, option := range []string{"", `"prev_kv":true,`} {
 		f := start(t, Config{Enabled: true}, withMemory(limit, limit))
 		body := `{"key":"aw==",` + option + `"value":"` + strings.Repeat("A", 64<<10) + `"}`
 		begun, proceed := make(chan struct{}, calls), make(chan struct{})
-		var refused atomic.Int32
+		refusals := make(chan int, calls)
 		var clients sync.WaitGroup
 		for range calls {
 			clients.Go(func() {
-				w := slowReader{httptest.NewRecorder(), begun, proceed}
+				w := refusedReader{slowReader{httptest.NewRecorder(), begun, proceed}, refusals}
 				r := httptest.NewRequestWithContext(ConnContext(t.Context(), certifiedConn{fromLoopback{}}), "POST", "/v3/kv/put", strings.NewReader(body))
-				if f.http.Config.Handler.ServeHTTP(w, r); w.Code != http.StatusOK {
-					refused.Store(int32(w.Code))
-				}
+				f.http.Config.Handler.ServeHTTP(w, r)
 			})
 		}
-		<-begun
-		time.Sleep(200 * time.Millisecond)
+		var refusal error
+		select {
+		case code := <-refusals:
+			refusal = fmt.Errorf("with %q, got %d", option, code)
+		case <-time.After(30 * time.Second):
+		}
 		close(proceed)
 		clients.Wait()
-		var refusal error
-		if code := refused.Load(); code != 0 {
-			refusal = fmt.Errorf("with %q, got %d", option, code)
-		}
 		knownbug.Expect(t, "B1321", "got 429", refusal)
 	}
 }
