@@ -187,6 +187,7 @@ func keepLoggingIn(ctx context.Context, t *testing.T, alsoPut bool) (err error) 
 	for i := range clients {
 		clients[i] = configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, replicas[0])
 		clients[i].SetEndpoints(replicas[0].address, replicas[1].address, replicas[2].address)
+		reach(t, clients[i], clients[i].Endpoints()...) // Each new connection changes the order of its turns.
 	}
 	for _, cli := range slices.Repeat(clients, 24) {
 		time.Sleep(loginRound / 25)

@@ -131,14 +131,19 @@ func inStepWith(t *testing.T, first, second string) *clientv3.Client {
 	}
 	t.Cleanup(func() { cli.Close() })
 	cli.SetEndpoints(first, second)
+	reach(t, cli, second, first, second)
+	return cli
+}
+
+// reach makes calls until one has gone to each endpoint, in order.
+func reach(t *testing.T, cli *clientv3.Client, endpoints ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for _, endpoint := range []string{second, first, second} {
+	for _, endpoint := range endpoints {
 		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != endpoint && ctx.Err() == nil; {
 			_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, new(healthpb.HealthCheckRequest), grpc.Peer(reached))
 		}
 	}
-	return cli
 }
 
 // renewalsGetPast cuts off the member behind the second endpoint as a stream of renewals ends there. It opens the next few as
