@@ -65,9 +65,14 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 }
 
 // count takes an endpoint that has not answered to be for a cluster, if one of its members advertises it.
+// So one that has failed is awaited for as long as any other is, which may yet do that.
 func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes, noes, awaited int) {
+	unclaimed := 0
 	for _, endpoint := range endpoints {
 		other, tried := p.heard[endpoint]
+		if other.GetClusterId() == 0 && !n.advertises(endpoint) {
+			other = p.advertiserOf(endpoint, endpoints)
+		}
 		theirs := Ancestry(other.GetAncestry()) // Only one that serves says so.
 		differ := n.ClusterId != other.GetClusterId() || len(theirs) > 0 && theirs.Name() != Ancestry(n.Ancestry).Name()
 		switch {
@@ -82,9 +87,24 @@ func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes,
 			ayes++
 		case !tried && waited < pollPatience:
 			awaited++
+		default:
+			unclaimed++
 		}
 	}
+	if awaited > 0 {
+		awaited += unclaimed
+	}
 	return ayes, noes, awaited
+}
+
+// advertiserOf returns nil if no notice advertises the endpoint.
+func (p *Poll) advertiserOf(endpoint string, endpoints []string) *Notice {
+	for _, from := range endpoints {
+		if n := p.heard[from]; n != nil && n.advertises(endpoint) {
+			return n
+		}
+	}
+	return nil
 }
 
 func (n *Notice) advertises(endpoint string) bool {
