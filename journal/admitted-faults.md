@@ -11,10 +11,10 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K5 | fixed | A bump beyond the clock is refused: [B904](bugs/b904-bump-ahead-of-clock.md). |
 | K6 | fixed | B1024: a starting member tells its peers, who refuse the risk; the loss itself is the risk that the operator names. [b1021-gaps-in-accept-risk](bugs/b1021-gaps-in-accept-risk.md) |
 | K7 | within the promises | `--trust-disk` is chosen by name. A majority of old disks now waits if any voter's record knows of a commit that none holds; with no record it is a power cut. [evidence-of-a-later-cluster](evidence-of-a-later-cluster.md) |
-| K8 | fixed | Reproduced (216 of 8,551 forwarded, 107 of 3,332 at a relay), then none. [b1050-watch-before-own-write](bugs/b1050-watch-before-own-write.md) |
+| K8 | fixed at a replica; the rest open with its test | Reproduced (216 of 8,551 forwarded, 107 of 3,332 at a relay), then none. [b1050-watch-before-own-write](bugs/b1050-watch-before-own-write.md). A relay that has lost every link still shows it ([B1402](bugs/b1400-relays-floor.md)). |
 | K9 | fixed | The stale fallback is deleted; shown by a package test, not met again on real processes in seven runs. A relay's serializable read may still be stale, as it asked. [b1051-read-before-own-write](bugs/b1051-read-before-own-write.md) |
 | K10 | within the promises | A sort target with no order and a limit gives etcd's own answer, which the differential test requires; any stated order sorts the whole range. Not changed. [check-of-leases-and-limits](check-of-leases-and-limits.md) |
-| K11 | not reached (not staged; no known fault makes a state diverge) | It takes a bug in the store first, and to close the window every answer would have to wait for a quorum's hashes. [storage-and-history-check](storage-and-history-check.md) |
+| K11 | within the promises | Promise 4 states it, and it takes a bug in the store first. With one planted in a real follower, that answered wrongly for 0.44 to 0.46 s in three runs, and then stopped and said why. To close the window, every answer would have to wait for a quorum's hashes. sim.TestADivergedReplicaStopsAnswering holds it to a second. |
 | K12 | fixed | Relays adopt the replicas' revocation lists. [b916-revoked-through-relay](bugs/b916-revoked-through-relay.md) |
 | K13 | fixed | Cluster version 3 removes those permissions: [B1000](bugs/b1000-widened-permissions-stay.md). |
 | K14 | within the promises | The manual excepts first logins, and commands are not delayed. Not reproduced with 2,000 guesses on four connections (one run); by reading, hundreds of connections from the same address would still delay them. Not changed. [b780-guesses-outlive-their-sender](bugs/b780-guesses-outlive-their-sender.md) |
@@ -26,7 +26,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K20 | fixed | exp 0 has expired, and a list that names no key replaces no namesake's. [b917-jwt-expiry-zero](bugs/b917-jwt-expiry-zero.md), [b1060-anonymous-lists](bugs/b1060-anonymous-lists.md) |
 | K21 | within the promises | The operator chooses it by name, with --console-shows-keys; by reading, node.publicActivity makes no exception for loopback or a proxy. |
 | K22 | fixed | A planted stall of the state loop now loses nothing (forwarding); one of the consensus loop lost 6 of 20 leases, and now none. [b1052-hung-loop-keeps-clients](bugs/b1052-hung-loop-keeps-clients.md) |
-| K23 | not reproduced (not tried: `caches` needs a whole machine) | Not traced. |
+| K23 | not reached (`caches` needs a whole machine) | Not traced. |
 | K24 | open with its test | B57; no new attempt. Its row now gives the larger figure. [b57-starved-overload](bugs/b57-starved-overload.md) |
 | K25 | within the promises | Staged for a frozen replica: 13 of 60 leases lost, and 15 on etcd; only the frozen process could end the stream. Other languages at a cut-off replica were not staged; guarantees.md, 4, states it. [fewer-guesses](fewer-guesses.md) |
 | K26 | within the promises | Staged: 24 of 40 leases of 3 s, 19 on etcd. Leases of 10 s were lost too, with one endpoint that shed for 11 s after a reboot. The client gives up, or backs off for over a TTL after the cluster is back, so they are not renewed on time. [fewer-guesses](fewer-guesses.md) |
@@ -34,8 +34,8 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K28 | within the promises | Promise 6 states both bounds, and replica.TestExpiryWaitsForWhatAFollowerHasNotRead and sim.TestOnlyALeaseBehindASilentRelayIsSparedAndOnlySoLong stage them; [fleet-check](fleet-check.md) |
 | K29 | within the promises | In the simulator repeated elections over 0.8 s round trips make expiry 9 to 15 s late, and every lease ends; the lag is still not logged; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K30 | fixed | From cluster version 3 a recent stall ends no lease, and the lag is at most 5 s again; [b1200-second-outage](bugs/b1200-second-outage.md) |
-| K32 | fixed | From cluster version 3 a denied or unanswered withdrawal goes by a ticket, with no credential. Skewed clocks were not staged, and a wait begun before the finalize has no ticket. [b140-unanswered-join](bugs/b140-unanswered-join.md), [b1061-voided-waiter-keeps-lock](bugs/b1061-voided-waiter-keeps-lock.md) |
-| K33 | open with its test | Narrowed: only a client that was tried before its JWT expired is sent away. [b1164-expired-jwt-sent-away](bugs/b1164-expired-jwt-sent-away.md) |
+| K32 | fixed | From cluster version 3 a denied or unanswered withdrawal goes by a ticket, with no credential. Skewed clocks were not staged, and a wait begun before the finalize has no ticket. [b140-unanswered-join](bugs/b140-unanswered-join.md), [b1061-voided-waiter-keeps-lock](bugs/b1061-voided-waiter-keeps-lock.md). A key can still stay if its server is killed, which is open as B140. |
+| K33 | open with its test | Narrowed: only a client that was tried before its JWT expired is sent away. [b1164-expired-jwt-sent-away](bugs/b1164-expired-jwt-sent-away.md). A broken link between two relays costs as much ([B1404](bugs/b1404-outer-relay-not-known-again.md)). |
 | K34 | within the promises | Simulated clocks that gain 0.8% end no 60 s lease early, and 5% do, beyond the stated rate; the 32,768 changes were not staged, and can only prolong a lease; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K35 | fixed | In 512 MiB a start now also survives millions of small changes, and too many keys, by keeping the rest on its disk (b1032-small-changes-are-not-shed.md). |
 | K36 | fixed in its added part; the rest within the promises | A missed change of voters no longer stops a restarted majority, from cluster version 3 (B923). The wait after a majority's reboot is promise 5's stated price. [b923-missed-learner](bugs/b923-missed-learner.md) |
@@ -43,8 +43,8 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K38 | fixed, for memory | Several large answers at once still killed a relay; they now wait for room (b1130-lists-kill-relays.md). |
 | K39 | within the promises | Staged with HAProxy 2.6: 41 of 64 are refused, unapplied, and 42 beside a watch; none timed out. It is twice the room, a limit that docs/overload.md states and promise 8 excludes. [b313-proxy-deadlock](bugs/b313-proxy-deadlock.md) |
 | K40 | within the promises | Staged: certificates that the operator's own list forbids stop writes at the next reconnection, the log says why, and the right ones end it with no restart. [b290-renewal-with-other-name](bugs/b290-renewal-with-other-name.md) |
-| K41 | fixed | A follower in 512 MiB followed a leader with 6 GiB through 450 MB of keys, slowly, and was not killed; an emptied one copied that state in 31 s (b1032-small-changes-are-not-shed.md). |
-| K42 | not reproduced (arithmetic only, not run) | It needs every donor short of disk and about 200 MB/s of writes, where such disks are promised 10 ([b158-endless-copy-with-leases](bugs/b158-endless-copy-with-leases.md)). |
+| K41 | fixed in part; the rest within the promises | A follower in 512 MiB followed a leader with 6 GiB through 450 MB of keys, slowly, and was not killed; an emptied one copied that state in 31 s (b1032-small-changes-are-not-shed.md). One whose overflow file is full, or whose folder is in memory, still sheds history and can meet this, as docs/history.md states. |
+| K42 | not reached (arithmetic only) | It needs every donor short of disk and about 200 MB/s of writes, where such disks are promised 10 ([b158-endless-copy-with-leases](bugs/b158-endless-copy-with-leases.md)). |
 | K43 | within the promises | Not staged: that program leaves no record, so its full stop counts as a reboot, and docs/upgrades.md states both the wait and the backup to take. [manual-check](manual-check.md) |
 | K44 | within the promises (by reading) | No promise covers a checkpoint's or a start's time, and the log stays under its stated limit, at which pacing ends; a quicker pacer is speed work ([late-fixes-check](late-fixes-check.md)). |
 | K45, K47 | open with its test | Three of ten new random workloads missed. [B945](bugs/b945-across-zones.md) |
@@ -53,12 +53,12 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K49 | within the promises | A generator held to one core and asked for 250,000 a second did the like: 10 s of load took 36, and the replicas received 2% of what was offered. That record showed no violation or lost lease, though porcupine gave up on ten keys. The full-size run was not repeated. [final-runs](final-runs.md) |
 | K50 | fixed | B1042: a leader hands over when detours to it prove as narrow (staged in the simulator with a stream of small writes); [b1042-narrow-way-in](bugs/b1042-narrow-way-in.md) |
 | K51 | open with its test | B1044: beside etcd, two real runs failed no call where etcd failed thousands; the simulator still shows it for clients that cannot leave. [b1043-lossy-replica-calls-itself-healthy](bugs/b1043-lossy-replica-calls-itself-healthy.md) |
-| K52 | not reached (not tried) | It needs 1,500 writers against starved replicas. |
-| K53 | fixed | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
-| K54 | fixed | B1046: an error that only running gives settles a hedged write; "permission denied" and "no space" still wait for both copies; [b1046-hedged-error-waits](bugs/b1046-hedged-error-waits.md) |
+| K52 | within the promises | Staged three times: five replicas of 0.1 core, and 1,500 writers that offered 15,000 puts a second. 22 of 303 probes of `/health` failed, 10 of them for want of a leader. None of `/livez` did, nor any of a bystander's 307 puts. Promise 4 lets a slow majority refuse, and docs/overload.md says "usually". In one run on etcd, 97 of 101 probes and 108 of 112 puts failed. [b211-swamp-bystanders](bugs/b211-swamp-bystanders.md) |
+| K53 | fixed in part; the rest has no test, and is not among the known issues | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
+| K54 | fixed in part; the rest open with its test (B1406) | B1046: an error that only running gives settles a hedged write; "permission denied" and "no space" still wait for both copies; [b1046-hedged-error-waits](bugs/b1046-hedged-error-waits.md) |
 | K55 | open with its test | B945: a burst that nearly uses up three replicas keeps p99 over twice its healthy value. The refusals that could follow are fixed (B1153). Moving etcd's clients was not looked at here. [b1153-busy-replicas-swamped](bugs/b1153-busy-replicas-swamped.md) |
 | K56 | the slow disk is within the promises; the spike after a fault is open under B945, whose test does not show it | In simulated noisy zones a leader with syncs of 14 to 120 ms stayed for 2.7 to 4.2 s, with a recovery of 0. The spike still shows in full-size real runs, but not in four simulated ones; in the simulated ones both donors' links were full. [b945-across-zones](bugs/b945-across-zones.md) |
-| K57 | not reached (not tried: 250,000 workers need a whole machine) | |
+| K57 | not reached at its size (250,000 workers need a whole machine) | On eight shared cores, 15,000 workers reconnected at once and no call failed. With 40,000, 517 did, but the generators were themselves 3.5 s late at p99, so the cause is unknown. Neither run lost a lease or an event. Relays were not stopped. |
 | K58 | within the promises | By reading only, not staged again: the watch ends with its reason (promise 7), and the write is refused unapplied by a limit that the operator set; [check-of-leases-and-limits](check-of-leases-and-limits.md) |
 | K59 | within the promises | Staged: 3.01 s at 400 unfinished handshakes a second. That is the bound in docs/waits.md, and nothing fails. [last-changes-check](last-changes-check.md) |
 | K62 | not reproduced (power cuts on ext4); its memory limit showed bugs, fixed | A lone member's keys were right after 10 power cuts in or just after shedding starts and 12 about backups, whose file stayed sound; of 20 cut restores 7 served whole and 13 did not serve. A recycled segment has only wal.TestAReaderFailsOnWhatIsReleasedOrCorrupt. Real limits gave b1130-lists-kill-relays.md and b1131-start-holds-results-thrice.md. |
@@ -69,7 +69,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K69 | not reproduced (those records were not kept, and separate machines were not available) | A local run with 2.2 million failed commands showed no violation; porcupine gave up on ten keys there too, and on none in a run without failures. [machines-in-zones](machines-in-zones.md) |
 | K70 | fixed | The waits for locks, shown on a real relay; events already move to their user, by reading; sessions' rings and slow leaks were not tried; [b1203-waiters-stay-strangers](bugs/b1203-waiters-stay-strangers.md) |
 | K31 | within the promises | On real processes a relay that gets nothing through is silent and reprieved, unless its connections are reset, when it looks killed; the limit on streams is the operator's choice, and was only reasoned about; [held-up-renewals](held-up-renewals.md) |
-| K60 | fixed | Amid fragments (B1280) was staged with two real hubs in one process; the compaction during a move (B1281) shares the fix of B67, staged on real replicas with a cut-off. [b1280-moves-end-watches](bugs/b1280-moves-end-watches.md) |
+| K60 | fixed | Amid fragments (B1280) was staged with two real hubs in one process; the compaction during a move (B1281) shares the fix of B67, staged on real replicas with a cut-off. [b1280-moves-end-watches](bugs/b1280-moves-end-watches.md). B1280's fix caused [B1403](bugs/b1403-notice-amid-resent-fragments.md), also fixed. |
 | K61 | not reproduced, in part | States of 1.1 and 4.3 GB, faults of three minutes, and a lease and a watch across a restore held. Real power loss and bad clocks were not tried. [The check](check-of-proxies-upgrades-and-slowness.md) |
-| K65 | not reached, but for one export | Five million keys were exported and imported whole. |
+| K65 | not reproduced; a full list of wanted leases is open under B56 | One run each, on real processes. Through a forwarding replica, users known by a certificate and JSON calls with a token got the right verdict in all 36 calls. None of 3,970 calls to lock and unlock failed or overlapped, as it began and ceased to forward. Members that were removed while forwarding, cut off or down served none of 36 calls, and caused no election. A flood of reads about 200,000 expiring leases did not delay a lock, but that crowd had gone within 2 s. Exports of five million keys, and of 300 MB, were whole. |
 | K66 | not reproduced, in part | Unix sockets, IPv6, peer TLS and real loss held. Java's clients were not tried. [The check](check-of-proxies-upgrades-and-slowness.md) |

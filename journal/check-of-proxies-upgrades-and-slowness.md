@@ -21,14 +21,20 @@ Six more then tried to break the fixes, for 20 to 35 minutes each.
 | B56, B84, B129, B1087, B1103, B1105, B1138, B1165, B1222, B1240 to B1243, B1320 | Only read, or not reached by the load |
 | B1302, and the last changes for B140, B1220, B1282, B1322 and B1323 | Not tried |
 
+## Leads that were followed
+
+| Lead | How it was tried | Fate |
+|---|---|---|
+| A relay forgot its revisions whenever a link connected. No watch had begun early in 2,829 tries. | A proxy held one link back until a follower had missed a put. | Real: [B1400 to B1402](bugs/b1400-relays-floor.md). The last is open. |
+| Since B1137's fix, a restart with less memory peaked at 475 MiB, over its budget of 439. | Three replicas took up to 800 MB, in values of 32 bytes to 20 KB. All were restarted in cgroups of 488 MiB, five times, and once of 300. | Within the promises, which do not count the page cache. None was killed, all served within 8 s, and the sampled values were right. In 488 MiB, the resident size peaked at 511 with the mapped files, and anonymous memory at 256. |
+| A killed export leaves its `.part` folder. | Exports of 300 MB got SIGINT, SIGTERM, SIGHUP, and SIGKILL in each of the two phases. | Within the promises. No result appeared, and each next export worked. The last was compared with an undisturbed one, and was identical. SIGHUP and SIGKILL leave their parts, which the manual now says to delete. |
+
 ## Leads
 
 - After interrupted risks, two voters and a learner were once shut out. The cause is unknown.
 - A member that runs `cae2f07e` stays behind after a live move is undone. A forked founder still called itself healthy 8 s after a heal.
 - Behind one balancer with no health checks, a frozen follower cost about 3% of leases of 10 s. On etcd it cost 20%.
-- Since B1137's fix, one restart with less memory peaked at 475 MiB, over its budget of 439.
 - Abandoned leases again outlived the checker's allowance amid outages, twice, by under a second. [The documented lag may explain that.](held-up-renewals.md)
-- A relay forgets the revisions that it has shown whenever a link connects, so a watch from now might begin early. It did not in 2,829 tries.
-- Large `prev_kv` answers sometimes hang behind HAProxy with TLS. A killed export leaves its `.part` folder.
+- Large `prev_kv` answers sometimes hang behind HAProxy with TLS.
 - With every peer link down for 1.5 s in every 3, all leases were lost, in one run.
 - Not run: Java, Lua, Ruby, Perl, C++, Envoy, systemd itself and a kubelet.

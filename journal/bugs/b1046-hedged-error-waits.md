@@ -6,7 +6,7 @@
 
 **Fix.** An error that comes only from running the write settles it, as a success does: a lease that is missing, taken or too long, a missing key, or a revision that is compacted or still to come.
 
-**What it leaves.** "Permission denied" and "database space exceeded" can each be a result or a refusal, and the answer does not say which. Such a write still waits for both copies.
+**Still open: B1406.** "Permission denied" and "database space exceeded" can each be a result or a refusal, and the answer does not say which. Such a write still waits for both copies. `forward.TestAHedgedWriteThatIsDeniedDoesNotWaitForTheReplica` is expected to fail.
 
 **Test.** `forward.TestAHedgedWriteThatRanAndFailedDoesNotWaitForTheReplica` fails without the fix. It was not staged on real replicas.
 `TestAWriteThatALaggingReplicaHasTakenIsHedgedUnderOneIdentity` had one copy find its lease missing and the other succeed, which the store never allows. Its error is now a refused token, which can end so.

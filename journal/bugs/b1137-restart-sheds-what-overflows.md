@@ -13,4 +13,4 @@ After a kill and a start it answered no read in the 40 s tried, as in a second r
 
 **Test.** `node.TestAFollowerShedsNoHistoryThatItsOverflowFileHolds` was expected to fail.
 
-In one run of an independent test, a restart of every replica with less memory peaked at 475 MiB, with a budget of 439. Before the fix it was 382. That has not been looked into.
+In one run of an independent test, a restart of every replica with less memory peaked at 475 MiB, with a budget of 439. Before the fix it was 382. When that was [staged again](../check-of-proxies-upgrades-and-slowness.md#leads-that-were-followed), the excess was the file's cached pages, and no replica was killed.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -25,5 +26,16 @@ func TestAHedgedWriteThatRanAndFailedDoesNotWaitForTheReplica(t *testing.T) {
 		if len(got) != 1 {
 			t.Errorf("the client has the answers %v", got)
 		}
+	}
+}
+
+func TestAHedgedWriteThatIsDeniedDoesNotWaitForTheReplica(t *testing.T) {
+	for _, result := range []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCNoSpace} {
+		r := newRig(t)
+		outcome := errors.New("the client has no answer")
+		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(service.Answer) { outcome = nil }})
+		r.setBehind(true)
+		r.peers.calls[0].Done(service.Answer{Err: result})
+		knownbug.Expect(t, "B1406", "no answer", outcome)
 	}
 }
