@@ -19,7 +19,7 @@ func (g *grace) noteWasted(stream uint64) { g.wasted = stream }
 // notePiece is told of each piece's stream, of the latest one opened, and of the wait that the path calls for.
 func (g *grace) notePiece(stream, latest uint64, patience time.Duration) {
 	if stream > g.counted && stream <= g.wasted {
-		g.lasts = 2 * max(g.lasts, patience)
+		g.lasts = 2 * max(g.lasts, min(patience, maxSilence/4)) // An outage that has just ended passes for a round trip.
 		g.counted = latest
 	}
 }
