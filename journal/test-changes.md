@@ -474,3 +474,4 @@ All were read apart from the work that made them.
 | B1087's test requires "auth store is old"; the other expected failures became assertions; one script's candidate is of the last release | As strict, by reading. B264, B1040, B1041, B1164 and B1165 keep an expected failure for what is left. |
 | In the poll's test, replicas that do not serve name no ancestry, so a restored cluster beside them is chosen later | The old notices were wrong, since only a replica that serves names one. It is stricter about strangers. By reading. |
 | The script `leader-mistakes-follower-for-laggard` runs without footings | They drop its late message, so it had stopped catching its planted bug. Its expectations are the same, and it catches that again. |
+| The same, checked independently | **As strict.** Its commands and expectations are those of `cae2f07e`, whose messages it now has. With the planted bug it waits in vain, and without it passes on 30 other script seeds. The rule that it holds reads no footing. |

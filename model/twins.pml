@@ -61,7 +61,8 @@ hidden byte twoLeadersInATerm, committedEntryLost, shutOut;
 #else
 #define heed(p) WHEN(ousted(p, p), giveWay(p))
 #endif
-#define learn(p, f) WHEN(f / 2 > r[p].floor / 2, r[p].floor = f); heed(p)
+#define reach(p) WHEN(member(p) == 0 && r[p].standing == CONFIRMED && elector(p, r[p].floor) && r[p].footing < r[p].floor / 2, r[p].footing = r[p].floor / 2)
+#define learn(p, f) WHEN(f / 2 > r[p].floor / 2, r[p].floor = f); heed(p); reach(p)
 
 inline extend(p, e) {
 	WHEN(!holds(r[p].log, e), r[p].log = e);

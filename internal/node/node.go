@@ -102,6 +102,7 @@ type node struct {
 	readiness    *readiness
 	endorsements endorsements
 	founds       bool // as in setup
+	trusted      bool // likewise
 	witnesses    *witnesses
 	restored     bool // as in wire.Hello; it is set before any peer is called
 
@@ -152,9 +153,8 @@ func Run(ctx context.Context, cfg Config) error {
 // open returns a node that is listening, and a function that ends it.
 func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
-	cfg.TrustDisk = cfg.TrustDisk || s.trusted
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, witnesses: s.newWitnesses(), started: time.Now()}
-	n.founds, n.named = s.founds, s.named
+	n.founds, n.named, n.trusted = s.founds, s.named, s.trusted
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
@@ -274,7 +274,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
-		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
+		TrustDisk: n.cfg.TrustDisk, Continues: n.trusted, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		ReadLog: oldLog.read, Recorder: &n.recorder, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {

@@ -22,7 +22,7 @@ To an empty run, any such roster seems to begin an era. Now a record of the rost
 
 **The proof was checked again** once [floors took effect as they are logged](b1121-second-run-gaps.md). It stands: that rule needs a quorum without C to log C's floor, and the risk is accepted because there is none.
 But it covers only missing members that have heard nothing. One that stayed confirmed, and had heard of the later history from less than a quorum, still vouched for the old folder, and so did its next run (B1244).
-Now it vouches for nobody, and stores no claim, while a peer's last word is of a history that went on from its own. That stops no working cluster, and a history that the operator has gone back to is not affected.
+Now it vouches for nobody, and stores no claim, once a peer has told of a history that went on from its own ([B1341](b1340-standing-that-falls.md) closed a lapse). That stops no working cluster.
 `sim.TestOneWordOfALaterHistoryKeepsAWitnessFromRevivingItsOwn` fails without it.
 An independent attempt to break that found that one word from a stray then kept a working cluster from ever resuming (B1247). So it holds only until this history commits a newer entry (`sim.TestAHistoryThatStillWorksForgetsAWordOfALaterOne`).
 A first mend ignored the word beside any leader, and a second attempt showed that a paused leader then vouched again. A founder that went on alone gives no such word, since it took no other member along

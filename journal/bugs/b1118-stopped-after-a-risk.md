@@ -51,6 +51,6 @@ X then has the same messages on either machine, and a disk that agrees with its 
 | Bug | How it shows | Cause, by reading | Left to try |
 |---|---|---|---|
 | B1249 | A member dies during a risk, and a second succeeds without it. Its record then does not count. | The failed campaign gave it a floor, though it never voted, and the next era keeps that. | Only it can know that it never voted, so its record would have to name the run that was asked. |
-| B1250 | A voter is silent just after the election, and the cluster stays stopped. | The win spends the operator's word, before anybody is confirmed. | Spend it at the first commit. |
+| B1250 | A voter is silent just after the election, and the cluster stays stopped. | The win spends the operator's word, before anybody is confirmed. | Spend it at the first commit. But its holder may miss that, and a second election on the same word could then lose newer writes. |
 
 **Tests.** `sim.TestAFailedRiskSpoilsNoRecordOfAMemberThatNeverVoted` and `sim.TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection`, which are expected to fail.

@@ -43,7 +43,7 @@ The two do not take turns by themselves: a leader lets in only a run that hears 
 **Cost.** About ten bytes in each peer message. A copy of state may wait for one more report. A member counts as lost from when its floor is logged: if the leader of three dies just then, the other and the first run wait for it.
 That cannot be helped, since to them the leader and the second run may be going on.
 
-**Limits.** `cae2f07e` sends no footing and heeds none, so the rules hold among replicas of this version. A run that starts with `--trust-disk` is held to no floor until it has passed those of its leader, and after a reboot it knows of none.
+**Limits.** `cae2f07e` sends no footing and heeds none, so the rules hold in full only among replicas of this version ([see below](#beside-the-last-release)). A run that starts with `--trust-disk` is held to no floor until it has passed those of its leader, and after a reboot it knows of none.
 
 ## Checks
 
@@ -71,6 +71,39 @@ Its 134 random moves lost no write. A process of `cae2f07e` whose live move is u
 
 **Tests.** `sim.TestAResumedRunIsOustedOnceASecondIsLetIn`, `sim.TestAWitnessThatMissedTheCommitOustsTheFirstRun`, `replica.TestAMemberCatchesUpOnceTheStrayThatOustedItIsGone`, `sim.TestAStrayBesideABareMajorityOustsNobody`,
 `sim.TestAHeartbeatForTheSecondRunCommitsNothingAtTheFirst`, `sim.TestSeedsWithSecondRuns`, `model.TestTwoRunsOfAMemberMakeOneMajority` and `model.TestEachRuleOnTwoRunsIsNeeded`.
+
+## Beside the last release
+
+The new fields need no cluster version. None is part of the replicated state, and a cluster that mixes the programs is as safe as one of `cae2f07e` alone:
+
+| Field | At `cae2f07e` | If it is missing here |
+|---|---|---|
+| A message's footing | It is ignored. It only ever has a message dropped, which Raft allows. | The sender's report stands in (B1346). |
+| A floor's run | The floor refutes the same records as before. A leader raises it only once for a run, but no entry that names the run comes before it. | It refutes records at once, and ousts later (B1345). |
+| A campaign's newcomers | The voter sets a floor for everyone, as before. | The same. |
+| Floors with a report or a first entry | They are merged like any others. A report never has both these and testimony. | A copy may skip a floor, as before. |
+
+An ousted run looks like any unconfirmed one without a claim, so a leader of either program lets it in. The old one's higher floor replaces the one that ousted it.
+The one new wait is the cost above, which takes two runs of a member. There `cae2f07e` goes on, at the risk of two majorities.
+
+### B1345 and B1346: a move amid an upgrade
+
+**Found by** an independent test of restarts, on real processes. A member was moved while its first process ran on, and a later split lost one side's acknowledged writes, as it does in `cae2f07e`.
+
+| Bug | What was of `cae2f07e` | Cause | Fix |
+|---|---|---|---|
+| B1345 | Only the leader, at the move | Its floor names no run, so it never ousted, even at version 3. | A replica marks such a floor as ousting once it has applied an entry of a later term, and heard a confirmed run past the floor. Any sooner could oust the rightful run, since that leader raises the floor every 100 ms. |
+| B1346 | Only the first process | It shows no footing. | Below version 3, its Raft messages and its word on its disk are dropped while its report is short of another run's floor. |
+
+**An independent attempt to break** the first form of these, which waited only for a later term, found that it shut out a rebooted member that was cut off just after its confirmation
+(`sim.TestAFloorOfTheLastReleaseSparesTheRunThatItLetIn`).
+
+**Cost.** Below version 3, a Raft message without a footing is dropped if it comes before its run's first report, and the member has a floor that ousts.
+
+**Limits.** Neither can change the old program. It counts a first run as a witness or a leader, and a process of its own that reaches a leader and catches up counts again.
+If its live move is undone, it may stay behind until it is restarted, since it cannot be told. So stop the first process of a member that is moved before the upgrade is finalized.
+
+**Tests.** `sim.TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver` and `sim.TestAFirstRunOfTheLastReleaseIsInNoQuorum`. The cases on real processes had lost writes in 5 runs of 5, and each of the three then held.
 
 ## B1248: a heal stops a cluster that a stray kept going (open)
 

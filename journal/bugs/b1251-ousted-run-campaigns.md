@@ -9,4 +9,4 @@ It could commit nothing, but its entry of the later term won the next election, 
 
 **Fix.** The successor must be confirmed when it campaigns. And whatever began an ordinary campaign, a run takes no vote for it unless it is confirmed at that moment. This costs nothing.
 
-**Test.** `sim.TestARunThatIsOustedAmidAReplacementDoesNotLead` replays the seed, which failed without the fix. It depends on the simulator's timing, so a script should replace it. Seeds 1 to 2,500 pass. No independent test has tried the fix.
+**Test.** `sim.TestARunThatIsOustedAmidAReplacementDoesNotLead` replays the seed, which failed without the fix. It depends on the simulator's timing, so the script `ousted-successor` stages the campaign too, and has a planted bug. Seeds 1 to 2,500 pass. No independent test has tried the fix.

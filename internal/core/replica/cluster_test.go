@@ -224,7 +224,7 @@ func (c *cluster) runUntil(limit time.Duration, done func() bool) bool {
 
 func (n *node) start() { n.startTrusting(false) }
 
-func (n *node) startTrusting(trustDisk bool) {
+func (n *node) startTrusting(continues bool) {
 	c := n.c
 	n.store.Reset()
 	files, recovered, err := datadir.Open(n.disk, datadir.Identity{ClusterID: 1, MemberID: n.id, Name: n.name},
@@ -233,7 +233,7 @@ func (n *node) startTrusting(trustDisk bool) {
 	n.files = files
 	n.noteLog(wal.Record{Reset: &recovered.Base, Entries: recovered.Entries})
 	cfg := replica.Config{
-		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, TrustDisk: trustDisk,
+		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, Continues: continues,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(slog.NewTextHandler(n, nil)),
 		Processor: func() health.Processor { return c.processor },
 		Unread:    func() time.Duration { return c.unread[n.name] },

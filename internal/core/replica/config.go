@@ -46,6 +46,8 @@ type Config struct {
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.
 	TrustDisk bool
+	// Continues says that this run follows one that was stranded and confirmed. It takes part at once too, but can be ousted.
+	Continues bool
 	// Record is the last that KeepRecord was given for this member since the machine booted, if any.
 	Record []byte
 	// KeepRecord, if not nil, puts a record where it outlasts the process, but not the machine's memory. It

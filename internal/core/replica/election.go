@@ -40,6 +40,7 @@ type election struct {
 	riskUntil     time.Duration
 	roster        uint64   // the version whose voters the latest campaign asked
 	oustedIn      uint64   // the term in which this run last gave way to another, which voids its campaign and unsent votes
+	leftIn        uint64   // the term that this run last left for a later era, whose election no longer admits it
 	vouched       []uint64 // the runs that did at a campaign on an operator's word, since there was last a leader
 
 	unanimous          unanimousVote
@@ -370,9 +371,10 @@ func compareLogs(a, b *wire.Report) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
-// electedBy reports whether p's present run elected this replica unanimously in this term, and has not been ousted since.
+// electedBy reports whether p's present run elected this replica unanimously in this term, and may yet be admitted for that.
+// One that holds an entry of the term has had its chance.
 func (r *Replica) electedBy(p *peer) bool {
-	return slices.Contains(r.electors(), p.boot) && !r.missedAdmission(p.ID, p.boot, &wire.Mark{Term: r.term})
+	return slices.Contains(r.electors(), p.boot) && p.report.LastTerm < r.term && !r.missedAdmission(p.ID, p.boot, &wire.Mark{Term: r.term})
 }
 
 func (r *Replica) electors() []uint64 {

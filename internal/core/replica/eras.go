@@ -44,6 +44,7 @@ func (r *Replica) noteTerm(term uint64) {
 	if r.inLaterEra(term) && (r.recovery.admitted() || k.reached != nil || laterStill) {
 		k.suspended, k.suspendedIn = cmp.Or(k.reached, k.suspended), term
 		r.recovery, r.record.reached, r.gossip.urgent = recovery{}, nil, true
+		r.election.leftIn = r.term
 		r.keepRecord()
 		r.updateServing()
 		r.frontend.AbandonWrites(r.frontendView()) // Their senders meant them for this history.
@@ -133,7 +134,7 @@ func (r *Replica) abandonEra() {
 	state.Term, state.Vote, state.Provisional = leader.report.Term, leader.ID, true
 	r.record.kept, r.record.floors = false, floors{new(wire.Floors)}
 	r.queueRecord(wal.Record{}, state)
-	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{}
+	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{leftIn: state.Term}
 	for _, p := range r.peers {
 		p.warning = voterWarning{}
 	}

@@ -59,7 +59,7 @@ func (r *Replica) fetcherView() *catchup.View {
 }
 
 // Stranded reports whether this replica leads with a part of a copy that no peer can complete. The whole state
-// is then only on its disk, so its owner must end this run and start another. That one may have TrustDisk if
+// is then only on its disk, so its owner must end this run and start another. That one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
 	return r.fetcher.Stranded(r.now) && !r.stopping && !r.checkpoints.Discarded(), r.recovery.confirmed()

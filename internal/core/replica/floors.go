@@ -59,9 +59,11 @@ func (f *floors) allow(member uint64, claim *wire.Mark) bool {
 }
 
 // raise sets a floor, unless one as high is known, and reports whether it did.
-// One that names a run also ousts the others, so a floor for everyone does not stand in for it.
+// One that names a run also ousts the others, so one that names none does not stand in for it.
 func (f *floors) raise(member uint64, to *wire.Mark) bool {
-	if !precedes(f.own(member), to) || to.Run == 0 && !precedes(f.of(member), to) {
+	own := f.own(member)
+	namesIt := own.GetRun() == 0 && to.GetRun() != 0 && !precedes(to, own)
+	if !precedes(own, to) && !namesIt || to.Run == 0 && !precedes(f.of(member), to) {
 		return false
 	}
 	list := slices.DeleteFunc(slices.Clone(f.known.GetList()), func(old *wire.Floor) bool {

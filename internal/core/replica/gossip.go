@@ -283,7 +283,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	r.health.Heard(p.ID, testimony, lag, r.now)
 
-	if report.Leading && report.RosterVersion >= r.roster.Version { // or else its electors may not have been all the voters
+	spent := report.Term <= r.election.leftIn && m.Footing != nil // A leader of the last release has no other way to let an elector in.
+	// With an older roster, its electors may not have been all the voters.
+	if report.Leading && !spent && report.RosterVersion >= r.roster.Version {
 		r.noteElectors(report.Term, report.Electors)
 	}
 	if report.YouAreBehind {

@@ -88,7 +88,7 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 	}
 	if conflict != lineage.None || m.Report != nil {
 		alone := len(m.Roster.GetMembers()) == 1 && len(m.Roster.Removed) == 0 // so no other member has left a folder behind
-		if p.history.wentOnAt = 0; conflict == lineage.Forks && theirs.WentOnFrom(r.lineage()) && !alone {
+		if conflict == lineage.Forks && theirs.WentOnFrom(r.lineage()) && !alone {
 			p.history.wentOnAt = r.memLog.last().Index + 1
 		}
 		r.noteConflict(p, conflict)
@@ -116,7 +116,7 @@ func (r *Replica) noteLaterHistory(conflict lineage.Conflict, m *wire.Message) {
 	}
 }
 
-// wasAbandoned reports whether a peer's last word was that an operator has given this history up, and it has committed nothing newer.
+// wasAbandoned reports whether a peer has said that an operator has given this history up, and it has committed nothing newer.
 // A run that stays confirmed beside that helps nobody to resume, and leaves its next run no claim.
 func (r *Replica) wasAbandoned() bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return r.commit < p.history.wentOnAt })

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/direct"
 )
@@ -47,21 +48,63 @@ const electorsIndex = 1
 // missedAdmission reports whether a run's word must no longer count.
 func (r *Replica) missedAdmission(member, run uint64, footing *wire.Mark) bool {
 	floor := r.admission(member)
-	elected := floor.GetRun() == run && floor.GetIndex() == electorsIndex
-	return footing != nil && precedes(footing, floor) && !elected
+	return footing != nil && precedes(footing, floor) && !namesElector(floor, run)
+}
+
+func namesElector(floor *wire.Mark, run uint64) bool {
+	return floor.GetRun() == run && floor.GetIndex() == electorsIndex
+}
+
+// unknownRun is no run's number, since those are odd.
+const unknownRun = 2
+
+// nameOldFloor lets a floor of the last release oust too, once a later term has been committed and a confirmed run has passed it.
+// Until then it could oust the very run that it let in, since such a leader raises it with every entry that names that run.
+func (r *Replica) nameOldFloor(floor *wire.Floor) {
+	at := floor.At
+	if at.Run != 0 || at.Term >= r.summary.Term {
+		return
+	}
+	var reached *wire.Mark
+	if p := r.peer(floor.Member); p != nil && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+		reached = cmp.Or(p.footing, p.logEnd())
+	} else if floor.Member == r.cfg.ID {
+		reached = r.record.reached
+	}
+	if reached != nil && !precedes(reached, at) {
+		r.raiseFloor(floor.Member, &wire.Mark{Term: at.Term, Index: at.Index, Run: unknownRun})
+	}
+}
+
+func (p *peer) logEnd() *wire.Mark {
+	return &wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex}
 }
 
 // isOusted reports whether a message is from such a run, and answers its reports with the reason.
 // A replica with neither standing nor claim hears them all. It is in no quorum, and its floors may be from a campaign that came to nothing.
 func (r *Replica) isOusted(p *peer, m *wire.Message) bool {
 	if !r.recovery.admitted() && r.claim() == nil || !r.missedAdmission(p.ID, m.Boot, m.Footing) {
-		return false
+		return r.mayBeOustedUnawares(p, m)
 	}
 	if m.Report != nil {
 		p.ousted.hear(r.now)
 		r.send(p, wire.Control, &wire.Message{ToBoot: m.Boot, Floors: r.record.floors.admissionsAfter(m.Footing)})
 	}
 	return true
+}
+
+// mayBeOustedUnawares reports whether a message would count in a quorum, and may be from such a run of the last release. That shows
+// no footing, so its latest report stands in. It cannot be told either, so it may still fetch, and counts again once it is past the floor.
+func (r *Replica) mayBeOustedUnawares(p *peer, m *wire.Message) bool {
+	if m.Footing != nil || m.Raft == nil && m.Durable == nil || r.clusterVersion() >= version.Third || !r.recovery.admitted() {
+		return false
+	}
+	floor := r.admission(p.ID)
+	if floor == nil || floor.Run == m.Boot {
+		return false
+	}
+	counts := p.report.NewestVersion < version.Third && p.report.Standing == wire.Standing_STANDING_CONFIRMED
+	return m.Boot != p.boot || counts && precedes(p.logEnd(), floor)
 }
 
 // admissionsAheadOf returns the floors that go with a report to p, whose log has yet to pass them.

@@ -30,7 +30,7 @@ type runRecord struct {
 	keptAt time.Duration
 	failed bool // it could not be stored then
 
-	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
+	// reached is the best log that the member has had on disk while confirmed, or its floor as a confirmed elector. It is what a restarted run claims.
 	reached *wire.Mark
 	floors  floors
 	// suspended takes its place from when the run hears of a later era, in the term suspendedIn, until it is shown that era's floors.

@@ -50,11 +50,11 @@ func (r *Replica) startRecovery(from datadir.Recovered) {
 	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.summary.Roster.GetVersion())
 	if r.record.wentBack {
 		r.log.Warn(wentBackReason)
-	} else if r.cfg.TrustDisk && looksWhole(from) && !r.named().Outnumbered() && !r.awaitsEra() {
+	} else if (r.cfg.TrustDisk || r.cfg.Continues) && looksWhole(from) && !r.named().Outnumbered() && !r.awaitsEra() {
 		if !r.record.kept { // it must testify to no less than its earlier runs knew
 			r.assumeFloors()
 		}
-		r.recovery.level, r.recovery.trusted = wire.Standing_STANDING_CONFIRMED, true
+		r.recovery.level, r.recovery.trusted = wire.Standing_STANDING_CONFIRMED, r.cfg.TrustDisk
 	}
 	r.keepRecord()
 	r.learnRosterFloors()

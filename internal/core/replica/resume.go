@@ -25,6 +25,10 @@ const keepRecordEvery = 100 * time.Millisecond
 func (r *Replica) keepRecord() {
 	if r.recovery.confirmed() {
 		r.record.confirm()
+		// An elector's word counts before its log reaches this floor, and so does its record.
+		if floor := r.admission(r.cfg.ID); namesElector(floor, r.boot) && precedes(r.record.reached, floor) {
+			r.record.reached = &wire.Mark{Term: floor.Term, Index: floor.Index}
+		}
 	}
 	if r.record.kept && r.cfg.KeepRecord != nil {
 		record := r.record
@@ -81,6 +85,7 @@ func (r *Replica) passFloors() {
 	default:
 		for _, floor := range known {
 			r.adoptTerm(floor.At.Term)
+			r.nameOldFloor(floor)
 		}
 	}
 }

@@ -104,9 +104,9 @@ func (m *Machine) Pending() int {
 }
 
 // Start recovers the disk and runs a replica, unless one is running.
-func (m *Machine) Start() { m.start(m.c.cfg.TrustDisk) }
+func (m *Machine) Start() { m.start(false) }
 
-func (m *Machine) start(trustDisk bool) {
+func (m *Machine) start(continues bool) {
 	c := m.c
 	if m.starts++; m.process != nil || m.id == 0 {
 		return
@@ -127,9 +127,10 @@ func (m *Machine) start(trustDisk bool) {
 	p := &process{Machine: m, files: files, startedAt: c.now, status: downStatus}
 	m.process = p
 	c.noteOutage()
-	c.ledger.started(p, recovered, trustDisk)
+	c.ledger.started(p, recovered, c.cfg.TrustDisk || continues)
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
+		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits,
+		TrustDisk: c.cfg.TrustDisk, Continues: continues,
 		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,

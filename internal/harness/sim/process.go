@@ -160,7 +160,7 @@ func (p *process) startAgainIfStranded() bool {
 		p.close()
 		_ = p.files.Close()
 		p.Kill()
-		p.start(p.c.cfg.TrustDisk || confirmed)
+		p.start(confirmed)
 	}
 	return stranded
 }
