@@ -31,8 +31,8 @@ Six more then tried to break the fixes, for 20 to 35 minutes each.
 
 ## Leads
 
-- After interrupted risks, two voters and a learner were once shut out. The cause is unknown.
-- A member that runs `cae2f07e` stays behind after a live move is undone. A forked founder still called itself healthy 8 s after a heal.
+- After interrupted risks, two voters and a learner were once shut out. The cause is unknown. After B1342's fix, 500 simulated clusters with a learner and interrupted risks shut nobody out.
+- A member that runs `cae2f07e` stays behind after a live move is undone (now B1348). A forked founder still called itself healthy 8 s after a heal.
 - Behind one balancer with no health checks, a frozen follower cost about 3% of leases of 10 s. On etcd it cost 20%.
 - Abandoned leases again outlived the checker's allowance amid outages, twice, by under a second. [The documented lag may explain that.](held-up-renewals.md)
 - Large `prev_kv` answers sometimes hang behind HAProxy with TLS.

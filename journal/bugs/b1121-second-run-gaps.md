@@ -84,7 +84,9 @@ The new fields need no cluster version. None is part of the replicated state, an
 | Floors with a report or a first entry | They are merged like any others. A report never has both these and testimony. | A copy may skip a floor, as before. |
 
 An ousted run looks like any unconfirmed one without a claim, so a leader of either program lets it in. The old one's higher floor replaces the one that ousted it.
-The one new wait is the cost above, which takes two runs of a member. There `cae2f07e` goes on, at the risk of two majorities.
+The new waits are the cost above and B1348, which both take two runs of a member. There `cae2f07e` goes on, at the risk of two majorities.
+Mixed clusters of three and five real processes kept all of 40,434 writes through 44 rounds of restarts, reboots, lost disks and partitions.
+B922's needless wait remains until the upgrade ends, since the old program never says that it vouches. It stuck 4 or 5 rounds of 6, mixed or not.
 
 ### B1345 and B1346: a move amid an upgrade
 
@@ -100,10 +102,19 @@ The one new wait is the cost above, which takes two runs of a member. There `cae
 
 **Cost.** Below version 3, a Raft message without a footing is dropped if it comes before its run's first report, and the member has a floor that ousts.
 
-**Limits.** Neither can change the old program. It counts a first run as a witness or a leader, and a process of its own that reaches a leader and catches up counts again.
-If its live move is undone, it may stay behind until it is restarted, since it cannot be told. So stop the first process of a member that is moved before the upgrade is finalized.
-
 **Tests.** `sim.TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver` and `sim.TestAFirstRunOfTheLastReleaseIsInNoQuorum`. The cases on real processes had lost writes in 5 runs of 5, and each of the three then held.
+
+### B1347 and B1348: what is left of that (open)
+
+**Found by** the same attempt to break the two fixes, on real processes.
+
+| Bug | Cause | Left to try |
+|---|---|---|
+| B1347: a split still loses writes | A member of `cae2f07e` counts a first run, and its floor ousts nobody while it leads. | Nothing here can change what that program counts. |
+| The same, even after the upgrade | A unanimous election of `cae2f07e` replaces the member's floor with one for everyone. | Mark that for each member, as in B1345. It was not tried, and would touch every cluster that is upgraded. |
+| B1348: a process of `cae2f07e` whose move is undone stays behind | B1346's fix drops its answers, and it fetches only if it lags by much. That fix stays, since lost writes are worse. | Tell it to fetch. But it then passes the floor while the second run may be alive. |
+
+**Tests.** `sim.TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease` and `sim.TestAFirstRunOfTheLastReleaseCountsAgainOnceItsMoveIsUndone`, which are expected to fail.
 
 ## B1248: a heal stops a cluster that a stray kept going (open)
 

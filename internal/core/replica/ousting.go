@@ -94,7 +94,7 @@ func (r *Replica) isOusted(p *peer, m *wire.Message) bool {
 }
 
 // mayBeOustedUnawares reports whether a message would count in a quorum, and may be from such a run of the last release. That shows
-// no footing, so its latest report stands in. It cannot be told either, so it may still fetch, and counts again once it is past the floor.
+// no footing, so its latest report stands in. It cannot be told either, so it may need a restart to count again (B1348).
 func (r *Replica) mayBeOustedUnawares(p *peer, m *wire.Message) bool {
 	if m.Footing != nil || m.Raft == nil && m.Durable == nil || r.clusterVersion() >= version.Third || !r.recovery.admitted() {
 		return false

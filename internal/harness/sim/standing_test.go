@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -66,8 +68,9 @@ func TestTheRunAfterAStrandedOneIsOustedBeforeItHearsALeader(t *testing.T) {
 	requireOneMajority(t, c, witness, first)
 }
 
-// B1345.
-func TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver(t *testing.T) {
+// moveUnderTheLastRelease leaves the first run cut off, and the others with floors as that program would have made them.
+func moveUnderTheLastRelease(t *testing.T, forEveryone bool) (c *Cluster, witness, first *Machine) {
+	t.Helper()
 	c, leader, witness, first, second := withSecondMachine(t)
 	setApart(c, first)
 	second.Start()
@@ -79,22 +82,42 @@ func TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, floor := range record.Floors.List {
-			floor.At.Run = 0
+			if floor.At.Run = 0; forEveryone {
+				floor.Member = 0
+			}
 		}
 		m.record, _ = record.MarshalVT()
 		m.Start()
 	}
 	within(t, c, 5*time.Second, "the upgrade", serve(leader, witness, second))
 	c.Run(time.Second)
+	return c, witness, first
+}
+
+func TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease(t *testing.T) {
+	c, witness, first := moveUnderTheLastRelease(t, true)
+	c.stopChecking()
+	setApart(c, witness, first)
+	mustPut(t, c, first.double, 1)
+	var err error
+	if c.RunUntil(5*time.Second, func() bool { return c.Leader() == witness }) && c.Put(first.double, 0) != 0 {
+		err = errors.New("both sides have a majority")
+	}
+	knownbug.Expect(t, "B1347", "both sides", err)
+}
+
+// B1345.
+func TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver(t *testing.T) {
+	c, witness, first := moveUnderTheLastRelease(t, false)
 	requireOneMajority(t, c, witness, first)
-	second.PowerOff()
+	first.double.PowerOff()
 	setApart(c)
 	within(t, c, 5*time.Second, "the move back", func() bool { return c.Put(first, 0) != 0 })
 }
 
-// B1346.
-func TestAFirstRunOfTheLastReleaseIsInNoQuorum(t *testing.T) {
-	c := founded(t, Config{Replicas: 3, Doubles: 1, Records: true, OldPrograms: 4})
+func moveAwayFromTheLastRelease(t *testing.T) (c *Cluster, witness, first *Machine) {
+	t.Helper()
+	c = founded(t, Config{Replicas: 3, Doubles: 1, Records: true, OldPrograms: 4})
 	c.Run(time.Second)
 	witness, first, second := seats(c)[1], seats(c)[2], c.doubles()[0]
 	first.pairWith(second)
@@ -108,7 +131,29 @@ func TestAFirstRunOfTheLastReleaseIsInNoQuorum(t *testing.T) {
 	setApart(c, first)
 	second.Start()
 	within(t, c, 5*time.Second, "the move", serve(second))
+	return c, witness, first
+}
+
+// B1346.
+func TestAFirstRunOfTheLastReleaseIsInNoQuorum(t *testing.T) {
+	c, witness, first := moveAwayFromTheLastRelease(t)
 	requireOneMajority(t, c, witness, first)
+}
+
+func TestAFirstRunOfTheLastReleaseCountsAgainOnceItsMoveIsUndone(t *testing.T) {
+	c, _, first := moveAwayFromTheLastRelease(t)
+	first.double.PowerOff()
+	c.Run(time.Second)
+	setApart(c)
+	writes := func() bool { return c.Put(first, 0) != 0 }
+	var err error
+	if !c.RunUntil(10*time.Second, writes) {
+		err = errors.New("it stays behind")
+	}
+	knownbug.Expect(t, "B1348", "stays behind", err)
+	first.Kill()
+	first.Start()
+	within(t, c, 5*time.Second, "a write after a restart", writes)
 }
 
 // Such a leader goes on raising the floor until it hears that the run is confirmed.
