@@ -8,5 +8,6 @@
 | `etcdapi.TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt` | 2 of 74 | A connection that came up late changed the order of its client's turns, so that replicas saw logins with no put between them, which is B126. With one dial delayed by 450 ms, 4 of 12 runs failed. | Each client first reaches all its endpoints. With the same delay, none of 12 failed. |
 | `store.TestAStoreThatShedsFollowsTheLogOrKnowsThatItHasNot` | 1 of 63 | None of its 100 random cases was of a kind that it requires. | It and five similar tests draw further rounds until they have met every kind, and fail after eight. |
 | `relay.TestGuessesAreNotCheckedOnceTheirSenderHasHungUp` | once | It allowed 20 s for what takes five runs of bcrypt. Under the detector, runs that passed took up to 18 s. | It allows 30 runs, as measured, where that is longer. |
-| `heap.TestMemoryIsTouchedOnlyAheadOfGrowth` | only when shuffled | An earlier test had touched the memory. | It first returns that to the system. |
+| `heap.TestMemoryIsTouchedOnlyAheadOfGrowth` | only when shuffled | An earlier test had touched the memory. | It has a process of its own. Returning the memory to the system did not help. |
+| `heap.TestTheHeapGrowsByMoreWhenMarkingCostsMore` | 1 of 200 | It allocated in simulated time, and outran collections, which take real time. | It lets each collection end. |
 | `gateway.TestABurstOfRequestsWaitsForRoom` | never | The burst had to arrive within 200 ms. | It waits for the refusal. |

@@ -2,7 +2,10 @@ package heap
 
 import (
 	"bytes"
+	"os"
+	"os/exec"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -18,9 +21,15 @@ func resident(t *testing.T, address uintptr) bool {
 }
 
 func TestMemoryIsTouchedOnlyAheadOfGrowth(t *testing.T) {
+	// It needs a process in which no other test has touched memory.
+	if alone := "-test.run=^" + t.Name() + "$"; !slices.Equal(os.Args[1:], []string{alone}) {
+		if output, err := exec.CommandContext(t.Context(), os.Args[0], alone).CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
 	const size, grown = 512 << 20, 16 << 20
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	debug.FreeOSMemory() // which other tests have touched
 	g := newGround(size)
 	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, g.base, hugePage, unix.MADV_POPULATE_WRITE); errno != 0 {
 		t.Skip("this kernel cannot touch memory on request:", errno)

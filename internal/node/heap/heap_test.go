@@ -53,7 +53,10 @@ func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 			debug.ReadGCStats(&before)
 			for range rounds * growth / pieceBytes {
 				sink = make([]byte, pieceBytes)
+				// This waits for any collection to end. That takes real time, which simulated time would outrun.
+				debug.SetGCPercent(debug.SetGCPercent(-1))
 				time.Sleep(checkEvery)
+				synctest.Wait()
 			}
 			debug.ReadGCStats(&after)
 			runtime.KeepAlive(live)
