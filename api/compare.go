@@ -18,7 +18,9 @@ const (
 	// It is negative because every comparison holds in a cluster that is too old to know it.
 	// A transaction that fails just this, and then only deletes the key, needs no credential.
 	LacksTicket pb.Compare_CompareResult = 143
-	// NotEvicted holds unless the key was evicted as it had been written at the given ModRevision, is still absent, and
-	// has not been named by a delete since.
+	// NotEvicted holds unless the key that was created at the given ModRevision was evicted, and is absent.
+	// An eviction counts only until a delete covers the key, or its lease ends.
 	NotEvicted pb.Compare_CompareResult = 144
+	// NotPutBack is NotEvicted for a key that exists again.
+	NotPutBack pb.Compare_CompareResult = 145
 )

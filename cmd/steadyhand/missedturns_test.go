@@ -2,21 +2,19 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
@@ -89,22 +87,68 @@ func TestAnEvictedWaiterDoesNotUndoItsCallersUnlock(t *testing.T) {
 
 func TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine(t *testing.T) {
 	t.Parallel()
-	var err error
 	if lockWithLateClaim(t, func(cli *clientv3.Client, _ *v3lockpb.LockRequest) error {
 		return failure(cli.Delete(patient(t), "l/", clientv3.WithPrefix()))
 	}) == nil {
-		err = errors.New("it took the lock")
+		t.Error("it took the lock")
 	}
-	knownbug.Expect(t, "B140", "took the lock", err)
 }
 
-func TestAnEvictedWaiterLeavesItsRetryAlone(t *testing.T) {
+func TestAnEvictedWaiterDoesNotJoinWithANewLeaseOfItsID(t *testing.T) {
 	t.Parallel()
-	err := lockWithLateClaim(t, func(cli *clientv3.Client, req *v3lockpb.LockRequest) error {
-		return failure(v3lockpb.NewLockClient(connectGRPC(t, cli.Endpoints()[0])).Lock(patient(t), req))
-	})
-	if status.Code(err) != codes.Aborted {
-		t.Errorf("it ended with %v", err)
+	if lockWithLateClaim(t, func(cli *clientv3.Client, req *v3lockpb.LockRequest) error {
+		must(t, failure(cli.Revoke(patient(t), clientv3.LeaseID(req.Lease))))
+		return failure(clientv3.RetryLeaseClient(cli).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: req.Lease, TTL: 3600}))
+	}) == nil {
+		t.Error("it took the lock")
+	}
+}
+
+func TestAnEvictedWaiterSharesTheKeyOfItsRetry(t *testing.T) {
+	t.Parallel()
+	var reader *clientv3.Client
+	var retry *v3electionpb.CampaignResponse
+	must(t, lockWithLateClaim(t, func(cli *clientv3.Client, req *v3lockpb.LockRequest) (err error) {
+		reader = cli
+		retry, err = v3electionpb.NewElectionClient(connectGRPC(t, cli.Endpoints()[0])).Campaign(patient(t),
+			&v3electionpb.CampaignRequest{Name: req.Name, Lease: req.Lease, Value: []byte("newer")})
+		return err
+	}))
+	line, err := reader.Get(patient(t), "l/", clientv3.WithPrefix())
+	if must(t, err); len(line.Kvs) != 1 || line.Kvs[0].CreateRevision != retry.Leader.Rev || string(line.Kvs[0].Value) != "newer" {
+		t.Errorf("the retry had %v, and the line is %v", retry.Leader, line.Kvs)
+	}
+}
+
+func TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey(t *testing.T) {
+	t.Parallel()
+	for name, order := range map[string][]int{"the earlier goes on first": {0, 1}, "the later does": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, 1)
+			ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+			must(t, failure(cli.Put(ctx, "l/holder", "")))
+			req, paused := lockRequest(t, cli), make(chan error, 2)
+			var resume [2]chan struct{}
+			for i := range resume {
+				resume[i] = make(chan struct{})
+				afterJoin := &heldUpCall{conn, 2, func() {
+					paused <- nil
+					<-resume[i]
+				}}
+				go func() { paused <- failure(locks.New(afterJoin).Lock(ctx, req)) }()
+				must(t, <-paused)
+			}
+			must(t, failure(cli.Delete(ctx, "l/holder")))
+			awaitContenders(t, cli, 0)
+			for _, i := range order {
+				close(resume[i])
+				if err := <-paused; err != nil {
+					t.Errorf("call %d: %v", i, err)
+				}
+			}
+			awaitContenders(t, cli, 1)
+		})
 	}
 }
 

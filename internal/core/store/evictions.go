@@ -1,83 +1,136 @@
 package store
 
 import (
+	"encoding/binary"
+
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
 // keptEvictions is how many are remembered. It is part of the state machine.
 const keptEvictions = 4096
 
-// An eviction has the hash of its key, and the revision of the last write to that, which is 0 once it no longer counts.
+// An eviction says that nothing but missed turns has removed a key since it was created at some revision.
+// It is the zero value once it no longer counts.
 type eviction struct {
-	key      uint64
-	revision int64
+	name           string
+	lease, created int64
 }
 
-func evictionOf(key []byte, revision int64) eviction { return eviction{xxhash.Sum64(key), revision} }
+// evictionName is the key, or the prefix and the hash of a long one.
+func evictionName(key []byte) string {
+	if len(key) <= contenderPrefixBytes {
+		return string(key)
+	}
+	return string(binary.BigEndian.AppendUint64(key[:contenderPrefixBytes:contenderPrefixBytes], xxhash.Sum64(key)))
+}
 
-func (e *eviction) hash() uint64 { return mix(e.key, uint64(e.revision)) }
+func (e *eviction) hash() uint64 {
+	return mix(xxhash.Sum64String(e.name), uint64(e.lease), uint64(e.created))
+}
 
-// evictions let a waiter tell that its key went for a missed turn, and that no client has tried to delete it since.
-// They are replicated state.
+// evictions let a waiter tell that its key went for a missed turn, and would otherwise still be there.
+// So whatever would have deleted the key cancels its eviction. They are replicated state.
 type evictions struct {
-	list  []*eviction          // oldest first
-	byKey map[uint64]*eviction // those that count
-	hash  uint64
+	list []*eviction // oldest first
+	hash uint64
+	// These have those that count.
+	byName  btree.Map[string, *eviction]
+	byLease map[int64]map[*eviction]struct{}
 }
 
-func (es *evictions) add(e eviction) {
+// note is told of a key that has just been evicted.
+func (es *evictions) note(key []byte, lease, created int64) {
+	name := evictionName(key)
+	if earlier, found := es.byName.Get(name); found {
+		created = earlier.created
+		es.cancel(earlier)
+	}
+	es.add(&eviction{name, lease, created})
+}
+
+func (es *evictions) add(e *eviction) {
 	if len(es.list) == keptEvictions {
-		if oldest := es.list[0]; oldest.revision != 0 {
-			es.cancel(oldest.key)
-		}
+		es.cancel(es.list[0])
 		es.hash -= es.list[0].hash()
 		es.list = es.list[1:]
 	}
-	es.cancel(e.key)
-	if es.byKey == nil {
-		es.byKey = map[uint64]*eviction{}
+	es.list = append(es.list, e)
+	es.hash += e.hash()
+	if e.created == 0 {
+		return
 	}
-	if e.revision != 0 {
-		es.byKey[e.key] = &e
+	es.byName.Set(e.name, e)
+	if es.byLease == nil {
+		es.byLease = map[int64]map[*eviction]struct{}{}
 	}
-	es.list = append(es.list, &e)
+	if es.byLease[e.lease] == nil {
+		es.byLease[e.lease] = map[*eviction]struct{}{}
+	}
+	es.byLease[e.lease][e] = struct{}{}
+}
+
+func (es *evictions) cancel(e *eviction) {
+	es.byName.Delete(e.name)
+	if delete(es.byLease[e.lease], e); len(es.byLease[e.lease]) == 0 {
+		delete(es.byLease, e.lease)
+	}
+	es.hash -= e.hash()
+	*e = eviction{}
 	es.hash += e.hash()
 }
 
-func (es *evictions) cancel(key uint64) {
-	if e := es.byKey[key]; e != nil {
-		delete(es.byKey, key)
-		es.hash -= e.hash()
-		e.revision = 0
-		es.hash += e.hash()
+// noteDelete is told of a client's delete, whether or not that finds any key.
+// A range also covers the keys that differ from one of its bounds only beyond their prefix.
+func (es *evictions) noteDelete(key, end []byte) {
+	if es.byName.Len() == 0 {
+		return
+	}
+	if len(end) == 0 {
+		if e, found := es.byName.Get(evictionName(key)); found {
+			es.cancel(e)
+		}
+		return
+	}
+	var within []*eviction
+	es.byName.Ascend(string(contenderPrefix(key)), func(name string, e *eviction) bool {
+		if !index.Unbounded(end) && contenderPrefix(name) >= string(end) {
+			return false
+		}
+		within = append(within, e)
+		return true
+	})
+	for _, e := range within {
+		es.cancel(e)
 	}
 }
 
-// noteDelete is told of a client's delete of one key, whether or not that exists.
-func (es *evictions) noteDelete(key []byte) {
-	if len(es.byKey) > 0 {
-		es.cancel(xxhash.Sum64(key))
+func (es *evictions) noteEndOf(lease int64) {
+	for e := range es.byLease[lease] { // The order makes no difference.
+		es.cancel(e)
 	}
 }
 
-func (es *evictions) has(e eviction) bool {
-	kept := es.byKey[e.key]
-	return kept != nil && *kept == e
+// has reports whether a key that was created at a revision has been evicted, and would otherwise still be there.
+func (es *evictions) has(key []byte, created int64) bool {
+	e, found := es.byName.Get(evictionName(key))
+	return found && e.created <= created
 }
 
 func (es *evictions) export(b []byte) []byte {
 	b = codec.AppendNumbers(b, int64(len(es.list)))
 	for _, e := range es.list {
-		b = codec.AppendNumbers(b, int64(e.key), e.revision)
+		b = codec.AppendNumbers(codec.AppendBlob(b, []byte(e.name)), e.lease, e.created)
 	}
 	return b
 }
 
 func restoreEvictions(d *codec.Decoder) (es evictions) {
 	for n := d.Count(); n > 0; n-- {
-		es.add(eviction{d.Uint(), d.Int()})
+		es.add(&eviction{string(d.Blob()), d.Int(), d.Int()})
 	}
 	return es
 }

@@ -30,8 +30,9 @@ func (s *Store) evict(turns []*wire.MissedTurn) {
 	s.writeRev = s.rev + 1
 	for _, turn := range turns {
 		if c, found := s.unclaimed(turn.Key); found && c.written == turn.Written {
-			s.change(s.find(turn.Key), record{}, nil)
-			s.evictions.add(evictionOf(turn.Key, c.written))
+			e := s.find(turn.Key)
+			s.evictions.note(turn.Key, s.live(e).Lease, c.create)
+			s.change(e, record{}, nil)
 		}
 	}
 }

@@ -53,9 +53,9 @@ func TestOnlyAKeyThatMissesItsTurnIsEvicted(t *testing.T) {
 			if n := leadFor(s, 30, millis); n != 10 {
 				t.Fatalf("%d keys of 10 have gone", n)
 			}
-			last, written := []byte(name+"/a"), int64(12)
+			last, created := []byte(name+"/a"), int64(12)
 			for _, want := range []bool{true, false} {
-				if known := transferred(t, s).evictions.has(evictionOf(last, written)); known != want {
+				if known := transferred(t, s).evictions.has(last, created); known != want {
 					t.Errorf("a copy knows of the last eviction: %t, want %t", known, want)
 				}
 				must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: last})
@@ -95,6 +95,66 @@ func TestAnEvictionSparesAKeyThatSomebodyMayHold(t *testing.T) {
 	}
 }
 
+func TestWhateverWouldHaveDeletedAKeyCancelsItsEviction(t *testing.T) {
+	for _, line := range []string{"l", strings.Repeat("long/", 100)} {
+		key := []byte(line + "/1")
+		remove := func(from, end string) *pb.DeleteRangeRequest {
+			return &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(end)}
+		}
+		inTxn := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove("l", "m")}}
+		for name, each := range map[string]struct {
+			later   proto.Message
+			cancels bool
+		}{
+			"its line":          {remove(line+"/", line+"0"), true},
+			"a transaction":     {&pb.TxnRequest{Success: []*pb.RequestOp{inTxn}}, true},
+			"a range in slices": {remove(string(key), "\x00"), true},
+			"its lease":         {&pb.LeaseRevokeRequest{ID: 1}, true},
+			"a neighbour":       {remove(line+"/2", ""), false},
+			"the keys before":   {remove("a", string(contenderPrefix(key))), false},
+			"the keys after":    {remove("m", "\x00"), false},
+			"another lease":     {&pb.LeaseRevokeRequest{ID: 2}, false},
+		} {
+			s := storeWithLine(t, version.Third, line, 1)
+			must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 2, TTL: 3600})
+			must[proto.Message](t, s, remove(line+"/0", ""))
+			leadFor(s, 60, 100)
+			s = transferred(t, s)
+			s.sliceKeys = 1
+			for _, other := range []string{"x", "y"} {
+				must[proto.Message](t, s, &pb.PutRequest{Key: []byte(other)})
+			}
+			must[proto.Message](t, s, each.later)
+			copied := newStore(t)
+			transfer(t, s, copied, nil, 1<<20)
+			if counts := copied.evictions.has(key, 3); counts == each.cancels || copied.Hash() != s.Hash() {
+				t.Errorf("%d bytes, after %s: the eviction counts: %t, with hashes %x and %x", len(key), name, counts, copied.Hash(), s.Hash())
+			}
+		}
+	}
+}
+
+func TestASecondEvictionSpeaksForTheFirstUnlessADeleteCameBetween(t *testing.T) {
+	key := []byte("l/1")
+	for _, deleted := range []bool{false, true} {
+		s := storeWithLine(t, version.Third, "l", 0)
+		var created [2]int64
+		for i := range created {
+			if deleted {
+				must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: key})
+			}
+			must[proto.Message](t, s, &pb.PutRequest{Key: []byte("l/0")})
+			must[proto.Message](t, s, joinWith(key, 6))
+			created[i] = s.Revision()
+			must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
+			leadFor(s, 60, 100)
+		}
+		if first, second := s.evictions.has(key, created[0]), s.evictions.has(key, created[1]); first == deleted || !second {
+			t.Errorf("deleted: %t. The first counts: %t, and the second: %t", deleted, first, second)
+		}
+	}
+}
+
 func TestACopyForgetsEvictionsWhenItsSourceDoes(t *testing.T) {
 	s, random, revision := storeWithLine(t, version.Third, "l", 0), rand.New(rand.NewPCG(1, 2)), int64(0)
 	for range 5 {
@@ -103,12 +163,13 @@ func TestACopyForgetsEvictionsWhenItsSourceDoes(t *testing.T) {
 			revision++
 			evicted, deleted := keyName(random.IntN(2*keptEvictions)), keyName(random.IntN(2*keptEvictions))
 			for _, s := range []*Store{s, copied} {
-				s.evictions.add(evictionOf(evicted, revision))
-				s.evictions.noteDelete(deleted)
+				s.evictions.note(evicted, 1+revision%5000, revision)
+				s.evictions.noteDelete(deleted, nil)
+				s.evictions.noteEndOf(revision * 7 % 50_000)
 			}
 		}
-		if kept := len(s.evictions.byKey); s.Hash() != copied.Hash() || kept > keptEvictions || kept != len(copied.evictions.byKey) {
-			t.Fatalf("after %d evictions %d count, and %d in the copy", revision, kept, len(copied.evictions.byKey))
+		if kept := s.evictions.byName.Len(); s.Hash() != copied.Hash() || kept > keptEvictions || kept != copied.evictions.byName.Len() {
+			t.Fatalf("after %d evictions %d count, and %d in the copy", revision, kept, copied.evictions.byName.Len())
 		}
 	}
 }

@@ -43,8 +43,10 @@ type contender struct {
 }
 
 func newContender(key []byte, create int64) contender {
-	return contender{prefix: key[:min(len(key), contenderPrefixBytes)], create: create}
+	return contender{prefix: contenderPrefix(key), create: create}
 }
+
+func contenderPrefix[K string | []byte](key K) K { return key[:min(len(key), contenderPrefixBytes)] }
 
 func (c contender) less(other contender) bool {
 	return cmp.Or(bytes.Compare(c.prefix, other.prefix), cmp.Compare(c.create, other.create)) < 0

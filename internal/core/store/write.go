@@ -226,9 +226,7 @@ func (w *writer) deleteRange(o *request.Operation) {
 		return true
 	})
 	s.deleteEntries(s.batch)
-	if len(o.End) == 0 {
-		s.evictions.noteDelete(o.Key)
-	}
+	s.evictions.noteDelete(o.Key, o.End)
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
 	if len(victims) > 0 && w.fits(victimBytes) {
 		for _, old := range victims {
@@ -317,7 +315,10 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 		return !s.hasTicket(c.Key, c.Number)
 	}
 	if c.Result == api.NotEvicted && s.runs(version.Third) {
-		return !s.evictions.has(evictionOf(c.Key, c.Number)) || s.live(s.find(c.Key)) != nil
+		return !s.evictions.has(c.Key, c.Number) || s.live(s.find(c.Key)) != nil
+	}
+	if c.Result == api.NotPutBack && s.runs(version.Third) {
+		return !s.evictions.has(c.Key, c.Number) || s.live(s.find(c.Key)) == nil
 	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {

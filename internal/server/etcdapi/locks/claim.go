@@ -42,25 +42,24 @@ func (s *Service) claim(ctx context.Context, p *place) (_ *pb.ResponseHeader, fi
 // undoEviction joins the line again, if the key went only because this server was too slow to claim its turn.
 // Otherwise it returns no header. It needs no history, and its steps are as service.MayOutlastToken says.
 func (s *Service) undoEviction(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
-	req := &pb.TxnRequest{
-		Compare: []*pb.Compare{hasProperty(p.key, api.NotEvicted, p.written)},
-		Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})},
-	}
-	if resp, err := s.txn(ctx, req); err != nil || resp.Succeeded {
+	notEvicted, read := hasProperty(p.key, api.NotEvicted, p.created), []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})}
+	resp, err := s.txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{notEvicted, hasProperty(p.key, api.NotPutBack, p.created)}, Success: read, Failure: read})
+	if err != nil || resp.Succeeded {
 		return nil, false, err
 	}
 	if err := callerLeft(ctx); err != nil {
 		return nil, false, err
 	}
+	if own := found(resp, 0); own != nil {
+		// Another call with the lease has put it back. They share it, as they would have done but for the eviction.
+		p.created, p.seenAt, p.deletion = own.CreateRevision, resp.Header.Revision, nil
+		return resp.Header, false, nil
+	}
 	p.ticket, p.creates = p.newTicket(), true
-	req.Compare = append(req.Compare, hasProperty(p.key, api.Contending, p.ticket))
-	req.Failure = p.writeAndLook(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease})
-	resp, first, err := s.write(ctx, p, req)
-	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
-		err = errPlaceLost
-	}
-	if err != nil || resp.Succeeded {
-		return nil, false, err
-	}
-	return resp.Header, first, nil
+	resp, first, err = s.write(ctx, p, &pb.TxnRequest{
+		Compare: []*pb.Compare{notEvicted, hasProperty(p.key, api.Contending, p.ticket)},
+		Success: read, // The call then looks again.
+		Failure: p.writeAndLook(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}),
+	})
+	return resp.GetHeader(), first, err
 }
