@@ -14,7 +14,7 @@ Six more then tried to break the fixes, for 20 to 35 minutes each.
 | Fixes | Found |
 |---|---|
 | B1120 to B1122, twice | A failed `accept-risk` could erase a floor and allow two majorities, or shut members out. Those are mended. B1248 to B1250 are open. |
-| B140, B1200, B1260 and B264, twice | Eviction undid an Unlock and a Proclaim, failed live waiters, and let two candidates lead. It is now only for Lock, and two narrow faults of it are open. B1260's first fix overstated a lease, and was replaced. |
+| B140, B1200, B1260 and B264, twice | Eviction undid an Unlock and a Proclaim, failed live waiters, and let two candidates lead. It is now only for Lock, and [two narrow faults of it](bugs/b140-unanswered-join.md#two-faults-of-eviction) were mended later. B1260's first fix overstated a lease, and was replaced. |
 | B951, B1064, B1101, B1300, B1321 | B1322, B1323 and a lapse in B1064's fix, all mended; B1302. B1321's fix was undone. |
 | B67, B1033, B1135, B1280, B1281, B1283 | A hung `Watch` and a stop on a tight disk, both mended; B1284. The fixes of B1033 and B1135 were undone. |
 | B66, B230, B1040, B1041, B1220, B1221, B1223, B1282 | The fixes of B1220 and B1282 were incomplete, and were extended. B1324. |
@@ -33,8 +33,24 @@ Six more then tried to break the fixes, for 20 to 35 minutes each.
 
 - After interrupted risks, two voters and a learner were once shut out. The cause is unknown. After B1342's fix, 500 simulated clusters with a learner and interrupted risks shut nobody out.
 - A member that runs `cae2f07e` stays behind after a live move is undone (now B1348). A forked founder still called itself healthy 8 s after a heal.
-- Behind one balancer with no health checks, a frozen follower cost about 3% of leases of 10 s. On etcd it cost 20%.
+- Behind one balancer with no health checks, a frozen follower cost about 3% of leases of 10 s. On etcd it cost 20%. That is now [B1360](bugs/b1360-one-balancer-frozen-replica.md).
 - Abandoned leases again outlived the checker's allowance amid outages, twice, by under a second. [The documented lag may explain that.](held-up-renewals.md)
 - Large `prev_kv` answers sometimes hang behind HAProxy with TLS.
-- With every peer link down for 1.5 s in every 3, all leases were lost, in one run.
+- With every peer link down for 1.5 s in every 3, all leases were lost, in one run. [Such losses were within the promises when repeated.](#every-peer-link-down-half-of-the-time)
 - Not run: Java, Lua, Ruby, Perl, C++, Envoy, systemd itself and a kubelet.
+
+## Every peer link down half of the time
+
+That lead was tried again at `a3712bb4`, with three real replicas and 100 clients that each kept one lease alive. The links were down for 1.5 s in every 3.
+Each cell is the leases that expired in one run, and Steadyhand's had one with each Go client.
+
+| While a link is down | TTL | For | Steadyhand | Longest time between two puts' answers | etcd 3.7.4 |
+|---|---|---|---|---|---|
+| A proxy closes its connections | 10 s | 30 s | 0 | 1.7 s | |
+| A proxy holds its bytes | 10 s | 30 s | 0 | 2.6 s | |
+| The same | 5 s | 60 s | 0 | 2.6 s | 100 |
+| The kernel drops its packets | 10 s | 90 s | 0 | 6.0 s | 100 |
+| The same | 5 s | 90 s | 100 | 6.0 s | 100 |
+
+With dropped packets, some spells of 1.5 s passed with no put answered, probably because TCP's resending and an election used them up. `KeepAlive` gives up after a TTL without an answer, and had done so for every lease that expired.
+The cluster ended none that was still being renewed: each run also had ten whose holders kept asking with `KeepAliveOnce`, and all of those lived. No majority was in touch, so that is within promises 4 and 6.

@@ -75,7 +75,7 @@ A free lock and the `concurrency` package cost what they did. A waiter whose ser
 
 **An independent attempt to break the claims** found that undone Unlock too. It also found that an evicted waiter failed if the history had been compacted meanwhile, or if its JWT had expired behind a relay.
 So the record is now by the waiter's own write, and one transaction checks it and puts the key back. A relay's receipt covers that transaction. `TestAWaiterWhoseClaimComesTooLateJoinsAgain` has both cases.
-An evicted Campaign also overwrote what its retry had proclaimed. It now gets `Aborted` (`TestAnEvictedWaiterLeavesItsRetryAlone`). In 26,596 grants under faults, no two held a lock and no holder lost its key. Twenty dead waiters in one line went in 9 s.
+An evicted Campaign also overwrote what its retry had proclaimed. It then got `Aborted`, and now [shares the retry's key](#two-faults-of-eviction). In 26,596 grants under faults, no two held a lock and no holder lost its key. Twenty dead waiters in one line went in 9 s.
 But a relay built between the tickets and the claims lost its holders' keys. So a ticket now says, by being even, that its turn will be claimed.
 
 ## A candidate cannot be evicted
@@ -86,5 +86,27 @@ That is a proper use of etcd's API, and a read leaves no trace in the log. So th
 
 It also found that an evicted waiter failed at a full quota. No key is now evicted while puts are refused (`store.TestNoKeyIsEvictedWhileItCouldNotBePutBack`).
 
-**Left by eviction.** A call that cannot hear its caller joins again though its line was deleted by prefix after the eviction, or its lease's ID was granted anew. `TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine` is expected to fail.
-And of two open calls with one lease whose key is evicted, one gets `Aborted`. Each needs a server that stalls for 3 s just at that key's turn, where the old bug needed only a kill.
+## Two faults of eviction
+
+The same attempt found these. Each needs a server that stalls for 3 s just at a key's turn.
+
+- A call that cannot hear its caller joined again though its line had been deleted by prefix after the eviction, or its lease's ID granted anew. The record had only the key's hash, so no range or lease could cancel it.
+- Of two open calls with one lease, one got `Aborted`. The record named only the later call's write, and said nothing once the key was back.
+
+**Fix.** A record now counts for just as long as the key would have existed but for evictions. It has the key and its lease, so any delete that covers the key cancels it, as does the lease's end.
+It names the key's creation, which all its calls know, and a second eviction keeps the first's. A call that finds the key put back (`api.NotPutBack`) shares it, as it would have done anyway.
+It still writes the key, with its value unchanged, before it is given the turn.
+
+**Cost.** A record has up to 264 bytes of its key, so 4,096 take about 1 MiB at most. They no longer outlast their leases. State format 12, which is unreleased, changed.
+A range whose bound shares its first 256 bytes with an evicted key may count as covering it. That call then fails, as does one that stalls through 4,096 further evictions.
+
+**Tests.** `steadyhand.TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine`, `TestAnEvictedWaiterDoesNotJoinWithANewLeaseOfItsID` and `TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey` failed without the fix.
+So did `TestAnEvictedWaiterSharesTheKeyOfItsRetry`. It replaces a test that required the `Aborted`, and checks that the retry keeps its key and its value. `store.TestWhateverWouldHaveDeletedAKeyCancelsItsEviction` checks the rule.
+
+On three real replicas, each frozen in turn, with callers over HTTP/1.1:
+
+| Case | Before | After |
+|---|---|---|
+| Calls that took the lock after their line was deleted | 30 of 30 | 0 |
+| Calls that took it with a lease that was granted anew | 30 of 30 | 0 |
+| Pairs of calls of which one failed | 60 of 60 | 0 |
