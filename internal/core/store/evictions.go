@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
@@ -10,11 +11,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
-// keptEvictions is how many are remembered. It is part of the state machine.
-const keptEvictions = 4096
+// Each eviction counts as its name and evictionCharge. No key is evicted while they have evictionsBytes, since to
+// forget one would fail its waiter. Both are part of the state machine.
+const evictionCharge, evictionsBytes = 64, 4 << 20
 
 // An eviction says that nothing but missed turns has removed a key since it was created at some revision.
-// It is the zero value once it no longer counts.
 type eviction struct {
 	name           string
 	lease, created int64
@@ -28,59 +29,44 @@ func evictionName(key []byte) string {
 	return string(binary.BigEndian.AppendUint64(key[:contenderPrefixBytes:contenderPrefixBytes], xxhash.Sum64(key)))
 }
 
-func (e *eviction) hash() uint64 {
+func (e eviction) hash() uint64 {
 	return mix(xxhash.Sum64String(e.name), uint64(e.lease), uint64(e.created))
 }
 
+func (e eviction) leaseAndName() string {
+	return string(binary.BigEndian.AppendUint64(nil, uint64(e.lease))) + e.name
+}
+
 // evictions let a waiter tell that its key went for a missed turn, and would otherwise still be there.
-// So whatever would have deleted the key cancels its eviction. They are replicated state.
+// So one is cancelled by whatever would have deleted the key, and by nothing else. They are replicated state.
 type evictions struct {
-	list []*eviction // oldest first
-	hash uint64
-	// These have those that count.
-	byName  btree.Map[string, *eviction]
-	byLease map[int64]map[*eviction]struct{}
+	byName  btree.Map[string, eviction]
+	byLease btree.Set[string] // of leaseAndName
+	bytes   int
+	hash    uint64
 }
 
-// note is told of a key that has just been evicted.
-func (es *evictions) note(key []byte, lease, created int64) {
-	name := evictionName(key)
-	if earlier, found := es.byName.Get(name); found {
-		created = earlier.created
-		es.cancel(earlier)
-	}
-	es.add(&eviction{name, lease, created})
-}
+func (es *evictions) full() bool { return es.bytes >= evictionsBytes }
 
-func (es *evictions) add(e *eviction) {
-	if len(es.list) == keptEvictions {
-		es.cancel(es.list[0])
-		es.hash -= es.list[0].hash()
-		es.list = es.list[1:]
-	}
-	es.list = append(es.list, e)
-	es.hash += e.hash()
-	if e.created == 0 {
+// add keeps an earlier eviction of the key, which speaks for both.
+func (es *evictions) add(e eviction) {
+	if _, found := es.byName.Get(e.name); found {
 		return
 	}
 	es.byName.Set(e.name, e)
-	if es.byLease == nil {
-		es.byLease = map[int64]map[*eviction]struct{}{}
-	}
-	if es.byLease[e.lease] == nil {
-		es.byLease[e.lease] = map[*eviction]struct{}{}
-	}
-	es.byLease[e.lease][e] = struct{}{}
+	es.byLease.Insert(e.leaseAndName())
+	es.bytes += evictionCharge + len(e.name)
+	es.hash += e.hash()
 }
 
-func (es *evictions) cancel(e *eviction) {
-	es.byName.Delete(e.name)
-	if delete(es.byLease[e.lease], e); len(es.byLease[e.lease]) == 0 {
-		delete(es.byLease, e.lease)
+func (es *evictions) cancel(names ...string) {
+	for _, name := range names {
+		if e, found := es.byName.Delete(name); found {
+			es.byLease.Delete(e.leaseAndName())
+			es.bytes -= evictionCharge + len(name)
+			es.hash -= e.hash()
+		}
 	}
-	es.hash -= e.hash()
-	*e = eviction{}
-	es.hash += e.hash()
 }
 
 // noteDelete is told of a client's delete, whether or not that finds any key.
@@ -90,28 +76,34 @@ func (es *evictions) noteDelete(key, end []byte) {
 		return
 	}
 	if len(end) == 0 {
-		if e, found := es.byName.Get(evictionName(key)); found {
-			es.cancel(e)
-		}
+		es.cancel(evictionName(key))
 		return
 	}
-	var within []*eviction
-	es.byName.Ascend(string(contenderPrefix(key)), func(name string, e *eviction) bool {
+	var within []string
+	es.byName.Ascend(string(contenderPrefix(key)), func(name string, _ eviction) bool {
 		if !index.Unbounded(end) && contenderPrefix(name) >= string(end) {
 			return false
 		}
-		within = append(within, e)
+		within = append(within, name)
 		return true
 	})
-	for _, e := range within {
-		es.cancel(e)
-	}
+	es.cancel(within...)
 }
 
 func (es *evictions) noteEndOf(lease int64) {
-	for e := range es.byLease[lease] { // The order makes no difference.
-		es.cancel(e)
+	if es.byName.Len() == 0 {
+		return
 	}
+	var names []string
+	from := eviction{lease: lease}.leaseAndName()
+	es.byLease.Ascend(from, func(entry string) bool {
+		name, found := strings.CutPrefix(entry, from)
+		if found {
+			names = append(names, name)
+		}
+		return found
+	})
+	es.cancel(names...)
 }
 
 // has reports whether a key that was created at a revision has been evicted, and would otherwise still be there.
@@ -121,16 +113,16 @@ func (es *evictions) has(key []byte, created int64) bool {
 }
 
 func (es *evictions) export(b []byte) []byte {
-	b = codec.AppendNumbers(b, int64(len(es.list)))
-	for _, e := range es.list {
-		b = codec.AppendNumbers(codec.AppendBlob(b, []byte(e.name)), e.lease, e.created)
+	b = codec.AppendNumbers(b, int64(es.byName.Len()))
+	for name, e := range es.byName.Scan {
+		b = codec.AppendNumbers(codec.AppendBlob(b, []byte(name)), e.lease, e.created)
 	}
 	return b
 }
 
 func restoreEvictions(d *codec.Decoder) (es evictions) {
 	for n := d.Count(); n > 0; n-- {
-		es.add(&eviction{string(d.Blob()), d.Int(), d.Int()})
+		es.add(eviction{string(d.Blob()), d.Int(), d.Int()})
 	}
 	return es
 }

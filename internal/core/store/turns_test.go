@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -155,22 +154,39 @@ func TestASecondEvictionSpeaksForTheFirstUnlessADeleteCameBetween(t *testing.T) 
 	}
 }
 
-func TestACopyForgetsEvictionsWhenItsSourceDoes(t *testing.T) {
-	s, random, revision := storeWithLine(t, version.Third, "l", 0), rand.New(rand.NewPCG(1, 2)), int64(0)
-	for range 5 {
-		copied := transferred(t, s)
-		for range keptEvictions / 2 {
-			revision++
-			evicted, deleted := keyName(random.IntN(2*keptEvictions)), keyName(random.IntN(2*keptEvictions))
-			for _, s := range []*Store{s, copied} {
-				s.evictions.note(evicted, 1+revision%5000, revision)
-				s.evictions.noteDelete(deleted, nil)
-				s.evictions.noteEndOf(revision * 7 % 50_000)
+func TestNoEvictionIsForgottenToMakeRoomForAnother(t *testing.T) {
+	const lines, room = 16_000, evictionsBytes/(evictionCharge+contenderPrefixBytes) + 1
+	key := func(line, place int) []byte { return fmt.Appendf(nil, "%0*d/%d", contenderPrefixBytes-2, line, place) }
+	s := storeWithLine(t, version.Third, "l", 0)
+	for line := range lines {
+		must[proto.Message](t, s, &pb.PutRequest{Key: key(line, 0)})
+		must[proto.Message](t, s, joinWith(key(line, 1), 6))
+		must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: key(line, 0)})
+	}
+	leadFor(s, 50, 100)
+	follower := newStore(t)
+	transfer(t, s, follower, nil, 1<<20)
+	for _, deleted := range []int{0, 1000} {
+		for _, s := range []*Store{s, follower} {
+			must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: key(0, 0), RangeEnd: key(deleted, 0)})
+		}
+		for range 300 {
+			tick := &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: 100, MissedTurns: s.MissedTurns()}}
+			apply(s, tick)
+			apply(follower, tick)
+		}
+		for line := deleted; line < lines; line++ {
+			if stays := s.isWithdrawable(key(line, 1)); stays == s.evictions.has(key(line, 1), s.Revision()) {
+				t.Fatalf("key %d stays, and is known to be evicted: both %t", line, stays)
 			}
 		}
-		if kept := s.evictions.byName.Len(); s.Hash() != copied.Hash() || kept > keptEvictions || kept != copied.evictions.byName.Len() {
-			t.Fatalf("after %d evictions %d count, and %d in the copy", revision, kept, copied.evictions.byName.Len())
+		if kept := s.evictions.byName.Len(); kept != room || s.Hash() != follower.Hash() {
+			t.Fatalf("%d evictions are kept, want %d; the hashes are %x and %x", kept, room, s.Hash(), follower.Hash())
 		}
+	}
+	must[proto.Message](t, follower, &pb.LeaseRevokeRequest{ID: 1})
+	if left := &follower.evictions; left.bytes != 0 || left.hash != 0 || left.byLease.Len() > 0 {
+		t.Errorf("%d bytes of evictions outlast their lease", left.bytes)
 	}
 }
 
