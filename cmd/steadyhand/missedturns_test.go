@@ -152,6 +152,27 @@ func TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey(t *testing.T) {
 	}
 }
 
+func TestACallGetsItsTurnHoweverOftenOthersWithItsLeaseGetTheirs(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	req := lockRequest(t, cli)
+	const lastStep = 10
+	step := 0
+	anotherCall := func() {
+		step++
+		must(t, failure(v3lockpb.NewLockClient(conn).Lock(ctx, req)))
+	}
+	anotherCall()
+	var overtaken grpc.ClientConnInterface = conn
+	for before := 2; before <= lastStep; before++ { // each that follows its join
+		overtaken = &heldUpCall{overtaken, before, anotherCall}
+	}
+	if must(t, failure(locks.New(overtaken).Lock(ctx, req))); step == lastStep {
+		t.Error("it had its turn only once the others had stopped")
+	}
+}
+
 // lockWithLateClaim makes a call without an echo, whose steps are a read, the join, a look at the line, and the claim.
 func lockWithLateClaim(t *testing.T, meanwhile func(*clientv3.Client, *v3lockpb.LockRequest) error) error {
 	c := localtest.Start(t, 1)

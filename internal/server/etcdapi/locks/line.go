@@ -373,6 +373,7 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 	case own.ModRevision != p.written:
 		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
 		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, noTicket, createdAt(p.key, p.created))
+		p.claimed = first // A write without a ticket is a claim.
 		return resp.GetHeader(), first, err
 	}
 	return resp.Header, true, nil
