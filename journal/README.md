@@ -686,7 +686,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1220](bugs/b1220-first-cluster-is-a-stranger.md): a relay or a client began with a stranger, and kept it.
 - [B1221 and B1222](bugs/b1221-faults-that-all-links-share.md): probes filled links that were all narrow, and loss on all had most replicas convict themselves.
 - [B1223](bugs/b1223-slow-learner.md): a slow learner was never judged.
-- [B1202](bugs/b1202-unread-oversized-response.md): one unread response failed others' large reads for over a minute.
+- [B1202](bugs/b1202-unread-oversized-response.md): one unread response failed others' large reads for over a minute. Open in part.
 - [B1203](bugs/b1203-waiters-stay-strangers.md): waiters with tokens from elsewhere filled a relay's share for strangers.
 - [B1280 and B1281](bugs/b1280-moves-end-watches.md): a move ended a watch amid fragments, or beside a compaction.
 - [B1282](bugs/b1282-copy-from-slow-followers.md): mended replicas copied from the slow ones, and not from the healthy leader.

@@ -47,14 +47,14 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K42 | not reached (arithmetic only) | It needs every donor short of disk and about 200 MB/s of writes, where such disks are promised 10 ([b158-endless-copy-with-leases](bugs/b158-endless-copy-with-leases.md)). |
 | K43 | within the promises | Not staged: that program leaves no record, so its full stop counts as a reboot, and docs/upgrades.md states both the wait and the backup to take. [manual-check](manual-check.md) |
 | K44 | within the promises (by reading) | No promise covers a checkpoint's or a start's time, and the log stays under its stated limit, at which pacing ends; a quicker pacer is speed work ([late-fixes-check](late-fixes-check.md)). |
-| K45, K47 | open with its test | Three of ten new random workloads missed. [B945](bugs/b945-across-zones.md) |
+| K45, K47 | open with its test | Six of twenty new random workloads missed. [B945](bugs/b945-across-zones.md) |
 | K46 | not reached (it needs separate machines; not tried) | Their own TCP echo took 3 to 7 ms. On one quiet machine with round trips of 2 ms, the healthy p99 was 13 to 35 ms, so 25 is not assured between zones. [b945-across-zones](bugs/b945-across-zones.md) |
 | K48 | not reached (it needs a whole machine; not tried) | It was traced earlier to the load generator's process using up its own heap, with the replicas idle, at 2.5 times the promised load. [stall-at-peak](stall-at-peak.md) |
 | K49 | within the promises | A generator held to one core and asked for 250,000 a second did the like: 10 s of load took 36, and the replicas received 2% of what was offered. That record showed no violation or lost lease, though porcupine gave up on ten keys. The full-size run was not repeated. [final-runs](final-runs.md) |
 | K50 | fixed | B1042: a leader hands over when detours to it prove as narrow (staged in the simulator with a stream of small writes); [b1042-narrow-way-in](bugs/b1042-narrow-way-in.md) |
 | K51 | open with its test | B1044: beside etcd, two real runs failed no call where etcd failed thousands; the simulator still shows it for clients that cannot leave. [b1043-lossy-replica-calls-itself-healthy](bugs/b1043-lossy-replica-calls-itself-healthy.md) |
 | K52 | within the promises | Staged three times: five replicas of 0.1 core, and 1,500 writers that offered 15,000 puts a second. 22 of 303 probes of `/health` failed, 10 of them for want of a leader. None of `/livez` did, nor any of a bystander's 307 puts. Promise 4 lets a slow majority refuse, and docs/overload.md says "usually". In one run on etcd, 97 of 101 probes and 108 of 112 puts failed. [b211-swamp-bystanders](bugs/b211-swamp-bystanders.md) |
-| K53 | fixed in part; the rest has no test, and is not among the known issues | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
+| K53 | fixed in part; the rest is open with its test | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
 | K54 | fixed in part; the rest open with its test (B1406) | B1046: an error that only running gives settles a hedged write; "permission denied" and "no space" still wait for both copies; [b1046-hedged-error-waits](bugs/b1046-hedged-error-waits.md) |
 | K55 | open with its test | B945: a burst that nearly uses up three replicas keeps p99 over twice its healthy value. The refusals that could follow are fixed (B1153). Moving etcd's clients was not looked at here. [b1153-busy-replicas-swamped](bugs/b1153-busy-replicas-swamped.md) |
 | K56 | the slow disk is within the promises; the spike after a fault is open under B945, whose test does not show it | In simulated noisy zones a leader with syncs of 14 to 120 ms stayed for 2.7 to 4.2 s, with a recovery of 0. The spike still shows in full-size real runs, but not in four simulated ones; in the simulated ones both donors' links were full. [b945-across-zones](bugs/b945-across-zones.md) |

@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -63,6 +64,14 @@ func TestAnUnreadOversizedResponseFailsNoOtherRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUnreadOversizedResponseFailsNoReadWithAShortTimeout(t *testing.T) {
+	cli := connect(t, startWithUnreadResponse(t))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := cli.Get(ctx, "000", clientv3.WithRange("100"))
+	knownbug.Expect(t, "B1202", "deadline exceeded|too many requests", err)
 }
 
 // startWithUnreadResponse returns the address of a replica that holds 200 MiB for a client which does not read.

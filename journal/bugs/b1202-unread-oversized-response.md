@@ -15,6 +15,6 @@ The first version failed five of six such reads that came together: they waited 
 
 **Cost.** A read that cannot be served fails after most of its timeout, or a minute, and not after 2 s. Meanwhile the replica keeps forcing collections.
 
-**Left.** A read whose timeout is under about 15 s can still fail, and so can one beside a client that reads a huge response very slowly. The two responses do not fit together, so one must fail.
+**Left.** A read whose timeout is under about 15 s can still fail, and so can one beside a client that reads a huge response very slowly. The two responses do not fit together, so one must fail. `steadyhand.TestAnUnreadOversizedResponseFailsNoReadWithAShortTimeout` shows that.
 
 **Test.** `steadyhand.TestAnUnreadOversizedResponseFailsNoOtherRead`, whose three protocols all fail without the fix.

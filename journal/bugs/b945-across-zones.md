@@ -68,8 +68,37 @@ These ran at `e33ab5f9`, with every replica's metrics and link sampled each seco
 **So [B1153](b1153-busy-replicas-swamped.md) was not the cause of 61201's failures.** In both runs the third burst took p99 past 2 s before its faults began, with five healthy replicas.
 In the worst seconds no healthy replica used over 2.4 of its 4 cores, or sent more than about half of what its link carries. The calls at each swung between 2,000 and 60,000 from one second to the next, and came to as much as 130,000 for 100,000 offered.
 The clients and the processes that delay packets share twelve cores, which were not sampled.
+A third run, at `a3712bb4`, failed 32,484. Those cores were 73% busy in health, about 85% in the bursts that held, and 92 to 96% in the one that collapsed. Whether that is cause or effect is not known.
 
 In 61202 one spike of 600 ms came 8 s into a fault. Spikes of 130 to 360 ms also came several times with no fault under way.
+
+## Ten more workloads
+
+Seeds 74001 to 74010 had never been run. Each ran once at `a3712bb4`, on the same links as the first ten. All were clean, and **three missed the five seconds.**
+
+| Seed | Healthy p99 | Longest recovery | Waited, s | What missed |
+|---|--:|--:|--:|---|
+| 74001 | 21 | **7,750** | 13 | Slow syncs and a narrow link, at 75,000 commands a second: p99 was back in 3 s, and then rose again to 172. Slow syncs and a starved leader, in a rise to 105,000, took 5,100. |
+| 74002 | 15 | 100 | 6 | |
+| 74003 | 14 | **9,600** | 46 | Two mild faults at 86,000 a second. p99 stayed at 25 to 40 for the whole burst. |
+| 74004 | 14 | 200 | 13 | |
+| 74005 | 26 | **never** | 80 | A spike of 700 ms in a fault's last two seconds, just after another had ended. Two faults at 108,000 a second took 5,050; the burst alone had taken p99 to 874. |
+| 74006 | 16 | 200 | 40 | |
+| 74007 | 13 | 50 | 4 | |
+| 74008 | 15 | 250 | 2 | |
+| 74009 | 13 | 100 | 6 | |
+| 74010 | 21 | 850 | 15 | |
+
+The first six waits each include one of the six runs below. The bursts were not run without their faults, and the replicas were not sampled, so no miss is explained.
+
+| Two slow replicas, as in the first section | Healthy p99 | Whole run | Recovery from each pair of faults | Failed |
+|---|--:|--:|---|--:|
+| First run | 26 | 157 | 900, 4,100, 3,850 | 0 |
+| Second | 26 | 312 | 0, 550, 1,050 | 0 |
+| Third | **4,433** | 3,075 | 4,400, 0, 0, which mean nothing beside that p99 | **26,415** |
+
+**The third collapsed before its first fault,** failed commands for seven seconds, and had spikes of up to 1.2 s throughout. No answer was wrong, and no lease lost.
+The cause is not known. One of `cae2f07e`'s six runs failed commands too, and none of the ten of builds in between, so these runs neither show a regression nor rule one out.
 
 ## On ideal links
 
@@ -80,3 +109,11 @@ One run of each build, with no failed command.
 | Two slow replicas | 13.4, 7.4 | 200, 100 |
 | A slow leader | 11.2, 8.5 | 50, 50 |
 | A busy host | 25.0, 23.6 | 100, 100 |
+
+The same again, with `a3712bb4` as the new build:
+
+| Workload | Healthy p99, old and new | Whole run | Longest recovery |
+|---|---|---|---|
+| Two slow replicas | 8.6, 8.1 | 8.9, 9.8 | 150, 150 |
+| A slow leader | 8.0, 7.8 | 8.8, 8.6 | 50, 50 |
+| A busy host | 26.6, 23.7 | 32.5, 34.5 | 150, 100 |
