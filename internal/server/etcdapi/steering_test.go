@@ -170,7 +170,7 @@ func TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobby() != 1 {
+	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobbyAfterAnyGlimpse() != 1 {
 		t.Errorf("%v, with %d in the lobby", err, starved.inLobby())
 	}
 }
@@ -200,7 +200,7 @@ func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobby() != 1 {
+	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobbyAfterAnyGlimpse() != 1 {
 		t.Errorf("%v, with %d in the lobby", err, starved.inLobby())
 	}
 }
