@@ -30,6 +30,8 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
 		"one that advertises another":     {three, 3, heard{"a": named}, 0, named},
 		"the others have failed":          {three, 3, heard{"a": ours, "b": nil, "c": nil}, 0, ours},
+		"an advertised one has failed":    {three, 3, heard{"a": named, "b": nil}, 0, named},
+		"one has failed, and two agree":   {three, 3, heard{"a": ours, "b": nil, "c": ours}, 0, ours},
 		"one has failed, one is silent":   {three, 2, heard{"a": ours, "b": nil}, pollPatience, ours},
 		"a stranger, and a member down":   {three, 2, heard{"a": stranger, "b": nil, "c": named}, 0, named},
 		"a stranger, and one frozen":      {three, 2, heard{"a": stranger, "c": named}, 0, named},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"testing"
@@ -133,6 +134,35 @@ func TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain(t *testing.T) {
 		}
 		if len(l.waiting) > 0 {
 			t.Errorf("%d have had no turn", len(l.waiting))
+		}
+	})
+}
+
+// A promptClient would be served in a glimpse of any length.
+func TestAGuestHasTimeToSendItsCallsInAGlimpse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const enoughForGRPC = 2 * time.Millisecond
+		s := NewServer(newFakeBackend(), slog.New(slog.DiscardHandler))
+		defer s.Close()
+		near, far := net.Pipe()
+		defer near.Close()
+		guest := connFrom{Conn: far}
+		s.Adopt(Slow)
+		s.expectBack(guest.RemoteAddr(), true)
+		s.ServeConn(guest, []byte(http2.ClientPreface), nil)
+		time.Sleep(glimpseShare * glimpseLasts)
+		s.Adopt(Slow)
+		_ = near.SetReadDeadline(time.Now().Add(time.Second))
+		frames, cameAt := http2.NewFramer(nil, near), map[http2.FrameType]time.Time{}
+		for cameAt[http2.FrameGoAway].IsZero() {
+			frame, err := frames.ReadFrame()
+			if err != nil {
+				t.Fatal(err)
+			}
+			cameAt[frame.Header().Type] = time.Now()
+		}
+		if lasted := cameAt[http2.FrameGoAway].Sub(cameAt[http2.FrameSettings]); lasted < enoughForGRPC {
+			t.Errorf("it lasted %v", lasted)
 		}
 	})
 }
