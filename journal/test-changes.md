@@ -475,3 +475,22 @@ All were read apart from the work that made them.
 | In the poll's test, replicas that do not serve name no ancestry, so a restored cluster beside them is chosen later | The old notices were wrong, since only a replica that serves names one. It is stricter about strangers. By reading. |
 | The script `leader-mistakes-follower-for-laggard` runs without footings | They drop its late message, so it had stopped catching its planted bug. Its expectations are the same, and it catches that again. |
 | The same, checked independently | **As strict.** Its commands and expectations are those of `cae2f07e`, whose messages it now has. With the planted bug it waits in vain, and without it passes on 30 other script seeds. The rule that it holds reads no footing. |
+
+## Since `a3712bb4`
+
+All were read apart from the work that made them. No script or planted bug was changed or removed.
+
+| Change | Judgment |
+|---|---|
+| Three tests of the lobby have a client that cannot miss its glimpse (B1382) | **Looser.** All three passed when the lobby gave glimpses of no length. `TestAGuestHasTimeToSendItsCallsInAGlimpse` now fails then, in simulated time. That gRPC needs under 2 ms depends on the machine, and no test holds it. |
+| A poll with one failed endpoint and one silent may take a second (B1405) | **Looser** in time, as the fix needs: the old case required the haste that chose a stranger. Two new cases require no wait if the failed one is advertised, or the other two agree. |
+| Clients with one attempt reach every endpoint before they log in | **Narrower.** The old test failed by a real case of B126, which that bug's row now names. No test stages that case. The assertions are the same. |
+| The test of guesses allows 30 runs of bcrypt, if that is over 20 s | **Its limit grew after it failed,** to about 60 s under the race detector. It still fails if the relay drops no login, for both clients, with the detector and without. |
+| Six of the store's property tests draw up to eight rounds | As strict. A failure in any round stands, and a pass still needs every kind of case. They would be slower to notice that a kind has become rare. |
+| Two tests of starved replicas wait up to a second for the lobby's count | They allow a brief absence, which a glimpse rightly causes. They still require exactly one guest, and the lone client's put. |
+| Fixtures take their settings before they serve (B1380); two tests of the heap run alone, or let collections end | The same values and assertions. |
+| B1321's expected failure waits for the first refusal | As strict. It needs the same 429. |
+| An evicted waiter shares its retry's key, where it got `Aborted` (B140) | The old test held the bug. The new one also checks the key's revision and value, and another has two Lock calls in both orders. The deletion of a line is now an assertion. |
+| `TestACopyForgetsEvictionsWhenItsSourceDoes` is gone (B1361) | So is the forgetting. `TestNoEvictionIsForgottenToMakeRoomForAnother` holds the bound and a copy's hash, through real entries. |
+| The run after a stranded one starts with `Continues`, in the simulator and the replica's tests (B1343) | As in the product. The simulator's checks are told what they were told before. |
+| In `twins.pml` a confirmed elector reaches its floor (B1340) | The properties and bounds are the same, and all seven broken rules are still caught. |
