@@ -265,7 +265,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B53](bugs/b53-config-context.md): the end of `Config.Context` closed the client.
 - [B54](bugs/b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](bugs/b55-receipts.md): Through a relay, waits and watches died with their token.
-- [B56](bugs/b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
+- [B56](bugs/b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (partly open).
 - [B57](bugs/b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
 - [B58](bugs/b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](bugs/b59-idle-watchers.md): idle watchers slowed every write.
@@ -274,8 +274,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B62](bugs/b62-outsiders-keep-others-out.md): outsiders kept out new TLS clients, and blinded the operator.
 - [B63](bugs/b63-read-only-txn.md): read-only transactions that timed out held other clients' writes.
 - [B64](bugs/b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
-- [B65](bugs/b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
-- [B66](bugs/b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
+- [B65](bugs/b65-session-flood.md): a flood of sessions made others' writes fail as forgotten (partly open).
+- [B66](bugs/b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go (partly open).
 - [B67](bugs/b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads.
 - [B68](bugs/b68-moving-streams.md): A relay ended every stream of two watches that had to move.
 - [B69](bugs/b69-second-watch.md): Through a relay, a second watch ended the first.
@@ -294,13 +294,13 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B81](bugs/b81-deaf-member.md): a member that could call but not be called failed all its clients.
 - [B82](bugs/b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
 - [B83](bugs/b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back (a limit of capacity).
-- [B84](bugs/b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s.
-- [B85](bugs/b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
+- [B84](bugs/b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s (partly open).
+- [B85](bugs/b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader (partly open).
 - [B86](bugs/b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.
 - [B86](bugs/b86-chosen-seeds.md): `TestNoisyVMs` passed by its seed, and some checks were eased.
 - [B87](bugs/b87-documents.md): the documents contradicted each other.
 - [B88](bugs/b88-starved-garbage.md): a follower that was short of CPU grew without limit.
-- [B89](bugs/b89-long-write.md): on modest links, one large put set off a chain of elections.
+- [B89](bugs/b89-long-write.md): on modest links, one large put set off a chain of elections (partly open).
 - [B90](bugs/b90-far-dial.md): a member with a round trip over 500 ms could never connect.
 - [B91](bugs/b91-logins-during-a-start.md): logins hung at a replica that was reading its folder.
 - [B92](bugs/b92-outdated-logins.md): a removed member judged logins by its frozen users.
@@ -335,7 +335,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B121](bugs/b121-result-window.md): Compare-and-swaps through a relay collapsed.
 - [B122](bugs/b122-small-stream-compacted.md): a compaction failed a small `GetStream` with `client.New`.
 - [B123](bugs/b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
-- [B124](bugs/b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
+- [B124](bugs/b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several (partly open).
 - [B125](bugs/b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
 - [B126](bugs/b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries (open).
 - [B127](bugs/b127-damaged-file-kept.md): a damaged file kept a small disk full.
@@ -519,7 +519,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B260](bugs/b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
 - [B261](bugs/b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
 - [B262](bugs/b262-no-inodes.md): a replica with no inodes left was called healthy.
-- [B263](bugs/b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups (partly open).
+- [B263](bugs/b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups.
 - [B264](bugs/b264-long-lines.md): a long line of waiters was refused, and kept its holder from unlocking (partly open).
 - [B265](bugs/b265-going-back-strands-relays.md): the documents did not say that going back to `db2dd87` strands running relays.
 - [B266](bugs/b266-learner-readyz.md): the documents had an upgrade wait for a learner's `/readyz`, which never passes.
@@ -622,7 +622,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
-- [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password.
+- [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password (partly open).
 - [B1101](bugs/b1101-burst-after-expiry.md): a burst of puts failed if the client's token had expired while it was idle.
 - [B1102](bugs/b1102-token-after-outage.md): after an outage, a token that was in use is called invalid (open).
 - [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client let some open streams end with their JWT.
@@ -669,7 +669,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1023, B1110, B1111](bugs/b1023-three-former-voters.md): former voters forgot a call, and passed over flags, a logged promotion or a doubt.
 - [B1112](bugs/b1112-init-missed-the-record.md): `init` did not end the wait that it was advised for.
 - [B1113 to B1116, B1244 and B1247](bugs/b1113-abandoned-history-resumes.md): an old folder revived an abandoned history, and records and learners were not heeded.
-- [B1117](bugs/b1117-two-runs-two-majorities.md): two runs of one member made two majorities (fixed in part).
+- [B1117](bugs/b1117-two-runs-two-majorities.md): two runs of one member made two majorities (continued in B1121).
 - [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk` (B1249 and B1250 are open).
 - [B1121, B1122, B1240 to B1243, B1245 and B1246](bugs/b1121-second-run-gaps.md): the run that a move left behind could still make a second majority, and a stray one could oust the rightful one (B1248 is open).
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.

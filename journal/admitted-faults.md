@@ -39,7 +39,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K34 | within the promises | Simulated clocks that gain 0.8% end no 60 s lease early, and 5% do, beyond the stated rate; the 32,768 changes were not staged, and can only prolong a lease; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K35 | fixed | In 512 MiB a start now also survives millions of small changes, and too many keys, by keeping the rest on its disk (b1032-small-changes-are-not-shed.md). |
 | K36 | fixed in its added part; the rest within the promises | A missed change of voters no longer stops a restarted majority, from cluster version 3 (B923). The wait after a majority's reboot is promise 5's stated price. [b923-missed-learner](bugs/b923-missed-learner.md) |
-| K37 | within the promises (by reading; not rerun) | 8 GB for 2 GB of data at the brief's load is beyond the manual's 10 MB/s, and docs/disks.md says that writes feel hurried bases there; checkpointer.TestABaseEndsBeforeTheLogHasUsedItsRoom models it ([machines-in-zones](machines-in-zones.md)). |
+| K37 | within the promises (by reading; not rerun) | 8 GB for 2 GB of data at the target load is beyond the manual's 10 MB/s, and docs/disks.md says that writes feel hurried bases there; checkpointer.TestABaseEndsBeforeTheLogHasUsedItsRoom models it ([machines-in-zones](machines-in-zones.md)). |
 | K38 | fixed, for memory | Several large answers at once still killed a relay; they now wait for room (b1130-lists-kill-relays.md). |
 | K39 | within the promises | Staged with HAProxy 2.6: 41 of 64 are refused, unapplied, and 42 beside a watch; none timed out. It is twice the room, a limit that docs/overload.md states and promise 8 excludes. [b313-proxy-deadlock](bugs/b313-proxy-deadlock.md) |
 | K40 | within the promises | Staged: certificates that the operator's own list forbids stop writes at the next reconnection, the log says why, and the right ones end it with no restart. [b290-renewal-with-other-name](bugs/b290-renewal-with-other-name.md) |

@@ -1,4 +1,4 @@
-# B294: a follower on a narrow link fetched each large entry twice, and did not catch up (partly open)
+# B294: a follower on a narrow link fetched each large entry twice, and did not catch up
 
 **Found by** an independent test of the fixes for hung disks.
 
