@@ -87,6 +87,7 @@ An ousted run looks like any unconfirmed one without a claim, so a leader of eit
 The new waits are the cost above and B1348, which both take two runs of a member. There `cae2f07e` goes on, at the risk of two majorities.
 Mixed clusters of three and five real processes kept all of 40,434 writes through 44 rounds of restarts, reboots, lost disks and partitions.
 B922's needless wait remains until the upgrade ends, since the old program never says that it vouches. It stuck 4 or 5 rounds of 6, mixed or not.
+That is open as B1349 (`sim.TestARestartedMajorityResumesBesideAPeerOfTheLastRelease`). Left to try: count such a peer's claim as vouching.
 
 ### B1345 and B1346: a move amid an upgrade
 
@@ -98,7 +99,8 @@ B922's needless wait remains until the upgrade ends, since the old program never
 | B1346 | Only the first process | It shows no footing. | Below version 3, its Raft messages and its word on its disk are dropped while its report is short of another run's floor. |
 
 **An independent attempt to break** the first form of these, which waited only for a later term, found that it shut out a rebooted member that was cut off just after its confirmation
-(`sim.TestAFloorOfTheLastReleaseSparesTheRunThatItLetIn`).
+(`sim.TestAFloorOfTheLastReleaseSparesTheRunThatItLetIn`). It also lost writes after a unanimous election of `cae2f07e`, which leaves only a floor for everyone.
+Below version 3 that is now marked for each voter (`sim.TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease`).
 
 **Cost.** Below version 3, a Raft message without a footing is dropped if it comes before its run's first report, and the member has a floor that ousts.
 
@@ -111,10 +113,9 @@ B922's needless wait remains until the upgrade ends, since the old program never
 | Bug | Cause | Left to try |
 |---|---|---|
 | B1347: a split still loses writes | A member of `cae2f07e` counts a first run, and its floor ousts nobody while it leads. | Nothing here can change what that program counts. |
-| The same, even after the upgrade | A unanimous election of `cae2f07e` replaces the member's floor with one for everyone. | Mark that for each member, as in B1345. It was not tried, and would touch every cluster that is upgraded. |
 | B1348: a process of `cae2f07e` whose move is undone stays behind | B1346's fix drops its answers, and it fetches only if it lags by much. That fix stays, since lost writes are worse. | Tell it to fetch. But it then passes the floor while the second run may be alive. |
 
-**Tests.** `sim.TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease` and `sim.TestAFirstRunOfTheLastReleaseCountsAgainOnceItsMoveIsUndone`, which are expected to fail.
+**Tests.** `sim.TestAFloorOfTheLastReleaseOustsWhileThatLeads` and `sim.TestAFirstRunOfTheLastReleaseCountsAgainOnceItsMoveIsUndone`, which are expected to fail.
 
 ## B1248: a heal stops a cluster that a stray kept going (open)
 

@@ -60,19 +60,18 @@ const unknownRun = 2
 
 // nameOldFloor lets a floor of the last release oust too, once a later term has been committed and a confirmed run has passed it.
 // Until then it could oust the very run that it let in, since such a leader raises it with every entry that names that run.
-func (r *Replica) nameOldFloor(floor *wire.Floor) {
-	at := floor.At
-	if at.Run != 0 || at.Term >= r.summary.Term {
+func (r *Replica) nameOldFloor(member uint64, at *wire.Mark) {
+	if at == nil || at.Run != 0 || at.Term >= r.summary.Term {
 		return
 	}
 	var reached *wire.Mark
-	if p := r.peer(floor.Member); p != nil && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+	if p := r.peer(member); p != nil && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
 		reached = cmp.Or(p.footing, p.logEnd())
-	} else if floor.Member == r.cfg.ID {
+	} else if member == r.cfg.ID {
 		reached = r.record.reached
 	}
 	if reached != nil && !precedes(reached, at) {
-		r.raiseFloor(floor.Member, &wire.Mark{Term: at.Term, Index: at.Index, Run: unknownRun})
+		r.raiseFloor(member, &wire.Mark{Term: at.Term, Index: at.Index, Run: unknownRun})
 	}
 }
 

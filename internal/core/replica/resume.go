@@ -85,7 +85,12 @@ func (r *Replica) passFloors() {
 	default:
 		for _, floor := range known {
 			r.adoptTerm(floor.At.Term)
-			r.nameOldFloor(floor)
+			r.nameOldFloor(floor.Member, floor.At)
+		}
+		if r.clusterVersion() < version.Third { // A unanimous election of the last release leaves only a floor for everyone.
+			for _, voter := range r.voters {
+				r.nameOldFloor(voter, r.record.floors.own(everyone))
+			}
 		}
 	}
 }

@@ -68,26 +68,34 @@ func TestTheRunAfterAStrandedOneIsOustedBeforeItHearsALeader(t *testing.T) {
 	requireOneMajority(t, c, witness, first)
 }
 
+func restartWithOldFloors(t *testing.T, m *Machine, forEveryone bool) {
+	t.Helper()
+	m.Kill()
+	record := new(wire.RunRecord)
+	if err := record.UnmarshalVTUnsafe(m.record); err != nil {
+		t.Fatal(err)
+	}
+	for _, floor := range record.Floors.List {
+		if floor.At.Run = 0; forEveryone {
+			floor.Member = 0
+		}
+	}
+	m.record, _ = record.MarshalVT()
+	m.Start()
+}
+
 // moveUnderTheLastRelease leaves the first run cut off, and the others with floors as that program would have made them.
 func moveUnderTheLastRelease(t *testing.T, forEveryone bool) (c *Cluster, witness, first *Machine) {
 	t.Helper()
-	c, leader, witness, first, second := withSecondMachine(t)
+	c = founded(t, Config{Replicas: 3, Doubles: 1, Records: true, OldPrograms: 4})
+	c.Run(time.Second)
+	leader, witness, first, second := seats(c)[0], seats(c)[1], seats(c)[2], c.doubles()[0]
+	first.pairWith(second)
 	setApart(c, first)
 	second.Start()
 	within(t, c, 5*time.Second, "the move", serve(second))
 	for _, m := range []*Machine{leader, witness, second} {
-		m.Kill()
-		record := new(wire.RunRecord)
-		if err := record.UnmarshalVTUnsafe(m.record); err != nil {
-			t.Fatal(err)
-		}
-		for _, floor := range record.Floors.List {
-			if floor.At.Run = 0; forEveryone {
-				floor.Member = 0
-			}
-		}
-		m.record, _ = record.MarshalVT()
-		m.Start()
+		restartWithOldFloors(t, m, forEveryone)
 	}
 	within(t, c, 5*time.Second, "the upgrade", serve(leader, witness, second))
 	c.Run(time.Second)
@@ -96,6 +104,16 @@ func moveUnderTheLastRelease(t *testing.T, forEveryone bool) (c *Cluster, witnes
 
 func TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease(t *testing.T) {
 	c, witness, first := moveUnderTheLastRelease(t, true)
+	requireOneMajority(t, c, witness, first)
+}
+
+func TestAFloorOfTheLastReleaseOustsWhileThatLeads(t *testing.T) {
+	c, _, witness, first, second := withSecondMachine(t)
+	setApart(c, first)
+	second.Start()
+	within(t, c, 5*time.Second, "the move", serve(second))
+	c.Run(time.Second)
+	restartWithOldFloors(t, witness, false)
 	c.stopChecking()
 	setApart(c, witness, first)
 	mustPut(t, c, first.double, 1)
@@ -171,4 +189,27 @@ func TestAFloorOfTheLastReleaseSparesTheRunThatItLetIn(t *testing.T) {
 	leader.Kill()
 	setApart(c)
 	within(t, c, 5*time.Second, "a write", func() bool { return c.Put(member, 0) != 0 })
+}
+
+func TestARestartedMajorityResumesBesideAPeerOfTheLastRelease(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Records: true, OldPrograms: 3})
+	c.Run(time.Second)
+	s := c.Machines
+	resuming := false
+	c.overhear = func(_, _ *Machine, m *wire.Message) {
+		if m.Report != nil {
+			if m.Report.Vouches = false; !resuming { // so that the campaign comes first
+				m.Report.Testimony = nil
+			}
+		}
+		if m.Raft.GetUnanimous() {
+			c.After(0, s[2].Kill)
+		}
+	}
+	killAll(s...)
+	s[2].PowerOff()
+	startAll(s...)
+	c.Run(time.Second)
+	resuming = true
+	knownbug.Expect(t, "B1349", "accept-risk", goesOn(c, s[:2]...))
 }
