@@ -85,9 +85,10 @@ func restartWithOldFloors(t *testing.T, m *Machine, forEveryone bool) {
 }
 
 // moveUnderTheLastRelease leaves the first run cut off, and the others with floors as that program would have made them.
-func moveUnderTheLastRelease(t *testing.T, forEveryone bool) (c *Cluster, witness, first *Machine) {
+func moveUnderTheLastRelease(t *testing.T, cfg Config, forEveryone bool) (c *Cluster, witness, first *Machine) {
 	t.Helper()
-	c = founded(t, Config{Replicas: 3, Doubles: 1, Records: true, OldPrograms: 4})
+	cfg.Replicas, cfg.Doubles, cfg.Records = 3, 1, true
+	c = founded(t, cfg)
 	c.Run(time.Second)
 	leader, witness, first, second := seats(c)[0], seats(c)[1], seats(c)[2], c.doubles()[0]
 	first.pairWith(second)
@@ -103,7 +104,7 @@ func moveUnderTheLastRelease(t *testing.T, forEveryone bool) (c *Cluster, witnes
 }
 
 func TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease(t *testing.T) {
-	c, witness, first := moveUnderTheLastRelease(t, true)
+	c, witness, first := moveUnderTheLastRelease(t, Config{OldPrograms: 4}, true)
 	requireOneMajority(t, c, witness, first)
 }
 
@@ -126,11 +127,15 @@ func TestAFloorOfTheLastReleaseOustsWhileThatLeads(t *testing.T) {
 
 // B1345.
 func TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver(t *testing.T) {
-	c, witness, first := moveUnderTheLastRelease(t, false)
-	requireOneMajority(t, c, witness, first)
-	first.double.PowerOff()
-	setApart(c)
-	within(t, c, 5*time.Second, "the move back", func() bool { return c.Put(first, 0) != 0 })
+	for name, cfg := range map[string]Config{"finalized": {Latency: 5 * ms}, "not finalized": {OldPrograms: 4}} {
+		t.Run(name, func(t *testing.T) {
+			c, witness, first := moveUnderTheLastRelease(t, cfg, false)
+			requireOneMajority(t, c, witness, first)
+			first.double.PowerOff()
+			setApart(c)
+			within(t, c, 5*time.Second, "the move back", func() bool { return c.Put(first, 0) != 0 })
+		})
+	}
 }
 
 func moveAwayFromTheLastRelease(t *testing.T) (c *Cluster, witness, first *Machine) {
