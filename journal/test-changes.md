@@ -495,4 +495,4 @@ All were read apart from the work that made them. No script or planted bug was c
 | The run after a stranded one starts with `Continues`, in the simulator and the replica's tests (B1343) | As in the product. The simulator's checks are told what they were told before. |
 | In `twins.pml` a confirmed elector reaches its floor (B1340) | The properties and bounds are the same, and all seven broken rules are still caught. |
 | B1345's test moved to cluster version 2, with the setup that it shares | **Narrower,** since that bug also showed at version 3. It now runs at both. |
-| B1347's expected failure became an assertion, at version 2, and a new one stages what is left | **Narrower,** as the fix is: it marks the floor only below version 3. No test finalizes between that and the split. |
+| B1347's expected failure became an assertion, at version 2, and a new one stages what is left | **Narrower,** as the fix is: it marks the floor only below version 3. A new test finalizes before the split, and fails without the fix. |

@@ -108,6 +108,25 @@ func TestAMoveIsNotForgottenInAUnanimousElectionOfTheLastRelease(t *testing.T) {
 	requireOneMajority(t, c, witness, first)
 }
 
+func TestAMoveUnderTheLastReleaseIsNotForgottenOnceTheUpgradeIsFinalized(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Doubles: 1, Records: true, OldPrograms: 1})
+	c.Machines[0].Install(newProgram)
+	c.Run(5 * time.Second)
+	leader, witness, first, second := seats(c)[0], seats(c)[1], seats(c)[2], c.doubles()[0]
+	first.pairWith(second)
+	setApart(c, first)
+	second.Start()
+	within(t, c, 5*time.Second, "the move", serve(second))
+	for _, m := range []*Machine{leader, witness, second} {
+		restartWithOldFloors(t, m, true)
+	}
+	within(t, c, 5*time.Second, "the upgrade", serve(leader, witness, second))
+	if err := answer(t, c, c.Finalize); err != nil {
+		t.Fatal(err)
+	}
+	requireOneMajority(t, c, witness, first)
+}
+
 func TestAFloorOfTheLastReleaseOustsWhileThatLeads(t *testing.T) {
 	c, _, witness, first, second := withSecondMachine(t)
 	setApart(c, first)
