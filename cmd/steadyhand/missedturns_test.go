@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,40 @@ func TestAnEvictedWaiterSharesTheKeyOfItsRetry(t *testing.T) {
 	}
 }
 
+// pauseAfterJoin starts a call without an echo, and returns once that has written its key. Resume waits for its end.
+func pauseAfterJoin(ctx context.Context, t *testing.T, conn grpc.ClientConnInterface, req *v3lockpb.LockRequest) (resume func() error) {
+	now, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: req.Name})
+	must(t, err)
+	stopped, resumed := make(chan error, 1), make(chan struct{})
+	server := locks.New(&heldUpCall{conn, 2, func() {
+		stopped <- nil
+		<-resumed
+	}})
+	server.Revision = now.Header.GetRevision // So it joins however slow its first read is.
+	go func() { stopped <- failure(server.Lock(ctx, req)) }()
+	must(t, <-stopped)
+	return func() error {
+		close(resumed)
+		return <-stopped
+	}
+}
+
+func TestAnEvictedWaiterLearnsThatItsLeaseEndedAfterARetry(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	must(t, failure(cli.Put(ctx, "l/holder", "")))
+	req := lockRequest(t, cli)
+	resume := pauseAfterJoin(ctx, t, conn, req)
+	must(t, failure(cli.Delete(ctx, "l/holder")))
+	awaitContenders(t, cli, 0)
+	must(t, failure(v3lockpb.NewLockClient(conn).Lock(ctx, req)))
+	must(t, failure(cli.Revoke(ctx, clientv3.LeaseID(req.Lease))))
+	if err := resume(); err == nil || !strings.Contains(err.Error(), "session is expired") {
+		t.Errorf("the first call ended with %v", err)
+	}
+}
+
 func TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey(t *testing.T) {
 	t.Parallel()
 	for name, order := range map[string][]int{"the earlier goes on first": {0, 1}, "the later does": {1, 0}} {
@@ -128,22 +163,12 @@ func TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey(t *testing.T) {
 			c := localtest.Start(t, 1)
 			ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
 			must(t, failure(cli.Put(ctx, "l/holder", "")))
-			req, paused := lockRequest(t, cli), make(chan error, 2)
-			var resume [2]chan struct{}
-			for i := range resume {
-				resume[i] = make(chan struct{})
-				afterJoin := &heldUpCall{conn, 2, func() {
-					paused <- nil
-					<-resume[i]
-				}}
-				go func() { paused <- failure(locks.New(afterJoin).Lock(ctx, req)) }()
-				must(t, <-paused)
-			}
+			req := lockRequest(t, cli)
+			resume := []func() error{pauseAfterJoin(ctx, t, conn, req), pauseAfterJoin(ctx, t, conn, req)}
 			must(t, failure(cli.Delete(ctx, "l/holder")))
 			awaitContenders(t, cli, 0)
 			for _, i := range order {
-				close(resume[i])
-				if err := <-paused; err != nil {
+				if err := resume[i](); err != nil {
 					t.Errorf("call %d: %v", i, err)
 				}
 			}

@@ -415,7 +415,10 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 	}
 	last := p.deletion.GetPrevKv()
 	if last.GetModRevision() == p.written {
-		return nil, false, s.explainLoss(ctx, p)
+		if err := s.explainLoss(ctx, p); !errors.Is(err, errKeyGone) {
+			return nil, false, err
+		}
+		last = nil // It must not join again, but the lease may have ended since.
 	}
 	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
 	case service.IsDenial(err): // A new join cannot outlast the token, as the wait did.
@@ -439,7 +442,7 @@ func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, f
 	return s.join(ctx, p, p.deletion.Kv.ModRevision)
 }
 
-// explainLoss returns etcd's error, unless the key has been created again since its deletion, which shows that its lease had not ended.
+// explainLoss returns etcd's error, unless the key has been created again since its deletion, which shows that it did not go with its lease.
 func (s *Service) explainLoss(ctx context.Context, p *place) error {
 	resp, err := s.txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{hasProperty(p.key, api.UnchangedSince, p.deletion.Kv.ModRevision)},
