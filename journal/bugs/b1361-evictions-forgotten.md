@@ -6,7 +6,7 @@
 
 **Cause.** The store remembered 4,096 evictions, and dropped the oldest for a new one. Its waiter then took the eviction for a client's delete.
 
-**Fix.** A record goes only when its key would have: by a delete, or with its lease. Records are outside the quota, so they still need a limit. That is now 4 MiB, or about 40,000 keys of 40 bytes, or 13,000 of the longest.
+**Fix.** A record goes only when its key would have: by a delete, or with its lease. Records are outside the quota, so they still need a limit. That is now 4 MiB, or about 40,000 keys of 40 bytes, or 13,000 of 256.
 At the limit a key is not evicted. In the same case all 5,000 calls now get their locks.
 
 **Cost.** At the limit, the key of a waiter whose server was killed holds up its line until it is unlocked or its lease ends, as on etcd and at `cae2f07e`.

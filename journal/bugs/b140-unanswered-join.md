@@ -97,8 +97,8 @@ The same attempt found these. Each needs a server that stalls for 3 s just at a 
 It names the key's creation, which all its calls know, and a second eviction keeps the first's. A call that finds the key put back (`api.NotPutBack`) shares it, as it would have done anyway.
 It still writes the key, with its value unchanged, before it is given the turn.
 
-**Cost.** A record has up to 264 bytes of its key, but no longer outlasts its lease. [B1361](b1361-evictions-forgotten.md) has the limit on them all. State format 12, which is unreleased, changed.
-A range whose bound shares its first 256 bytes with an evicted key may count as covering it. That call then fails.
+**Cost.** A record has its key, but no longer outlasts its lease. [B1361](b1361-evictions-forgotten.md) has the limit on them all. State format 12, which is unreleased, changed.
+At first it had only 256 bytes of a long key, and a hash, which caused [B1364](b1364-long-names-share-evictions.md).
 
 **Tests.** `steadyhand.TestAnEvictedWaiterDoesNotUndoTheDeletionOfItsLine`, `TestAnEvictedWaiterDoesNotJoinWithANewLeaseOfItsID` and `TestTwoCallsWithOneLeaseOutlastTheEvictionOfTheirKey` failed without the fix.
 So did `TestAnEvictedWaiterSharesTheKeyOfItsRetry`. It replaces a test that required the `Aborted`, and checks that the retry keeps its key and its value. `store.TestWhateverWouldHaveDeletedAKeyCancelsItsEviction` checks the rule.

@@ -12,21 +12,13 @@ import (
 )
 
 // Each eviction counts as its name and evictionCharge. No key is evicted while they have evictionsBytes, since to
-// forget one would fail its waiter. Both are part of the state machine.
+// forget one would fail its waiter. So they exceed that by one key at most. Both are part of the state machine.
 const evictionCharge, evictionsBytes = 64, 4 << 20
 
 // An eviction says that nothing but missed turns has removed a key since it was created at some revision.
 type eviction struct {
 	name           string
 	lease, created int64
-}
-
-// evictionName is the key, or the prefix and the hash of a long one.
-func evictionName(key []byte) string {
-	if len(key) <= contenderPrefixBytes {
-		return string(key)
-	}
-	return string(binary.BigEndian.AppendUint64(key[:contenderPrefixBytes:contenderPrefixBytes], xxhash.Sum64(key)))
 }
 
 func (e eviction) hash() uint64 {
@@ -70,18 +62,17 @@ func (es *evictions) cancel(names ...string) {
 }
 
 // noteDelete is told of a client's delete, whether or not that finds any key.
-// A range also covers the keys that differ from one of its bounds only beyond their prefix.
 func (es *evictions) noteDelete(key, end []byte) {
 	if es.byName.Len() == 0 {
 		return
 	}
 	if len(end) == 0 {
-		es.cancel(evictionName(key))
+		es.cancel(string(key))
 		return
 	}
 	var within []string
-	es.byName.Ascend(string(contenderPrefix(key)), func(name string, _ eviction) bool {
-		if !index.Unbounded(end) && contenderPrefix(name) >= string(end) {
+	es.byName.Ascend(string(key), func(name string, _ eviction) bool {
+		if !index.Unbounded(end) && name >= string(end) {
 			return false
 		}
 		within = append(within, name)
@@ -108,7 +99,7 @@ func (es *evictions) noteEndOf(lease int64) {
 
 // has reports whether a key that was created at a revision has been evicted, and would otherwise still be there.
 func (es *evictions) has(key []byte, created int64) bool {
-	e, found := es.byName.Get(evictionName(key))
+	e, found := es.byName.Get(string(key))
 	return found && e.created <= created
 }
 

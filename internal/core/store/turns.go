@@ -31,7 +31,7 @@ func (s *Store) evict(turns []*wire.MissedTurn) {
 	for _, turn := range turns {
 		if c, found := s.unclaimed(turn.Key); found && c.written == turn.Written && !s.evictions.full() {
 			e := s.find(turn.Key)
-			s.evictions.add(eviction{evictionName(turn.Key), s.live(e).Lease, c.create})
+			s.evictions.add(eviction{string(turn.Key), s.live(e).Lease, c.create})
 			s.change(e, record{}, nil)
 		}
 	}

@@ -110,7 +110,9 @@ func TestWhateverWouldHaveDeletedAKeyCancelsItsEviction(t *testing.T) {
 			"a range in slices": {remove(string(key), "\x00"), true},
 			"its lease":         {&pb.LeaseRevokeRequest{ID: 1}, true},
 			"a neighbour":       {remove(line+"/2", ""), false},
-			"the keys before":   {remove("a", string(contenderPrefix(key))), false},
+			"the keys before":   {remove("a", string(key)), false},
+			"the line before":   {remove(line+"-/", line+"-0"), false},
+			"the line after":    {remove(line+"x/", line+"x0"), false},
 			"the keys after":    {remove("m", "\x00"), false},
 			"another lease":     {&pb.LeaseRevokeRequest{ID: 2}, false},
 		} {
@@ -187,6 +189,20 @@ func TestNoEvictionIsForgottenToMakeRoomForAnother(t *testing.T) {
 	must[proto.Message](t, follower, &pb.LeaseRevokeRequest{ID: 1})
 	if left := &follower.evictions; left.bytes != 0 || left.hash != 0 || left.byLease.Len() > 0 {
 		t.Errorf("%d bytes of evictions outlast their lease", left.bytes)
+	}
+}
+
+func TestEvictionsExceedTheirLimitByOneKeyAtMost(t *testing.T) {
+	name := strings.Repeat("l", evictionsBytes*3/40)
+	s := storeWithLine(t, version.Third, name, 16)
+	must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte(name + "/0")})
+	if n := leadFor(s, 200, 100); n != 14 || len(s.MissedTurns()) > 0 {
+		t.Errorf("%d keys were evicted, want 14, and ticks still name %d", n, len(s.MissedTurns()))
+	}
+	copied := newStore(t)
+	transfer(t, s, copied, nil, 1<<20)
+	if !copied.evictions.full() || copied.Hash() != s.Hash() {
+		t.Errorf("a copy has %d bytes of evictions, of %d", copied.evictions.bytes, s.evictions.bytes)
 	}
 }
 
