@@ -612,6 +612,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1404](bugs/b1404-outer-relay-not-known-again.md): behind two relays, a short outage costs a client with an expired JWT its leases. Open.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waits for the slow replica. Open.
+- [B1365](bugs/b1365-waiters-end-wrongly.md): four ways in which a wait for a lock ends wrongly. Open.
+- [B1364](bugs/b1364-long-names-share-evictions.md): deleting one line failed a waiter of another with a long name.
+- [B1363](bugs/b1363-aborted-after-lease-ended.md): an evicted waiter whose lease had ended got `Aborted`.
 - [B1362](bugs/b1362-claims-void-each-other.md): Lock calls with one lease voided each other's claims.
 - [B1361](bugs/b1361-evictions-forgotten.md): after a relay's pause, waiters in a crowd were wrongly told that their leases had ended.
 - [B1360](bugs/b1360-one-balancer-frozen-replica.md): behind one balancer, a frozen replica costs leases. Open.
