@@ -48,7 +48,7 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 	waited := now.Sub(p.began)
 	for _, endpoint := range endpoints {
 		n := p.heard[endpoint]
-		if !n.GetServing() {
+		if !n.GetServing() || p.mayBeBettered(n, endpoints, waited) {
 			continue
 		}
 		if ayes, noes, awaited := p.count(n, endpoints, waited); ayes >= noes+awaited || ayes >= enough && noes == 0 {
@@ -62,6 +62,15 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 		}
 	}
 	return nil, time.Time{}
+}
+
+// mayBeBettered reports whether n names no leader, though another notice of its cluster does, or yet may.
+// A cluster that is chosen without a leader is left at once for any copy that was restored from it.
+func (p *Poll) mayBeBettered(n *Notice, endpoints []string, waited time.Duration) bool {
+	return n.Leader == 0 && slices.ContainsFunc(endpoints, func(endpoint string) bool {
+		other, tried := p.heard[endpoint]
+		return !tried && waited < pollPatience || other.GetServing() && other.Leader != 0 && other.History() == n.History()
+	})
 }
 
 // count takes an endpoint that has not answered to be for a cluster, if one of its members advertises it.
@@ -82,6 +91,8 @@ func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes,
 			replaced := len(n.Ancestry) > 1 && Ancestry(n.Ancestry).MaySucceed(theirs) && (len(theirs) > 0 || waited >= StrandedAfter)
 			if other.Serving && other.Leader != 0 || !replaced {
 				noes++
+			} else if !tried && waited < pollPatience { // It may know a leader, though its advertiser does not.
+				awaited++
 			}
 		case n.advertises(endpoint) || n.ClusterId == 0:
 			ayes++

@@ -13,6 +13,8 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 	named.Members = []*Member{{ClientUrls: []string{"http://b"}}}
 	forgotten, refounded := serving(1), serving(4)
 	forgotten.Leader, refounded.ClusterId = 0, 1
+	cutOff := serving(1)
+	cutOff.Leader, cutOff.Members = 0, []*Member{{ClientUrls: []string{"http://c", "http://d", "http://e"}}}
 	type heard = map[string]*Notice
 	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
 	for name, test := range map[string]struct {
@@ -35,6 +37,9 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 		"one has failed, one is silent":   {three, 2, heard{"a": ours, "b": nil}, pollPatience, ours},
 		"a stranger, and a member down":   {three, 2, heard{"a": stranger, "b": nil, "c": named}, 0, named},
 		"a stranger, and one frozen":      {three, 2, heard{"a": stranger, "c": named}, 0, named},
+		"the first knows no leader":       {five, 2, heard{"a": cutOff, "b": restored, "c": ours}, 0, ours},
+		"a copy, and one cut off":         {five, 2, heard{"a": restored, "b": cutOff}, pollPatience, restored},
+		"only one that is cut off":        {five, 2, heard{"a": cutOff}, pollPatience, cutOff},
 		"the others are silent":           {three, 3, heard{"a": ours}, pollPatience, ours},
 		"the others never come to serve":  {three, 3, heard{"a": stranger, "b": starting, "c": starting}, StrandedAfter, nil},
 		"and one has been restored":       {three, 3, heard{"a": restored, "b": starting, "c": starting}, StrandedAfter, restored},

@@ -11,5 +11,7 @@ Even with all heard, the dead endpoint counted for its cluster but not against t
 
 **Cost.** With endpoints that are not advertised, such as three relays of which one is dead, the first call now waits for the second connection too, or for a second if that is silent.
 If the dead endpoint is not advertised, it is one against one, which no rule can settle.
+An independent test found a further cost. Suppose that two of three endpoints still lead to a former cluster: one to a member that runs but does not serve, and one to a dead member that it advertises.
+New clients then wait 10 s for a restored cluster, and do not use one that was founded afresh. They cannot tell that from a stranger beside their own starting cluster. Stop the former member.
 
 **Test.** Two cases of `api.TestAPollChoosesTheClusterOfMostEndpoints` fail without the fix. Its case "the others have failed" had only one failure, and so required this very haste. It now has two.
