@@ -610,6 +610,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1400 to B1402](bugs/b1400-relays-floor.md): at a relay, a watch from now began too early or too late. B1402 is open.
 - [B1403](bugs/b1403-notice-amid-resent-fragments.md): a progress notice overtook events on a stream that had moved amid fragments.
 - [B1404](bugs/b1404-outer-relay-not-known-again.md): behind two relays, a short outage costs a client with an expired JWT its leases. Open.
+- [B1420](bugs/b1420-copy-beside-a-cut-off-member.md): beside a cut-off member, new clients and relays wrote to a restored copy.
+- [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waits for the slow replica. Open.
 - [B1365](bugs/b1365-waiters-end-wrongly.md): four ways in which a wait for a lock ends wrongly. Open.

@@ -11,7 +11,7 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K5 | fixed | A bump beyond the clock is refused: [B904](bugs/b904-bump-ahead-of-clock.md). |
 | K6 | fixed | B1024: a starting member tells its peers, who refuse the risk; the loss itself is the risk that the operator names. [b1021-gaps-in-accept-risk](bugs/b1021-gaps-in-accept-risk.md) |
 | K7 | within the promises | `--trust-disk` is chosen by name. A majority of old disks now waits if any voter's record knows of a commit that none holds; with no record it is a power cut. [evidence-of-a-later-cluster](evidence-of-a-later-cluster.md) |
-| K8 | fixed at a replica; the rest open with its test | Reproduced (216 of 8,551 forwarded, 107 of 3,332 at a relay), then none. [b1050-watch-before-own-write](bugs/b1050-watch-before-own-write.md). A relay that has lost every link still shows it ([B1402](bugs/b1400-relays-floor.md)). |
+| K8 | fixed at a replica; the rest open with its test | Reproduced (216 of 8,551 forwarded, 107 of 3,332 at a relay), then none. [b1050-watch-before-own-write](bugs/b1050-watch-before-own-write.md). A relay whose links have just changed still shows it ([B1402](bugs/b1400-relays-floor.md)). |
 | K9 | fixed | The stale fallback is deleted; shown by a package test, not met again on real processes in seven runs. A relay's serializable read may still be stale, as it asked. [b1051-read-before-own-write](bugs/b1051-read-before-own-write.md) |
 | K10 | within the promises | A sort target with no order and a limit gives etcd's own answer, which the differential test requires; any stated order sorts the whole range. Not changed. [check-of-leases-and-limits](check-of-leases-and-limits.md) |
 | K11 | within the promises | Promise 4 states it, and it takes a bug in the store first. With one planted in a real follower, that answered wrongly for 0.44 to 0.46 s in three runs, and then stopped and said why. To close the window, every answer would have to wait for a quorum's hashes. sim.TestADivergedReplicaStopsAnswering holds it to a second. |

@@ -47,5 +47,6 @@ type watchLink struct {
 }
 
 func (w watchLink) State() routing.State        { return w.l.voter.route.State() }
+func (w watchLink) ToRelay() bool               { return len(w.l.notice.GetMembers()) == 0 }
 func (w watchLink) Control(c *api.WatchControl) { w.l.enqueue(api.Kind_KIND_WATCH_CONTROL, c) }
 func (w watchLink) Fail(err error)              { w.r.fail(w.l, err) }

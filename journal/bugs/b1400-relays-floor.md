@@ -14,10 +14,22 @@ It is also too seldom, since a link to another relay outlasts the cluster. `cae2
 **Fix** (`feeds.Set.Shown`). Each link keeps the revisions that were shown during its time, and the floor is the highest. A link loses its own when its far end stops serving, or if it is silent or has no leader when another connects.
 A replica's own floor ends with its process, and Steadyhand's client [checks its floor](b143-watch-after-rollback.md), so neither has these faults.
 
-**Cost.** A machine that vanishes without closing its connection keeps the floor until it counts as silent, after 2.5 s. A cluster that was put back and served again within that time would meet the old floor. That was not staged.
+**Cost.** A machine that vanishes without closing its connection keeps the floor until it counts as silent, after 2.5 s. A cluster that was put back and served again within that time would meet the old floor. That became B1421, below.
 
 **Still open: B1402.** Once every link has broken off, a relay cannot tell a replica that lags from a cluster that was put back. To keep the floor loses events, as B1401 did, where to forget it shows a true event from a moment too early.
 Only a linearizable read can tell. A relay would have to hold each creation for one, with its client's credential, and could not while there is no quorum. That was not built. A watch that names its revision is not affected.
 
 **Tests.** `feeds.TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered` and `TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack` each have a case that fails without the fix.
-`TestAWatchFromNowBeginsAfterAWriteThoughEveryLinkWasLost` is expected to fail.
+`TestAWatchFromNowBeginsAfterAWriteThoughALinkHasJustConnected` is expected to fail.
+
+## B1421: a half-open link kept the floor
+
+**Found by** an independent attempt to break that fix. Every folder was put back, and served again within 2.5 s, while one link stayed half open. The relay's new watches missed events for 5 s.
+Those of a relay behind it still did after 14 s, since the first never said that it had stopped serving.
+
+**Fix.** Once a link connects, the floor of each other one counts only after its next notice. A link to a relay has no floor, which replaces the rule about a far end that stops serving.
+The first change alone mended only the first relay. With both, no watch missed an event in four runs, two of them with a half-open link.
+
+**Cost.** B1402 is wider: it also shows for up to a second after a link connects, and behind several relays. B1400's case now has 3 early watches of 48. A true event that comes early was judged better than one that is lost.
+
+**Tests.** The case "one is half open", which failed without the fix, and `feeds.TestAWatchFromNowMissesNothingOfAClusterThatWasPutBackBehindAnotherRelay`. The case "a link connects" has moved to B1402's test.

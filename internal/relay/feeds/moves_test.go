@@ -86,7 +86,10 @@ func loseEveryLink(b *bench) {
 func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
 	for name, between := range map[string]func(*bench){
 		"nothing happens": func(*bench) {},
-		"a link connects": func(b *bench) { b.reconnect(0) },
+		"a link connects, and the other is heard from": func(b *bench) {
+			b.reconnect(0)
+			b.Connected(b.replicas[1])
+		},
 		"a replica stops serving": func(b *bench) {
 			b.replicas[0].state = routing.NotServing
 			b.Connected(b.replicas[0])
@@ -98,8 +101,10 @@ func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
 	}
 }
 
-func TestAWatchFromNowBeginsAfterAWriteThoughEveryLinkWasLost(t *testing.T) {
-	knownbug.Expect(t, "B1402", `revision 2, got .*mod_revision: *2\b`, watchAfterWrite(t, loseEveryLink))
+func TestAWatchFromNowBeginsAfterAWriteThoughALinkHasJustConnected(t *testing.T) {
+	for _, between := range []func(*bench){func(b *bench) { b.reconnect(0) }, loseEveryLink} {
+		knownbug.Expect(t, "B1402", `revision 2, got .*mod_revision: *2\b`, watchAfterWrite(t, between))
+	}
 }
 
 // A replica of cluster version 2 ignores the floor. One that lags then sends older events, perhaps in one response with newer.
@@ -166,23 +171,34 @@ func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack(t *testing.T) {
 	}
 	for name, putBack := range map[string]func(*bench){
 		"every link is lost": loseEveryLink,
+		"one is half open":   lingers(routing.Healthy),
 		"one is only silent": lingers(routing.Silent),
 		"one has no leader":  lingers(routing.Leaderless),
-		"they lead to relays, which stay": func(b *bench) {
-			b.replicas[0].state, b.replicas[1].state = routing.NotServing, routing.NotServing
-			b.Connected(b.replicas[0])
-			b.replicas[0].state = routing.Healthy
-		},
 	} {
-		b := newBench(t, 0)
-		b.Shown(1000)
-		putBack(b)
-		c := b.watchFrom(0)
-		b.settle()
-		b.put("k")
-		if b.settle(); len(c.responses) != 2 {
-			t.Errorf("%s: got %v", name, c.responses)
-		}
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, 0)
+			b.Shown(1000)
+			putBack(b)
+			wantNextPutWatched(t, b)
+		})
+	}
+}
+
+// The other relay need show no sign of it.
+func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBackBehindAnotherRelay(t *testing.T) {
+	b := newBench(t, 0)
+	b.replicas[0].isRelay, b.replicas[1].isRelay = true, true
+	b.Shown(1000)
+	wantNextPutWatched(t, b)
+}
+
+func wantNextPutWatched(t *testing.T, b *bench) {
+	t.Helper()
+	c := b.watchFrom(0)
+	b.settle()
+	b.put("k")
+	if b.settle(); len(c.responses) != 2 {
+		t.Errorf("got %v", c.responses)
 	}
 }
 

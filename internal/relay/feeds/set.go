@@ -62,9 +62,10 @@ type Host interface {
 	Accepted(credential []byte) share.Party
 }
 
-// A Link is one connection to a replica.
+// A Link is one connection to a replica, or to another relay.
 type Link interface {
 	State() routing.State
+	ToRelay() bool
 	// Control queues a frame. It does not keep its argument.
 	Control(*api.WatchControl)
 	// Fail closes a link that has brought nonsense.
@@ -78,6 +79,7 @@ type link struct {
 	load    int           // what they weigh
 	drainAt time.Duration // none is taken from it before this
 	shown   int64         // see Set.Shown
+	doubted bool          // it has brought no notice since another connected, so its cluster may be gone
 }
 
 // A Set is all of a relay's watches.
@@ -140,17 +142,16 @@ func (set *Set) indexOf(l Link) int {
 	return slices.IndexFunc(set.links, func(known *link) bool { return known.Link == l })
 }
 
-// Connected adds a link, unless it is known. Call it at each notice, before that changes the link's state.
+// Connected adds a link, unless it is known. Call it at each notice.
 func (set *Set) Connected(l Link) {
 	if i := set.indexOf(l); i >= 0 {
-		if l.State() == routing.NotServing {
-			set.links[i].shown = 0 // It may lead to a relay, which outlasts its cluster.
-		}
+		set.links[i].doubted = false
 		return
 	}
 	for _, old := range set.links {
+		old.doubted = true
 		if old.State() >= routing.Leaderless {
-			old.shown = 0 // Its cluster may be gone.
+			old.shown = 0 // It may be all that is left of its cluster.
 		}
 	}
 	set.links = append(set.links, &link{Link: l})
@@ -240,14 +241,16 @@ func (set *Set) EndAll() {
 // copies of its folders, and a watch would then miss its events.
 func (set *Set) Shown(revision int64) {
 	for _, l := range set.links {
-		l.shown = max(l.shown, revision)
+		if !l.ToRelay() { // which may outlast its cluster
+			l.shown = max(l.shown, revision)
+		}
 	}
 }
 
 // floor is the revision after which a watch from now begins.
 func (set *Set) floor() (revision int64) {
 	for _, l := range set.links {
-		if l.State() != routing.NotServing {
+		if !l.doubted && l.State() != routing.NotServing {
 			revision = max(revision, l.shown)
 		}
 	}
