@@ -496,3 +496,5 @@ All were read apart from the work that made them. No script or planted bug was c
 | In `twins.pml` a confirmed elector reaches its floor (B1340) | The properties and bounds are the same, and all seven broken rules are still caught. |
 | B1345's test moved to cluster version 2, with the setup that it shares | **Narrower,** since that bug also showed at version 3. It now runs at both. |
 | B1347's expected failure became an assertion, at version 2, and a new one stages what is left | **Narrower,** as the fix is: it marks the floor only below version 3. A new test finalizes before the split, and fails without the fix. |
+| Two tests of evictions share a setup, or delete keys nearer to the evicted one (B1363, B1364) | The first has the same assertions, and the second is stricter. |
+| The case "a link connects" became part of B1402's expected failure, and passes only once the other link is heard from (B1421) | **Looser,** since that fix gives back part of B1400's so that no watch misses events. The old case still runs. |
