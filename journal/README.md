@@ -177,7 +177,8 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [consensus-check](consensus-check.md): an attempt to break direct commits, fan-out, messages in parts and forwarding.
 - [core-check](core-check.md): an attempt to break hedged writes, the gateway's codec, the quieter loop and the pacer.
 - [upgrade-check](upgrade-check.md): an attempt to break rolling upgrades, the finalize and canaries.
-- [promises-checked](promises-checked.md): each promise, its check and the result, on the final code.
+- [promises-checked](promises-checked.md): each promise, its check and the result, before `cae2f07e`.
+- [promises-checked-again](promises-checked-again.md): the same, on the final code.
 - [manual-check](manual-check.md): the manual followed as written, and the upgrade from `e153f93`.
 - [last-changes-check](last-changes-check.md): an attempt to break `top`, the handling of new connections, and the client's pooled buffers.
 - [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
