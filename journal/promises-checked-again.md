@@ -44,6 +44,10 @@ They printed last:
 | B47 | It looked up a new member by a name that was not yet listed. | Held |
 | B5, B20, B23 | That proxy; too short a load; no consent to `accept-risk`. They do not run at `cae2f07e` either. | Mended copies held. Those were not tried on a build that has the bugs. |
 
+The script `anon-hog-bytes` had failed to write to a closed connection. A second run of that set, on the idle machine, printed:
+
+    abuse: 0 of 18 still succeed, 17 held, 1 could not run (anon-hog-bytes)
+
 Five random runs of replication and restarts, one of each kind on the new seed 96001, also held.
 
 ## The independent tests before it
