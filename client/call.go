@@ -54,7 +54,7 @@ type call struct {
 
 	route  routing.Call[*endpoint] // its unanswered copies
 	sentAt time.Time               // of the latest
-	routing.Fate
+	routing.RetryState
 	failures int
 	failedOn *link
 	notUntil time.Time // no further copy before this

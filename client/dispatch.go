@@ -37,7 +37,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	ownsIdentity := c.session != nil && !c.history.Differs(r.pool.history)
 	switch step := c.Next(c.route.Copies(), ownsIdentity); step {
 	case routing.GoOn:
-	case routing.BearAgain:
+	case routing.Reissue:
 		r.bearAgain(c, refusal)
 	case routing.AwaitCopies, routing.End:
 		if step == routing.End && len(c.asideOn) == 0 {
@@ -153,7 +153,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	} else if c.class == write {
 		c.history = c.history.Or(r.pool.history) // A name says nothing of it.
 	}
-	c.route.Describe(&r.request, &c.command, &c.Fate)
+	c.route.Describe(&r.request, &c.command, &c.RetryState)
 	r.request.TimeoutMs = timeoutMs(c.ctx, now)
 	if r.showReceipt(c, now); c.class != renewal {
 		r.request.HeldBack = r.calls.takeHeldBack()

@@ -292,7 +292,7 @@ func (r *fakeReplica) AcceptRisk(context.Context, []byte, []byte) error {
 	return errors.New("nothing to accept")
 }
 
-func (*fakeReplica) Party(_ []byte, address share.Party) share.Party { return address }
+func (*fakeReplica) Tenant(_ []byte, address share.Tenant) share.Tenant { return address }
 
 func (r *fakeReplica) Submit(call *service.Call) {
 	script := r.cluster.serveAfter(fakeLatency)

@@ -55,9 +55,15 @@ var onlyImports = map[string]string{
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.
 var pure = []string{"internal/core/", "internal/base/latency/", "routing/"}
 
+// topics are folders that only gather packages, each of which has its own place in layers.
+var topics = []string{"slowness", "replication", "recovery", "limits", "netio"}
+
 // group names the entry in layers that a folder belongs to: lab for internal/harness/lab/load.
 func group(dir string) string {
 	names := strings.Split(dir, "/")
+	if len(names) > 3 && slices.Contains(topics, names[2]) {
+		return names[3]
+	}
 	if names[0] == "internal" {
 		return names[min(2, len(names)-1)]
 	}

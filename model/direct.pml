@@ -1,5 +1,5 @@
 /*
- * Commits and reads that bypass the leader (internal/core/direct), in one term, while voters come and go.
+ * Commits and reads that bypass the leader (internal/core/replication/direct), in one term, while voters come and go.
  * rejoin.pml, with DIRECT, has the same under elections and lost disks.
  *
  * Replica 0 leads. A roster is a set of voters, and is named by the entry that made it, or 0.

@@ -9,7 +9,7 @@ import (
 // A Fate is what is known of a command from those of its copies that have ended without a result.
 // A command changes its identity only while none of them can have run.
 // The client, the relay and the simulator's callers all follow it.
-type Fate struct {
+type RetryState struct {
 	// MayRun says that one may have been applied, or may be yet.
 	MayRun bool
 	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better; see api.Inconclusive.
@@ -19,7 +19,7 @@ type Fate struct {
 }
 
 // Doubt records an error that speaks for only one copy, with its answer's NotRun. It reports whether that is now Inconclusive.
-func (f *Fate) Doubt(err error, notRun bool) (kept bool) {
+func (f *RetryState) Doubt(err error, notRun bool) (kept bool) {
 	ran := errors.Is(err, api.ErrResultDropped)
 	if ran || (api.Unsettled(err) && !notRun) {
 		f.MayRun = true
@@ -32,10 +32,10 @@ func (f *Fate) Doubt(err error, notRun bool) (kept bool) {
 }
 
 // TurnedDown records an answer that is not final. Only a refusal says that its copy will never run.
-func (f *Fate) TurnedDown(refused bool) { f.MayRun = f.MayRun || !refused }
+func (f *RetryState) TurnedDown(refused bool) { f.MayRun = f.MayRun || !refused }
 
 // InDoubt reports whether a command that ended now could not be said to have had no effect.
-func (f *Fate) InDoubt(copiesOut int) bool { return f.MayRun || copiesOut > 0 }
+func (f *RetryState) InDoubt(copiesOut int) bool { return f.MayRun || copiesOut > 0 }
 
 // A Step is what a command's fate asks of its sender.
 type Step uint8
@@ -46,7 +46,7 @@ const (
 	GoOn Step = iota
 	// BearAgain does so with a later born, since all copies were refused as too old and none can have run. That happens
 	// when others open sessions so fast that the cluster has forgotten some since the command's born.
-	BearAgain
+	Reissue
 	// AwaitCopies sends no more, but one that is out may bring the result.
 	AwaitCopies
 	// End ends the call with Inconclusive.
@@ -54,7 +54,7 @@ const (
 )
 
 // Next returns the step to take now. Only the sender that gave a command its identity may change that.
-func (f *Fate) Next(copiesOut int, ownsIdentity bool) Step {
+func (f *RetryState) Next(copiesOut int, ownsIdentity bool) Step {
 	switch {
 	case f.Inconclusive == nil:
 		return GoOn
@@ -65,7 +65,7 @@ func (f *Fate) Next(copiesOut int, ownsIdentity bool) Step {
 	}
 	f.Inconclusive = nil
 	f.Rebirths++
-	return BearAgain
+	return Reissue
 }
 
 // OutcomeOf says what an answer does for its call.
@@ -80,7 +80,7 @@ func OutcomeOf(a *api.Answer) Outcome {
 }
 
 // Describe starts the request for the copy that Route has just asked for.
-func (c *Call[T]) Describe(request *api.Request, command *api.Command, f *Fate) {
+func (c *Call[T]) Describe(request *api.Request, command *api.Command, f *RetryState) {
 	hedge, guess := c.Copies() > 1, c.Guess()
 	*request = api.Request{
 		Id: c.id, Command: command, Hedge: hedge, Repeat: f.MayRun || hedge,

@@ -37,10 +37,10 @@ func TestACommandIsBornAgainOnlyIfNoCopyCanHaveRun(t *testing.T) {
 		"the other cannot tell":        {other: api.ErrForgotten},
 		"the other ran":                {other: api.ErrResultDropped},
 	} {
-		var f Fate
+		var f RetryState
 		f.Doubt(api.ErrForgotten, true)
 		f.Doubt(test.other, test.notRun)
-		if (f.Next(test.copiesOut, true) == BearAgain) != test.want || (f.Inconclusive == nil) != test.want {
+		if (f.Next(test.copiesOut, true) == Reissue) != test.want || (f.Inconclusive == nil) != test.want {
 			t.Errorf("%s: %+v", name, f)
 		}
 	}

@@ -36,11 +36,11 @@ func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
 }
 
 // Party implements service.Backend.
-func (n *node) Party(credential []byte, address share.Party) share.Party {
+func (n *node) Tenant(credential []byte, address share.Tenant) share.Tenant {
 	user, err := n.auth.Load().Identify(n.resolved(credential))
 	switch {
 	case err != nil:
-		return share.Strangers
+		return share.Unauthenticated
 	case user == nil:
 		return address
 	}

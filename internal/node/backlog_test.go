@@ -15,13 +15,13 @@ func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 	const taskTakes = clientSlice / 10
 	n := &node{backlog: newBacklog(1<<20, 1<<20)}
 	var now time.Duration
-	var served []share.Party
-	offer := func(party share.Party, client uint64) bool {
+	var served []share.Tenant
+	offer := func(party share.Tenant, client uint64) bool {
 		run := func(time.Duration) {
 			now += taskTakes
 			served = append(served, party)
 		}
-		return n.backlog.offer(share.Holder{Party: party, Client: client}, task{do: run}, 0)
+		return n.backlog.offer(share.Holder{Tenant: party, Client: client}, task{do: run}, 0)
 	}
 	for client := range uint64(10_000) {
 		offer(share.User(1), client)
@@ -39,7 +39,7 @@ func TestALatecomerWaitsForOneLotOfCallsAtMost(t *testing.T) {
 	for bytes, most := range map[int]int{0: lotCalls, lotBytes: 1} {
 		b := newBacklog(1<<30, 1<<20)
 		offer := func(user uint32) {
-			call := &service.Call{Command: new(api.Command), Party: share.User(user)}
+			call := &service.Call{Command: new(api.Command), Tenant: share.User(user)}
 			b.offer(call.Holder(), task{call: call}, bytes)
 		}
 		for range 1000 {
@@ -47,9 +47,9 @@ func TestALatecomerWaitsForOneLotOfCallsAtMost(t *testing.T) {
 		}
 		b.next()
 		offer(2)
-		var served []share.Party
+		var served []share.Tenant
 		for next, ok := b.next(); ok; next, ok = b.next() {
-			served = append(served, next.call.Party)
+			served = append(served, next.call.Tenant)
 		}
 		if place := slices.Index(served, share.User(2)); place > most || len(served) != 1000 || b.ordinary.Total() != 0 {
 			t.Errorf("calls of %d bytes: place %d of %d, and %d bytes are left", bytes, place, len(served), b.ordinary.Total())

@@ -49,7 +49,7 @@ func (a application) String() string {
 // enough: a command that kills every time is replayed at the next start, and kills again.
 //
 // It belongs to whichever goroutine owns the store.
-type culpritTracker struct {
+type poisonTracker struct {
 	path    string
 	out     io.Writer // not the log, whose queue would die with the process
 	before  func(*api.Command)
@@ -61,8 +61,8 @@ type culpritTracker struct {
 	wasAbsent    bool // the file, when this run began
 }
 
-func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
-	return &culpritTracker{
+func newCulpritTracker(cfg Config, out io.Writer) *poisonTracker {
+	return &poisonTracker{
 		path: filepath.Join(cfg.DataDir, applyingName), out: out, before: cfg.BeforeCommand,
 		lastReplayed: math.MaxUint64,
 	}
@@ -71,7 +71,7 @@ func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
 // NameCulprits tracks a store that is replayed outside any replica, in a file at path that outlasts only a kill.
 // The function that it returns must be deferred.
 func NameCulprits(st *store.Store, path string, out io.Writer, before func(*api.Command)) (stop func()) {
-	t := &culpritTracker{path: path, out: out, before: before, lastReplayed: math.MaxUint64}
+	t := &poisonTracker{path: path, out: out, before: before, lastReplayed: math.MaxUint64}
 	t.reportLastRun()
 	st.Observe(t.observe)
 	return func() {
@@ -81,7 +81,7 @@ func NameCulprits(st *store.Store, path string, out io.Writer, before func(*api.
 }
 
 // reportLastRun says what the previous run was applying when it ended, if that is known.
-func (t *culpritTracker) reportLastRun() {
+func (t *poisonTracker) reportLastRun() {
 	var last application
 	data, err := os.ReadFile(t.path)
 	t.wasAbsent = os.IsNotExist(err)
@@ -94,7 +94,7 @@ func (t *culpritTracker) reportLastRun() {
 }
 
 // observe is for store.Observe.
-func (t *culpritTracker) observe(p store.Place, c *api.Command) {
+func (t *poisonTracker) observe(p store.Place, c *api.Command) {
 	replaying := max(p.Index, t.current.Place.Index) <= t.lastReplayed
 	t.current = application{p, uint64(c.GetOp()), uint64(len(c.GetBody()))}
 	if replaying && !t.gaveUp {
@@ -106,7 +106,7 @@ func (t *culpritTracker) observe(p store.Place, c *api.Command) {
 }
 
 // save makes the file only when it is first needed, since a new data folder must be empty.
-func (t *culpritTracker) save() {
+func (t *poisonTracker) save() {
 	var err error
 	if t.mapped == nil {
 		t.mapped, err = mapZeros(t.path, applicationBytes)
@@ -122,7 +122,7 @@ func (t *culpritTracker) save() {
 }
 
 // leaveNoTrace removes the file if loading made it, since the replica may yet prove unable to join.
-func (t *culpritTracker) leaveNoTrace() {
+func (t *poisonTracker) leaveNoTrace() {
 	if t.wasAbsent && t.mapped != nil {
 		_ = syscall.Munmap(t.mapped) // It fails only for memory that is not mapped.
 		t.mapped = nil
@@ -132,7 +132,7 @@ func (t *culpritTracker) leaveNoTrace() {
 
 // writeMapped turns a fault into an error. A copy-on-write file system needs room
 // again each time that it has saved the page, and raises a signal if there is none.
-func (t *culpritTracker) writeMapped() (err error) {
+func (t *poisonTracker) writeMapped() (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recover() != nil {
@@ -158,14 +158,14 @@ func mapZeros(path string, size int) ([]byte, error) {
 }
 
 // reportEnd must be deferred by the goroutine that applies, so that it runs during a panic.
-func (t *culpritTracker) reportEnd() {
+func (t *poisonTracker) reportEnd() {
 	if t.current.Place.Index != 0 {
 		fmt.Fprintf(t.out, "steadyhand: this run is ending while applying %v\n", t.current)
 	}
 }
 
 // close includes reportEnd.
-func (t *culpritTracker) close() {
+func (t *poisonTracker) close() {
 	t.reportEnd()
 	if t.mapped != nil {
 		_ = syscall.Munmap(t.mapped) // It fails only for memory that is not mapped.

@@ -36,8 +36,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
+	"github.com/quarrystone/steadyhand/internal/server/netio/unread"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
-	"github.com/quarrystone/steadyhand/internal/server/unread"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -71,7 +71,7 @@ type node struct {
 	status     atomic.Pointer[publishedStatus]
 	auth       atomic.Pointer[auth.State]
 	tokenUses  *uses.Table
-	logins     *login.Desk
+	logins     *login.Authenticator
 	received   atomic.Uint64
 	transport  *peer.Transport
 	forwarder  *forward.Switch

@@ -40,7 +40,7 @@ func (w twinStores) apply(e *wire.Entry) {
 		index, _ := s.Applied()
 		s.Apply(index+1, 1, e, nil)
 		for more := true; more; {
-			more = s.Tidy(1000)
+			more = s.CollectGarbage(1000)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func newReadiness(log *slog.Logger) *readiness {
 }
 
 // observe is told of a stance that the gRPC server has already adopted. Only one goroutine may call it.
-func (r *readiness) observe(status *service.Status, stance etcdapi.Stance) {
+func (r *readiness) observe(status *service.Status, stance etcdapi.Mode) {
 	switch {
 	case !status.Serving:
 		r.announced.Store(false)

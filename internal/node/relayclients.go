@@ -26,7 +26,7 @@ type relaySteward struct {
 	log        *slog.Logger
 	idle       *idle.Gate
 	starvation relayStarvation
-	stance     etcdapi.Stance
+	stance     etcdapi.Mode
 	stopping   bool
 }
 

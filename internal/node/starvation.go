@@ -57,17 +57,17 @@ func (s *starvation) heard(from uint64, m *wire.Message) {
 	}
 }
 
-type hunger uint8
+type cpuState uint8
 
 const (
-	fed     hunger = iota // or not convicted
-	paused                // a moment ago
-	starved               // and it stays so until its peers release it
-	hung                  // the process runs, but not its loop
+	fed     cpuState = iota // or not convicted
+	paused                  // a moment ago
+	starved                 // and it stays so until its peers release it
+	hung                    // the process runs, but not its loop
 )
 
 // woke records how late a timer was. It is told for how long the loop has shown no sign of life.
-func (s *starvation) woke(late, loopSilent time.Duration, now time.Time) hunger {
+func (s *starvation) woke(late, loopSilent time.Duration, now time.Time) cpuState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.inARow++; late < longPause {

@@ -30,7 +30,7 @@ func (s *stateRunner) post(batch state.Requests)   { s.requests.Force(batch) }
 func (s *stateRunner) deliver(batch state.Results) { s.results.Force(batch) }
 
 // run steps the loop until stop is called.
-func (s *stateRunner) run(loop *state.Loop, culprit *culpritTracker) {
+func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker) {
 	defer culprit.reportEnd()
 	timer := time.NewTimer(0)
 	defer timer.Stop()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
@@ -26,7 +26,7 @@ const (
 // on who is let in, it also says when the replica is ready.
 func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 	var ledAt time.Time
-	var stance etcdapi.Stance
+	var stance etcdapi.Mode
 	var way wayMaker
 	var side clientSide
 	for ctx.Err() == nil {
@@ -46,7 +46,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		}
 		loopSilent, _ := n.figuresAge()
 		next := stanceFor(status, n.starvation.woke(late, loopSilent, now), now.Sub(ledAt) < electionTime)
-		if side.isFar(status, now) && next <= etcdapi.Deflecting && !status.Swamped {
+		if side.isFar(status, now) && next <= etcdapi.Deflecting && !status.CPUOverloaded {
 			next = etcdapi.Distant
 		}
 		if server.Adopt(next); next != stance {
@@ -61,7 +61,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		}
 		stance = next
 		n.forwarder.DivertReads(stance == etcdapi.Starved)
-		n.forwarder.DivertWrites(stance == etcdapi.Starved || (status.Lagging && !status.Swamped))
+		n.forwarder.DivertWrites(stance == etcdapi.Starved || (status.Lagging && !status.CPUOverloaded))
 		n.readiness.observe(status, stance)
 	}
 }
@@ -82,7 +82,7 @@ type wayMaker struct{ made bool }
 
 // due is false for a leader until it has heard of its successor, and so has sent it the writes that it could not commit. Each
 // moment by which they are logged later is log that this replica must apply before it can answer them, which takes it many times as long.
-func (w *wayMaker) due(stance etcdapi.Stance, s *service.Status) bool {
+func (w *wayMaker) due(stance etcdapi.Mode, s *service.Status) bool {
 	if stance != etcdapi.Starved {
 		w.made = false
 		return false
@@ -116,7 +116,7 @@ func selfIn(s *service.Status) service.Member {
 
 // stanceFor chooses the cheapest remedy that will do. Bringing thousands of connections back is
 // dear, so a hiccup is no reason to move them. Only a replica that can answer nothing turns everyone away.
-func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance {
+func stanceFor(s *service.Status, cpuState cpuState, latelyLed bool) etcdapi.Mode {
 	self := selfIn(s)
 	// A slow disk delays nobody, until its backlog is full and the replica drops out. The exception
 	// is a leader just replaced, which is sent no entries until it has synced its successor's first.
@@ -124,17 +124,17 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	switch {
 	case latelyLed && !s.Serving && !s.Forwarding:
 		return etcdapi.Shedding
-	case hunger == hung && s.Serving: // The rest of the status is old.
+	case cpuState == hung && s.Serving: // The rest of the status is old.
 		return etcdapi.CutOff
-	case s.Swamped && !s.CutOff: // The others are no better off, and clients that move only add to the load.
+	case s.CPUOverloaded && !s.CutOff: // The others are no better off, and clients that move only add to the load.
 		return etcdapi.Welcoming
-	case hunger == starved:
+	case cpuState == starved:
 		return etcdapi.Starved
 	case latelyLed && self.Lasting:
 		return etcdapi.Slow
 	case s.CutOff && s.Serving:
 		return etcdapi.CutOff
-	case hunger == paused || self.Slow != "" && (!harmless || self.Deposed) && self.QuietFor < deflectFor:
+	case cpuState == paused || self.Slow != "" && (!harmless || self.Deposed) && self.QuietFor < deflectFor:
 		return etcdapi.Deflecting
 	}
 	return etcdapi.Welcoming

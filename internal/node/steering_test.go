@@ -13,10 +13,10 @@ import (
 func TestTheRemedyFitsTheTrouble(t *testing.T) {
 	for name, c := range map[string]struct {
 		self                      service.Member
-		hunger                    hunger
+		cpuState                  cpuState
 		catchingUp, cutOff, unled bool
 		swamped                   bool
-		want                      etcdapi.Stance
+		want                      etcdapi.Mode
 	}{
 		"well":                    {want: etcdapi.Welcoming},
 		"accused":                 {self: service.Member{Slow: "network"}, want: etcdapi.Deflecting},
@@ -26,16 +26,16 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		"deposed for its disk":    {self: service.Member{Slow: "disk", Deposed: true}, want: etcdapi.Deflecting},
 		"a slow disk":             {self: service.Member{Slow: "disk", Lasting: true}, want: etcdapi.Slow},
 		"dropped out":             {self: service.Member{Slow: "disk", Lasting: true}, catchingUp: true, want: etcdapi.Shedding},
-		"paused":                  {hunger: paused, want: etcdapi.Deflecting},
-		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Starved},
-		"starved like its peers":  {hunger: starved, swamped: true, want: etcdapi.Welcoming},
+		"paused":                  {cpuState: paused, want: etcdapi.Deflecting},
+		"starved":                 {cpuState: starved, cutOff: true, want: etcdapi.Starved},
+		"starved like its peers":  {cpuState: starved, swamped: true, want: etcdapi.Welcoming},
 		"swamped and cut off":     {cutOff: true, swamped: true, want: etcdapi.CutOff},
 		"cut off":                 {cutOff: true, unled: true, want: etcdapi.CutOff},
 		"waiting for an election": {catchingUp: true, unled: true, want: etcdapi.Welcoming},
 	} {
 		status := &service.Status{Serving: !c.catchingUp, CutOff: c.cutOff, Members: []service.Member{c.self, {ID: 1, Slow: "cpu", Lasting: true}}}
-		status.Swamped = c.swamped
-		if got := stanceFor(status, c.hunger, !c.unled); got != c.want {
+		status.CPUOverloaded = c.swamped
+		if got := stanceFor(status, c.cpuState, !c.unled); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
 	}
@@ -45,14 +45,14 @@ func TestAReplicaWhoseLoopHangsPassesItsClientsOn(t *testing.T) {
 	for name, c := range map[string]struct {
 		convicts   []uint64
 		loopSilent time.Duration
-		want       etcdapi.Stance
+		want       etcdapi.Mode
 	}{
 		"it hangs":      {[]uint64{1}, time.Minute, etcdapi.CutOff},
 		"it is idle":    {nil, time.Minute, etcdapi.Welcoming},
 		"its loop runs": {[]uint64{1}, figuresEvery, etcdapi.Welcoming},
 	} {
 		s := starvation{self: 1, quorum: 1, reports: map[uint64]verdictOnSelf{}}
-		look := func(late time.Duration, now time.Time) etcdapi.Stance {
+		look := func(late time.Duration, now time.Time) etcdapi.Mode {
 			return stanceFor(&service.Status{Serving: true}, s.woke(late, c.loopSilent, now), true)
 		}
 		s.heard(2, &wire.Message{Report: &wire.Report{SentAt: 1, Convicts: c.convicts}})
@@ -84,7 +84,7 @@ func TestAStarvedReplicaMakesWayOnceAndOnlyUnderAnotherLeader(t *testing.T) {
 	const none, self, other = 0, 1, 2
 	var way wayMaker
 	for i, step := range []struct {
-		stance etcdapi.Stance
+		stance etcdapi.Mode
 		leader uint64
 		want   bool
 	}{

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/netpath"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
 // socketProgress is how far the kernel has got with one connection's bytes.

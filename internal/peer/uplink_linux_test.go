@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
 func TestUplinkSeesWhatIsDeliveredAndWhatWaits(t *testing.T) {

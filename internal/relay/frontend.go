@@ -85,7 +85,7 @@ type call struct {
 	anyAmount   bool // an older voter has asked for more, and knows no limit above one value
 
 	restUntil time.Duration // no further copy before this
-	routing.Fate
+	routing.RetryState
 	doubtful *service.Answer // that brought Inconclusive
 }
 
@@ -154,7 +154,7 @@ func (r *Relay) checkToken(c *call) {
 	began := time.Now()
 	r.Submit(&service.Call{
 		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: c.Command.Credential},
-		Party:   c.Party, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
+		Tenant:  c.Tenant, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
 		Done: func(a service.Answer) {
 			accepted := a.Err == nil || errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied)
 			mayHaveReceipt := c.Scope != api.Scope{} && !service.IsBadToken(c.Command.Credential)
@@ -240,7 +240,7 @@ func (r *Relay) forward(c *call) {
 	}
 	switch c.Next(c.route.Copies(), c.isWrite) {
 	case routing.GoOn:
-	case routing.BearAgain:
+	case routing.Reissue:
 		c.Command.Born = max(c.Command.Born, c.doubtful.Index)
 	case routing.AwaitCopies:
 		c.lookAt = routing.Never
@@ -324,7 +324,7 @@ func (r *Relay) reserveResult(c *call) bool {
 func (c *call) wantsRoom() bool { return c.wantedBytes > c.resultBytes }
 
 func (r *Relay) send(c *call, out *link, left time.Duration) {
-	c.route.Describe(&r.request, c.Command, &c.Fate)
+	c.route.Describe(&r.request, c.Command, &c.RetryState)
 	further := r.request.Repeat
 	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
 	r.request.RelayedFor = c.From.AppendClient(r.sender[:0])

@@ -33,8 +33,8 @@ func attach(r *Relay, v *voter, n *api.Notice) *link {
 	return v.link
 }
 
-func submit(r *Relay, party share.Party, command *api.Command) {
-	r.Submit(&service.Call{Command: command, Party: party, Done: func(service.Answer) {}})
+func submit(r *Relay, party share.Tenant, command *api.Command) {
+	r.Submit(&service.Call{Command: command, Tenant: party, Done: func(service.Answer) {}})
 	r.handle(nil)
 	r.dispatch()
 }
@@ -54,7 +54,7 @@ func TestOneClientCannotFillALink(t *testing.T) {
 			t.Fatalf("%v: %d calls are on the link, whose window is %d", op, greedy, window)
 		}
 		for range 3 {
-			if submit(r, 11, &api.Command{Op: op}); len(r.calls) != greedy+1 || r.calls[r.lastID].Party != 11 {
+			if submit(r, 11, &api.Command{Op: op}); len(r.calls) != greedy+1 || r.calls[r.lastID].Tenant != 11 {
 				t.Fatalf("%v: another party's call waits for the first one's to be answered", op)
 			}
 			r.answered(l, &api.Answer{Id: r.lastID, Body: service.RenewalResponse(1, 0, []int64{0, 0})})
@@ -120,17 +120,17 @@ func TestACallerIsAStrangerUntilAVoterAcceptsIt(t *testing.T) {
 	for i, step := range []struct {
 		command *api.Command
 		answer  *api.Answer
-		want    share.Party
+		want    share.Tenant
 	}{
-		{read, invalid, share.Strangers},
+		{read, invalid, share.Unauthenticated},
 		{read, &api.Answer{}, share.User(7)},
-		{read, invalid, share.Strangers},
+		{read, invalid, share.Unauthenticated},
 		{&api.Command{Op: api.Op_OP_AUTHENTICATE}, &api.Answer{Body: login}, share.User(7)},
 	} {
 		submit(r, service.PartyOf(r, step.command, 10), step.command)
 		step.answer.Id = r.lastID
 		r.answered(l, step.answer)
-		if got := r.Party([]byte(token), 10); got != step.want {
+		if got := r.Tenant([]byte(token), 10); got != step.want {
 			t.Errorf("after step %d the party is %x; want %x", i, got, step.want)
 		}
 	}

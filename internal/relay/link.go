@@ -20,7 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/relay/feeds"
-	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
+	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 	"github.com/quarrystone/steadyhand/routing"
 )
 

@@ -26,12 +26,12 @@ type proven struct {
 }
 
 type proof struct {
-	party     share.Party
+	party     share.Tenant
 	goodUntil time.Time // a voter has prolonged the token so far, if not zero
 }
 
 // Party implements service.Backend. A caller is a stranger until a voter has issued or accepted its credential.
-func (r *Relay) Party(credential []byte, address share.Party) share.Party {
+func (r *Relay) Tenant(credential []byte, address share.Tenant) share.Tenant {
 	if !r.published.Load().AuthEnabled {
 		return address
 	}
@@ -40,7 +40,7 @@ func (r *Relay) Party(credential []byte, address share.Party) share.Party {
 	if known, ok := r.proven.parties[string(credential)]; ok {
 		return known.party
 	}
-	return share.Strangers
+	return share.Unauthenticated
 }
 
 // learn notes what a voter's answer shows of a credential.
@@ -54,7 +54,7 @@ func (r *Relay) learn(c *service.Call, a service.Answer) {
 		if proto.Unmarshal(a.Body, &login) == nil {
 			r.proven.add([]byte(login.Token))
 		}
-	case c.Party == share.Strangers && c.Command.Op != api.Op_OP_AUTH_STATUS: // Anyone may ask that.
+	case c.Tenant == share.Unauthenticated && c.Command.Op != api.Op_OP_AUTH_STATUS: // Anyone may ask that.
 		r.proven.add(c.Command.Credential)
 	}
 }

@@ -23,7 +23,7 @@ func renewAFleet(t *testing.T) {
 	r, l := linked(t)
 	answered := 0
 	for id := int64(1); id <= workers; id++ {
-		r.Submit(&service.Call{Command: service.RenewalOf(id), Party: share.Party(10 + id), Done: func(a service.Answer) {
+		r.Submit(&service.Call{Command: service.RenewalOf(id), Tenant: share.Tenant(10 + id), Done: func(a service.Answer) {
 			var got pb.LeaseKeepAliveResponse
 			want := &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: 9}, ID: id, TTL: id}
 			if answered++; proto.Unmarshal(a.Body, &got) != nil || !proto.Equal(&got, want) {
@@ -90,7 +90,7 @@ func TestWorkersWithACredentialEachAreRenewedInOneRoundTrip(t *testing.T) {
 		for id := range int64(workers) {
 			renewal := service.RenewalOf(id + 1)
 			renewal.Credential = api.Vouch(strconv.FormatInt(id, 10))
-			r.Submit(&service.Call{Command: renewal, Party: share.Party(10 + id), Done: func(service.Answer) {}})
+			r.Submit(&service.Call{Command: renewal, Tenant: share.Tenant(10 + id), Done: func(service.Answer) {}})
 		}
 		time.Sleep(5 * time.Millisecond)
 		r.handle(nil)

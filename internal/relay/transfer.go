@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
-	"github.com/quarrystone/steadyhand/internal/core/netpath"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
 	"github.com/quarrystone/steadyhand/routing"
 )
 

@@ -35,9 +35,9 @@ func (h watchHost) Retain(credential []byte)         { h.r.keepReceipt(credentia
 func (h watchHost) Release(credential []byte)        { h.r.dropReceipt(credential, api.Scope{}) }
 func (h watchHost) Receipt(credential []byte) []byte { return h.r.receiptFor(credential, api.Scope{}) }
 
-func (h watchHost) Accepted(credential []byte) share.Party {
+func (h watchHost) Accepted(credential []byte) share.Tenant {
 	h.r.proven.add(credential)
-	return h.r.Party(credential, share.Strangers)
+	return h.r.Tenant(credential, share.Unauthenticated)
 }
 
 // A watchLink is a feeds.Link.

@@ -124,7 +124,7 @@ func (r *replay) apply(raw *raftpb.Entry) {
 		r.noteEnded(&s, before)
 		r.tracer.add(s)
 	}
-	for r.store.Tidy(tidyBudget) {
+	for r.store.CollectGarbage(tidyBudget) {
 	}
 	r.compareRevision(here.Index)
 }

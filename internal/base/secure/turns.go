@@ -13,7 +13,7 @@ type turns struct {
 	all chan struct{}
 
 	mu    sync.Mutex
-	lines map[share.Party]*line // of the addresses that have handshakes under way
+	lines map[share.Tenant]*line // of the addresses that have handshakes under way
 }
 
 // A line is one address's handshakes. Its Lock waits for a turn.
@@ -23,10 +23,10 @@ type line struct {
 }
 
 func newTurns() *turns {
-	return &turns{all: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), lines: map[share.Party]*line{}}
+	return &turns{all: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), lines: map[share.Tenant]*line{}}
 }
 
-func (t *turns) join(address share.Party) *line {
+func (t *turns) join(address share.Tenant) *line {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.lines[address]
@@ -38,7 +38,7 @@ func (t *turns) join(address share.Party) *line {
 	return l
 }
 
-func (t *turns) leave(address share.Party) {
+func (t *turns) leave(address share.Tenant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.lines[address]

@@ -126,7 +126,7 @@ func authorize(ctx context.Context, b Backend, credential []byte, role string) A
 	answer := make(chan Answer, 1)
 	b.Submit(&Call{
 		Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Body: body, Credential: credential},
-		Party:   b.Party(credential, 0),
+		Tenant:  b.Tenant(credential, 0),
 		Done:    func(a Answer) { answer <- a },
 	})
 	select {

@@ -45,7 +45,7 @@ type Backend interface {
 	// is from Caller.Credential, and the address from share.Address, which is also the result while
 	// authentication is off. It goes by a view of the users that may lag, so it can be the reason
 	// to delay a call or to refuse it for lack of room, but never to deny it.
-	Party(credential []byte, address share.Party) share.Party
+	Tenant(credential []byte, address share.Tenant) share.Tenant
 
 	// Status returns a recent view, from local knowledge, which the caller must not
 	// modify. The channel is closed when Serving, Leader, Term, the members or the set of
@@ -65,7 +65,7 @@ type Call struct {
 	Command *api.Command
 	// Party is from PartyOf, and Client tells one of its connections from another, so that overload
 	// falls on the greedy.
-	Party  share.Party
+	Tenant share.Tenant
 	Client uint64
 	// From is for people, and is zero for the process's own calls.
 	From Sender
@@ -105,7 +105,7 @@ type ResultRoom interface {
 }
 
 // Holder returns whom the call counts against.
-func (c *Call) Holder() share.Holder { return share.Holder{Party: c.Party, Client: c.Client} }
+func (c *Call) Holder() share.Holder { return share.Holder{Tenant: c.Tenant, Client: c.Client} }
 
 // IsUnwanted reports whether nobody waits for the call any more.
 func (c *Call) IsUnwanted() bool { return c.Unwanted != nil && c.Unwanted() }
@@ -117,11 +117,11 @@ func IsLogin(c *api.Command) bool {
 
 // PartyOf returns the party for a command. Logins come from strangers by nature, so they are divided
 // by address instead, unless they are larger than any name and password need be.
-func PartyOf(b Backend, c *api.Command, address share.Party) share.Party {
+func PartyOf(b Backend, c *api.Command, address share.Tenant) share.Tenant {
 	if IsLogin(c) {
 		return address
 	}
-	return b.Party(c.Credential, address)
+	return b.Tenant(c.Credential, address)
 }
 
 // An Answer is the outcome of a call.
@@ -244,7 +244,7 @@ type Status struct {
 	// Stuck says that its state loop has stood still for so long that a restart is the remedy.
 	Stuck bool
 	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
-	Swamped bool
+	CPUOverloaded bool
 	// Behind says that its state is too old to answer from, while a quorum has gone on: it is catching up, or its disk or
 	// its state loop stands still.
 	Behind bool

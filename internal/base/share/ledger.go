@@ -24,7 +24,7 @@ const (
 // concurrent use; a Limit is.
 type Ledger struct {
 	limit, total int64
-	parties      table[Party, partyBalance]   // open while any of its clients is
+	parties      table[Tenant, partyBalance]  // open while any of its clients is
 	clients      table[Holder, clientBalance] // open while it holds anything, so the limit bounds the tables too
 }
 
@@ -35,7 +35,7 @@ type partyBalance struct {
 
 type clientBalance struct {
 	held  int64
-	party *row[Party, partyBalance]
+	party *row[Tenant, partyBalance]
 }
 
 // A Claim is something that a holder has taken from a Ledger. Giving it back needs no look-up.
@@ -52,15 +52,15 @@ func NewLedger(limit int64) *Ledger { return &Ledger{limit: limit} }
 
 // Admits reports whether h may take n more.
 func (l *Ledger) Admits(h Holder, n int64) bool {
-	if h.Party != Strangers && l.total+n <= l.limit/2 {
+	if h.Tenant != Unauthenticated && l.total+n <= l.limit/2 {
 		return true // No threshold is this low, and the usual case needs no look-up.
 	}
-	held, free := l.parties.find(h.Party).held, l.limit-l.total
+	held, free := l.parties.find(h.Tenant).held, l.limit-l.total
 	if n <= free && isSmall(held+n, l.limit) {
 		return true
 	}
 	room := roomFor(held, free, l.limit)
-	if h.Party == Strangers {
+	if h.Tenant == Unauthenticated {
 		room = min(room, l.limit/strangersPart-held)
 	}
 	own := l.clients.find(h).held
@@ -69,9 +69,9 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 
 // Room returns how much more h may take without passing its share. Admits lets the last item pass it.
 func (l *Ledger) Room(h Holder) int64 {
-	held, own, free := l.parties.find(h.Party).held, l.clients.find(h).held, l.limit-l.total
+	held, own, free := l.parties.find(h.Tenant).held, l.clients.find(h).held, l.limit-l.total
 	party := roomFor(held, free, l.limit)
-	if h.Party == Strangers {
+	if h.Tenant == Unauthenticated {
 		party = min(party, l.limit/strangersPart-held)
 	}
 	return max(0,
@@ -83,7 +83,7 @@ func (l *Ledger) Room(h Holder) int64 {
 // TakeUpTo counts as much of n against h as there is Room for, and returns that. It is for items so large
 // that one could leave nothing for anybody else. The caller must bound the rest.
 func (l *Ledger) TakeUpTo(h Holder, n int64) int64 {
-	if h.Party == Strangers || l.total+n > l.limit/2 {
+	if h.Tenant == Unauthenticated || l.total+n > l.limit/2 {
 		n = min(n, l.Room(h))
 	}
 	l.Force(h, n)
@@ -94,7 +94,7 @@ func (l *Ledger) TakeUpTo(h Holder, n int64) int64 {
 // the causes: its party holds more than an equal part of that limit, and so does h.
 func (l *Ledger) OverShare(h Holder, limit int64) bool {
 	return l.total > limit &&
-		l.parties.find(h.Party).held > limit/int64(max(l.parties.opened, 1)) &&
+		l.parties.find(h.Tenant).held > limit/int64(max(l.parties.opened, 1)) &&
 		l.clients.find(h).held > limit/int64(max(l.clients.opened, 1))
 }
 
@@ -136,7 +136,7 @@ func (l *Ledger) Return(c Claim) { l.add(c.client, -c.amount) }
 func (l *Ledger) open(h Holder) *row[Holder, clientBalance] {
 	client, isNew := l.clients.open(h)
 	if isNew {
-		party, _ := l.parties.open(h.Party)
+		party, _ := l.parties.open(h.Tenant)
 		party.value.clients++
 		client.value.party = party
 	}
@@ -223,8 +223,8 @@ func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool
 	defer l.mu.Unlock()
 	total, little := l.ledger.total+n, n/multiple
 	forClient := l.ledger.clients.find(h).held <= little && total <= clientsCeiling
-	forParty := l.ledger.parties.find(h.Party).held <= little && total <= partysCeiling
-	admitted := h.Party != Strangers && (forClient || forParty)
+	forParty := l.ledger.parties.find(h.Tenant).held <= little && total <= partysCeiling
+	admitted := h.Tenant != Unauthenticated && (forClient || forParty)
 	if admitted {
 		l.ledger.Force(h, n)
 	}
@@ -235,7 +235,7 @@ func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool
 func (l *Limit) Held(h Holder) (party, client int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.parties.find(h.Party).held, l.ledger.clients.find(h).held
+	return l.ledger.parties.find(h.Tenant).held, l.ledger.clients.find(h).held
 }
 
 // Force is Ledger.Force.

@@ -11,26 +11,26 @@ import (
 
 // A Party is who a call counts against: a user, an address where there are no users, or strangers.
 // The zero Party is the process itself, and callers on Unix sockets while there are no users.
-type Party uint64
+type Tenant uint64
 
 // Strangers are all the callers without a valid credential, while authentication is on.
-const Strangers Party = 1
+const Unauthenticated Tenant = 1
 
 // The top two bits of a Party keep the kinds apart.
 const (
-	userKind Party = (iota + 1) << 62
+	userKind Tenant = (iota + 1) << 62
 	ipv4Kind
 	ipv6Kind
 )
 
 // User returns the party of the user with an ID.
-func User(id uint32) Party { return userKind | Party(id) }
+func User(id uint32) Tenant { return userKind | Tenant(id) }
 
 // IsUser reports whether p came from User.
-func (p Party) IsUser() bool { return p&ipv6Kind == userKind }
+func (p Tenant) IsUser() bool { return p&ipv6Kind == userKind }
 
 // UserID undoes User. It is 0 for any other party.
-func (p Party) UserID() uint32 {
+func (p Tenant) UserID() uint32 {
 	if !p.IsUser() {
 		return 0
 	}
@@ -39,7 +39,7 @@ func (p Party) UserID() uint32 {
 
 // Address returns the party of a connection's remote address. An IPv6 host can choose freely among
 // the addresses of its network, so only the network counts.
-func Address(remote net.Addr) Party {
+func Address(remote net.Addr) Tenant {
 	tcp, ok := remote.(interface{ AddrPort() netip.AddrPort })
 	if !ok {
 		return 0
@@ -47,14 +47,14 @@ func Address(remote net.Addr) Party {
 	ip := tcp.AddrPort().Addr().Unmap()
 	raw := ip.As16()
 	if ip.Is4() {
-		return ipv4Kind | Party(binary.BigEndian.Uint32(raw[12:]))
+		return ipv4Kind | Tenant(binary.BigEndian.Uint32(raw[12:]))
 	}
-	return ipv6Kind | Party(binary.BigEndian.Uint64(raw[:8]))
+	return ipv6Kind | Tenant(binary.BigEndian.Uint64(raw[:8]))
 }
 
 // A Holder is one client of a party: usually a connection. Clients only subdivide their party's
 // share, so a party gains nothing by claiming to have many.
 type Holder struct {
-	Party  Party
+	Tenant Tenant
 	Client uint64
 }

@@ -32,38 +32,38 @@ func TestAPartyThatIsAloneHasMostOfTheLimit(t *testing.T) {
 func TestTheGreedyLeaveRoomForOthers(t *testing.T) {
 	parties, clients := NewLedger(limit), NewLedger(limit)
 	for i := range uint32(50) {
-		fill(parties, Holder{Party: User(i)})
+		fill(parties, Holder{Tenant: User(i)})
 		fill(clients, Holder{User(1), uint64(i)})
 	}
-	if !parties.Take(Holder{Party: User(99)}, 512) || !clients.Take(Holder{User(1), 99}, 512) {
+	if !parties.Take(Holder{Tenant: User(99)}, 512) || !clients.Take(Holder{User(1), 99}, 512) {
 		t.Error("fifty greedy holders left no room for one more")
 	}
 	for client := range uint64(100_000) {
 		fill(clients, Holder{User(1), client})
 	}
-	if got := fill(clients, Holder{Party: User(2)}); got < limit/16 {
+	if got := fill(clients, Holder{Tenant: User(2)}); got < limit/16 {
 		t.Errorf("a user with many clients left %d for another", got)
 	}
 }
 
 func TestCompetitorsEndWithEqualShares(t *testing.T) {
 	l := NewLedger(limit)
-	a, b := Holder{Party: User(1)}, Holder{Party: User(2)}
+	a, b := Holder{Tenant: User(1)}, Holder{Tenant: User(2)}
 	fill(l, a)
 	for range limit {
 		l.Release(a, 16)
 		fill(l, a)
 		fill(l, b)
 	}
-	if l.parties.find(b.Party).held < limit/3 {
-		t.Errorf("the latecomer has %d, against %d", l.parties.find(b.Party).held, l.parties.find(a.Party).held)
+	if l.parties.find(b.Tenant).held < limit/3 {
+		t.Errorf("the latecomer has %d, against %d", l.parties.find(b.Tenant).held, l.parties.find(a.Tenant).held)
 	}
 }
 
 func TestStrangersHaveLittle(t *testing.T) {
 	l := NewLedger(limit)
 	for client := range uint64(1000) {
-		fill(l, Holder{Strangers, client})
+		fill(l, Holder{Unauthenticated, client})
 	}
 	if got := l.Total(); got == 0 || got > limit/strangersPart+16 {
 		t.Errorf("strangers got %d of %d", got, limit)
@@ -79,14 +79,14 @@ func TestReleasingForgetsTheHolder(t *testing.T) {
 }
 
 func TestAddresses(t *testing.T) {
-	of := func(ip string, port int) Party { return Address(&net.TCPAddr{IP: net.ParseIP(ip), Port: port}) }
+	of := func(ip string, port int) Tenant { return Address(&net.TCPAddr{IP: net.ParseIP(ip), Port: port}) }
 	if of("10.0.0.1", 1) != of("10.0.0.1", 2) || of("2001:db8::1", 1) != of("2001:db8::2", 1) {
 		t.Error("one host is two parties")
 	}
 	if of("10.0.0.1", 1) == of("10.0.0.2", 1) || of("2001:db8::1", 1) == of("2001:db9::1", 1) {
 		t.Error("two hosts are one party")
 	}
-	if of("0.0.0.1", 1).IsUser() || of("::1", 1).IsUser() || Strangers.IsUser() || !User(1).IsUser() {
+	if of("0.0.0.1", 1).IsUser() || of("::1", 1).IsUser() || Unauthenticated.IsUser() || !User(1).IsUser() {
 		t.Error("the kinds are mixed up")
 	}
 }
@@ -119,7 +119,7 @@ func BenchmarkTakeAndRelease(b *testing.B) {
 func TestTurnsGoByPartyAndThenByClient(t *testing.T) {
 	var turns Turns[string]
 	for _, item := range []string{"a1x", "a1y", "a1z", "a2x", "b1x", "b1y", "c1!", "a2!"} {
-		turns.Push(Holder{Party(item[0]), uint64(item[1])}, item)
+		turns.Push(Holder{Tenant(item[0]), uint64(item[1])}, item)
 	}
 	turns.DeleteFunc(func(item string) bool { return item[2] == '!' })
 	got := ""

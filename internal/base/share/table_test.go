@@ -10,7 +10,7 @@ func TestHoldersThatHaveGoneCostBoundedMemory(t *testing.T) {
 	l := NewLedger(1 << 40)
 	var claims []Claim
 	for i := range uint32(20 * maxIdle) {
-		claim, _ := l.Claim(Holder{Party: User(i)}, 1)
+		claim, _ := l.Claim(Holder{Tenant: User(i)}, 1)
 		claims = append(claims, claim)
 	}
 	for _, claim := range claims {
@@ -29,7 +29,7 @@ func TestEveryClaimCountsAgainstItsOwnHolder(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	l := NewLedger(1 << 40)
-	parties, clients := map[Party]int64{}, map[Holder]int64{}
+	parties, clients := map[Tenant]int64{}, map[Holder]int64{}
 	var out []taken
 	for range 200_000 {
 		h := Holder{User(random.Uint32N(2 * maxIdle)), random.Uint64N(2)}
@@ -37,7 +37,7 @@ func TestEveryClaimCountsAgainstItsOwnHolder(t *testing.T) {
 			gone := out[i]
 			out = slices.Delete(out, i, i+1)
 			l.Return(gone.Claim)
-			parties[gone.holder.Party] -= gone.Amount()
+			parties[gone.holder.Tenant] -= gone.Amount()
 			clients[gone.holder] -= gone.Amount()
 			if clients[gone.holder] == 0 {
 				delete(clients, gone.holder)
@@ -45,11 +45,11 @@ func TestEveryClaimCountsAgainstItsOwnHolder(t *testing.T) {
 		} else {
 			claim, _ := l.Claim(h, 1+random.Int64N(100))
 			out = append(out, taken{claim, h})
-			parties[h.Party] += claim.Amount()
+			parties[h.Tenant] += claim.Amount()
 			clients[h] += claim.Amount()
 		}
-		got := [3]int64{l.parties.find(h.Party).held, l.clients.find(h).held, int64(l.Clients())}
-		if want := [3]int64{parties[h.Party], clients[h], int64(len(clients))}; got != want {
+		got := [3]int64{l.parties.find(h.Tenant).held, l.clients.find(h).held, int64(l.Clients())}
+		if want := [3]int64{parties[h.Tenant], clients[h], int64(len(clients))}; got != want {
 			t.Fatalf("the party's, the client's and the number of clients are %v, want %v", got, want)
 		}
 	}

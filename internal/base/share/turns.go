@@ -4,14 +4,14 @@ package share
 // keep their order. It has no limit of its own, and is not safe for concurrent use. The zero value is empty.
 type Turns[T any] struct {
 	order   fifo[*partyLine[T]]
-	parties table[Party, fifo[*clientLine[T]]]
+	parties table[Tenant, fifo[*clientLine[T]]]
 	clients table[Holder, fifo[T]]
 	length  int
 }
 
 // A party's line is of its clients' lines, and a client's is of items. A line is open only while it has any.
 type (
-	partyLine[T any]  = row[Party, fifo[*clientLine[T]]]
+	partyLine[T any]  = row[Tenant, fifo[*clientLine[T]]]
 	clientLine[T any] = row[Holder, fifo[T]]
 )
 
@@ -22,7 +22,7 @@ func (t *Turns[T]) Len() int { return t.length }
 func (t *Turns[T]) Push(h Holder, item T) {
 	client, clientIsNew := t.clients.open(h)
 	if clientIsNew {
-		party, partyIsNew := t.parties.open(h.Party)
+		party, partyIsNew := t.parties.open(h.Tenant)
 		if partyIsNew {
 			t.order.push(party)
 		}
@@ -55,7 +55,7 @@ func (t *Turns[T]) Pop() T {
 func (t *Turns[T]) PopAdmitted(admits func(Holder) bool) (item T, ok bool) {
 	for range t.order.len() {
 		party := t.order.peek()
-		if admits(Holder{Party: party.key, Client: noClient}) {
+		if admits(Holder{Tenant: party.key, Client: noClient}) {
 			clients := &party.value
 			for range clients.len() {
 				if admits(clients.peek().key) {

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 )
 
 // callOverhead is about what a call costs in memory beyond its body.

@@ -6,9 +6,9 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -69,7 +69,7 @@ func (f *Frontend) billSet(c *call, set store.Renewed) {
 		f.costlySets.Spent(c.turn, excess, f.view.Now)
 		c.turn = pace.Turn{}
 	} else if excess > 0 {
-		f.costlySets.Bill(c.Party, excess, f.view.Now)
+		f.costlySets.Bill(c.Tenant, excess, f.view.Now)
 	}
 }
 

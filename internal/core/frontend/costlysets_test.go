@@ -15,8 +15,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -83,7 +83,7 @@ func (r *renewers) run(d time.Duration) {
 func (r *renewers) keepRenewing(f *Frontend, party uint32, client uint64, lease int64, longest *time.Duration) {
 	c, began := service.RenewalOf(slices.Repeat([]int64{lease}, 1+api.MaxRenewed)...), r.view.Now
 	c.Credential = api.Vouch("user")
-	f.Submit(r.view, &service.Call{Command: c, Party: share.User(party), Client: client, Done: func(service.Answer) {
+	f.Submit(r.view, &service.Call{Command: c, Tenant: share.User(party), Client: client, Done: func(service.Answer) {
 		*longest = max(*longest, r.view.Now-began)
 		r.keepRenewing(f, party, client, lease, longest)
 	}}, store.Write, began)
@@ -116,7 +116,7 @@ func TestOneWorkersFloodDoesNotHoldUpTheOthersBehindItsRelay(t *testing.T) {
 	for origin, leases := range []int{100, 1 + api.MaxRenewed} {
 		c, answered := service.RenewalOf(slices.Repeat([]int64{2}, leases)...), false
 		c.Credential = api.Vouch("user")
-		call := &service.Call{Command: c, Party: share.User(1), Client: 1, Origin: uint32(origin), Done: func(service.Answer) { answered = true }}
+		call := &service.Call{Command: c, Tenant: share.User(1), Client: 1, Origin: uint32(origin), Done: func(service.Answer) { answered = true }}
 		r.frontends[0].Submit(r.view, call, store.Write, r.view.Now)
 		if r.run(50 * time.Millisecond); !answered {
 			t.Errorf("a set of %d from origin %d waits behind the flood", leases, origin)

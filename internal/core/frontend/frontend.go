@@ -21,9 +21,9 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -151,7 +151,7 @@ func (f *Frontend) refuse(request *service.Call, why error) {
 	f.tally.Refused++
 	f.traffic.Refused++
 	now := f.view.Now
-	full := f.view.Serving && !f.Overloaded(now) && !f.Swamped(now)
+	full := f.view.Serving && !f.Overloaded(now) && !f.CPUOverloaded(now)
 	stayAway := f.admission.StayAway(classOf(request), now)
 	refusal := service.Answer{Err: why, Outcome: service.Refused, RetryAfter: stayAway, Full: full, Index: f.view.Applied}
 	f.record(request, refusal, 0, 0)

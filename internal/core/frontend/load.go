@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
 
@@ -78,4 +78,4 @@ func (f *Frontend) Overloaded(now time.Duration) bool { return f.admission.Overl
 func (f *Frontend) Swamp(now time.Duration) { f.admission.Swamp(now) }
 
 // Swamped is admission.Controller's.
-func (f *Frontend) Swamped(now time.Duration) bool { return f.admission.Swamped(now) }
+func (f *Frontend) CPUOverloaded(now time.Duration) bool { return f.admission.CPUOverloaded(now) }

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 

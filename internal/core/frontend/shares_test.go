@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 )
 
 func TestOneUserCannotFillTheDoor(t *testing.T) {
@@ -15,10 +15,10 @@ func TestOneUserCannotFillTheDoor(t *testing.T) {
 		f := New(Config{Room: admission.Bytes{limit, limit}, BatchBytes: limit})
 		f.view.Serving = true
 		for client := range uint64(10_000) {
-			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
+			c := &service.Call{Command: &api.Command{Op: op}, Tenant: share.User(1), Client: client}
 			_, _ = f.admit(c)
 		}
-		_, err := f.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
+		_, err := f.admit(&service.Call{Command: &api.Command{Op: op}, Tenant: share.User(2)})
 		if err != nil || f.HeldBytes() < limit*4/5 || f.HeldBytes() > limit {
 			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, f.HeldBytes(), limit, err)
 		}
@@ -27,7 +27,7 @@ func TestOneUserCannotFillTheDoor(t *testing.T) {
 
 func TestPartiesTakeTurnsAtABatch(t *testing.T) {
 	var q writeQueue
-	write := func(user uint32) *call { return &call{Call: &service.Call{Party: share.User(user)}} }
+	write := func(user uint32) *call { return &call{Call: &service.Call{Tenant: share.User(user)}} }
 	first, other, lost := write(1), write(2), write(1)
 	q.push(first)
 	for range 1000 {

@@ -9,8 +9,8 @@ import (
 // Named sorts the members that a voter's flags name by what its roster knows of them.
 type Named struct {
 	// Strangers are the names that the roster cannot account for.
-	Strangers []string
-	Learners  []uint64
+	Unauthenticated []string
+	Learners        []uint64
 	// Voters counts the one whose flags these are too.
 	Voters int
 }
@@ -33,7 +33,7 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 		case i >= 0:
 			sorted.Voters++
 		case !slices.ContainsFunc(first.GetMembers(), same):
-			sorted.Strangers = append(sorted.Strangers, n.Name)
+			sorted.Unauthenticated = append(sorted.Unauthenticated, n.Name)
 		}
 	}
 	for _, id := range r.Removed {
@@ -41,11 +41,11 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 			nameless++
 		}
 	}
-	if len(sorted.Strangers) <= nameless {
-		sorted.Strangers = nil
+	if len(sorted.Unauthenticated) <= nameless {
+		sorted.Unauthenticated = nil
 	}
 	return sorted
 }
 
 // Outnumbered reports whether the voters need not be a majority of the cluster that the flags show.
-func (n Named) Outnumbered() bool { return len(n.Strangers) >= n.Voters }
+func (n Named) Outnumbered() bool { return len(n.Unauthenticated) >= n.Voters }

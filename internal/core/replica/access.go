@@ -168,7 +168,7 @@ func (r *Replica) refuseRisk(credential []byte) error {
 // whatever is dropped in error.
 func (r *Replica) mayHaveHad(p *peer, m *wire.Message) bool {
 	id := wire.BatchID{Boot: m.Boot, Number: wire.EncodedBatch(m.Forward).ID().Number}
-	if m.Boot != p.boot || m.ToBoot != r.boot || id.Boot == p.batch.Boot && id.Number <= p.batch.Number {
+	if m.Boot != p.incarnation || m.ToBoot != r.incarnation || id.Boot == p.batch.Boot && id.Number <= p.batch.Number {
 		return r.Auth() != nil
 	}
 	p.batch = id

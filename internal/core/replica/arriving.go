@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // Heartbeats, reports and their answers share a connection with entries, and one entry can take seconds
@@ -57,8 +57,8 @@ func (r *Replica) noteLongMessages(p *peer) {
 }
 
 // noteArriving is told that more of a long message has come from that run of p, which may be nil.
-func (r *Replica) noteArriving(p *peer, boot uint64) {
-	if p == nil || p.boot != boot || !p.knowsMe {
+func (r *Replica) noteArriving(p *peer, incarnation uint64) {
+	if p == nil || p.incarnation != incarnation || !p.knowsMe {
 		return
 	}
 	p.heardAt, p.arrivingUntil = r.now, r.now+health.Freshness

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 const (
@@ -138,7 +138,7 @@ func (r *Replica) decide(c *api.Command, frontend uint64) {
 
 func (r *Replica) proposeChange(c *wire.Change) {
 	if c.From = r.roster.Version; c.Roster != nil {
-		c.Roster.Version = max(c.Roster.Version, r.era())
+		c.Roster.Version = max(c.Roster.Version, r.epoch())
 		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
 		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, r.leastNextVersion())
 	}
@@ -149,7 +149,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 
 // era is the first term since an operator last accepted a risk. Rosters are numbered on from
 // it, so that they outrank whatever the members left behind may have made.
-func (r *Replica) era() uint64 { return lineage.Era(r.term) }
+func (r *Replica) epoch() uint64 { return lineage.Era(r.term) }
 
 func (r *Replica) view() members.View {
 	active := func(id uint64) bool {
@@ -239,7 +239,7 @@ func (r *Replica) tendRoster() {
 	}
 	c.tendAt = r.now + tendEvery
 	untraced := r.roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
-	due := untraced || r.summary.Roster.GetVersion() < max(r.roster.Version, r.era())
+	due := untraced || r.summary.Roster.GetVersion() < max(r.roster.Version, r.epoch())
 	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
 		return
 	}

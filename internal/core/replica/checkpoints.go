@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/catchup"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )

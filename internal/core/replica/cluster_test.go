@@ -11,10 +11,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
-	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"

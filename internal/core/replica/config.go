@@ -10,13 +10,13 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
-	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -107,7 +107,7 @@ type Packets = struct{ Sent, Lost uint64 }
 type Limits struct {
 	// DoorBytes bounds the calls that a replica has taken and not answered, lease renewals aside.
 	// Beyond it they are refused.
-	DoorBytes int
+	FrontendBytes int
 	// RenewalBytes is the same for renewals. No other call can take their room.
 	RenewalBytes int
 	// BatchBytes is the size of a batch, a piece of catch-up or a chunk of a checkpoint,
@@ -174,7 +174,7 @@ type Limits struct {
 // DefaultLimits suits 60 MB of writes a second on a few gigabytes.
 func DefaultLimits() Limits {
 	return Limits{
-		DoorBytes:        24 << 20,
+		FrontendBytes:    24 << 20,
 		RenewalBytes:     36 << 20,
 		BatchBytes:       256 << 10,
 		WindowBytes:      64 << 20,
@@ -206,7 +206,7 @@ func (c *Config) check() error {
 		return errors.New("the time of day is needed")
 	case c.Roster != nil && !members.WellFormed(c.Roster):
 		return errors.New("the roster is malformed")
-	case min(l.DoorBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
+	case min(l.FrontendBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")

@@ -113,7 +113,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	if fromLeader && m.Term >= r.term {
 		r.election.heardLeaderAt = r.now
 	}
-	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.boot {
+	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
 		m.Commit = 0 // Raft checks no entry against it, and that run's log may differ from this one's.
 	}
 	switch last := r.memLog.last().Index; {
@@ -306,7 +306,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		if r.sparesHeartbeat(p) {
 			return
 		}
-		if !r.wantsEntries(p) || r.missedAdmission(p.ID, p.boot, p.footing) {
+		if !r.wantsEntries(p) || r.missedAdmission(p.ID, p.incarnation, p.progressMark) {
 			m.Commit = nil // it rests on what another run acknowledged
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -320,7 +320,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 		r.noteVoteLeaving(m)
-		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.floors.known
+		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.rejoinMarks.known
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)
 		if !r.wantsEntries(p) || p.link.laggard && p.link.term == r.term || p.link.repeatsAppend(m, r.now) {

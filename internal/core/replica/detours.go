@@ -4,17 +4,17 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/detour"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // This file connects package detour, which chooses the routes, to the sending and receiving of messages.
 
 // send stamps a message, and sends it to p directly or by way of another peer.
 func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
-	m.Boot, m.Lineage, m.Footing = r.boot, r.lineage().Encode(), r.footing()
+	m.Boot, m.Lineage, m.Footing = r.incarnation, r.lineage().Encode(), r.progressMark()
 	if m.ToBoot == 0 {
-		m.ToBoot = p.boot
+		m.ToBoot = p.incarnation
 	}
 	if lane == wire.Bulk && !r.routes.Down(p.ID) {
 		r.sendVia(0, p, lane, m) // A catch-up fills whatever link it is given, and can choose another donor.
@@ -22,7 +22,7 @@ func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
 	}
 	if via, ok := r.routes.Trial(p.ID); ok {
 		encoded, _ := m.MarshalVT()
-		r.sendVia(via, p, wire.Log, &wire.Message{Boot: r.boot, Padding: &wire.Padding{Data: encoded}})
+		r.sendVia(via, p, wire.Log, &wire.Message{Boot: r.incarnation, Padding: &wire.Padding{Data: encoded}})
 	}
 	r.sendVia(r.routes.Via(p.ID), p, lane, m)
 }
@@ -34,7 +34,7 @@ func (r *Replica) sendVia(via uint64, p *peer, lane wire.Lane, m *wire.Message) 
 		return
 	}
 	wrapped := &wire.Detour{From: r.cfg.ID, To: p.ID, Lane: uint32(lane), Message: m}
-	r.cfg.Effects.Send(via, lane, &wire.Message{Boot: r.boot, Detour: wrapped})
+	r.cfg.Effects.Send(via, lane, &wire.Message{Boot: r.incarnation, Detour: wrapped})
 }
 
 // probeDirectLink goes with each report that is a probe. A link that is being bypassed gets one of its own, so that its repair is noticed.
@@ -42,7 +42,7 @@ func (r *Replica) probeDirectLink(p *peer) {
 	sentAt := r.gossip.reportedAt
 	r.routes.Probed(p.ID, sentAt)
 	if r.routes.Via(p.ID) != 0 {
-		r.cfg.Effects.Send(p.ID, wire.Log, &wire.Message{Boot: r.boot, LinkProbe: &wire.Echo{SentAt: int64(sentAt)}})
+		r.cfg.Effects.Send(p.ID, wire.Log, &wire.Message{Boot: r.incarnation, LinkProbe: &wire.Echo{SentAt: int64(sentAt)}})
 	}
 }
 
@@ -57,9 +57,9 @@ func (r *Replica) noteDirectLink(from uint64, m *wire.Message) {
 		echo = m.Echo
 	}
 	if probe != nil && r.peer(from) != nil {
-		r.cfg.Effects.Send(from, wire.Log, &wire.Message{Boot: r.boot, ToBoot: m.Boot, LinkEcho: probe})
+		r.cfg.Effects.Send(from, wire.Log, &wire.Message{Boot: r.incarnation, ToBoot: m.Boot, LinkEcho: probe})
 	}
-	if echo != nil && m.ToBoot == r.boot {
+	if echo != nil && m.ToBoot == r.incarnation {
 		r.routes.Echoed(from, time.Duration(echo.SentAt), r.now)
 	}
 }
@@ -89,7 +89,7 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 	case d.To == r.cfg.ID:
 		r.receive(d.From, d.Message)
 	case r.peer(d.To) != nil:
-		r.cfg.Effects.Send(d.To, wire.Lane(d.Lane), &wire.Message{Boot: r.boot, Detour: d})
+		r.cfg.Effects.Send(d.To, wire.Lane(d.Lane), &wire.Message{Boot: r.incarnation, Detour: d})
 	}
 }
 

@@ -7,18 +7,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/background"
-	"github.com/quarrystone/steadyhand/internal/core/catchup"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // busyDiskDelay is the time of a sync from which the log is read only for a peer that has no other way.
 const busyDiskDelay = 25 * time.Millisecond
 
-func (r *Replica) receiveFetch(from *peer, boot uint64, f *wire.Fetch) {
-	r.donor.Receive(&from.catchUp, boot, f, func(piece *wire.Piece) {
-		r.send(from, wire.Bulk, &wire.Message{ToBoot: boot, Floors: r.floorsForCatchUp(f.State), Piece: piece})
+func (r *Replica) receiveFetch(from *peer, incarnation uint64, f *wire.Fetch) {
+	r.donor.Receive(&from.catchUp, incarnation, f, func(piece *wire.Piece) {
+		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Floors: r.floorsForCatchUp(f.State), Piece: piece})
 	})
 }
 

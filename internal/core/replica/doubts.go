@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -51,13 +51,13 @@ func (r *Replica) doubtByFlags() string {
 		}
 	}
 	switch {
-	case !named.Outnumbered() && len(named.Strangers)+len(absent) < telltaleGrowth:
+	case !named.Outnumbered() && len(named.Unauthenticated)+len(absent) < telltaleGrowth:
 		return ""
-	case named.Strangers == nil:
+	case named.Unauthenticated == nil:
 		return "--initial-cluster names the learners " + strings.Join(absent, ", ") + ", which cannot be reached, and may be voters by now"
 	}
 	return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so one of the two is out of date; "+
-		"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(named.Strangers, ", "))
+		"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(named.Unauthenticated, ", "))
 }
 
 // named returns whom a voter's flags name. Those of any other member count for nothing.

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -361,7 +361,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	if r.adoptTerm(term); r.role != raft.StateFollower {
 		r.adoptTerm(term + 1) // only a follower can be made to campaign
 	}
-	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
+	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.incarnation}}
 	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
 	r.election.unanimous.newcomers = r.nameNewcomers(&r.election.unanimous, sparesMissing)
 	r.campaignNow()
@@ -374,7 +374,7 @@ func compareLogs(a, b *wire.Report) int {
 // electedBy reports whether p's present run elected this replica unanimously in this term, and may yet be admitted for that.
 // One that holds an entry of the term has had its chance.
 func (r *Replica) electedBy(p *peer) bool {
-	return slices.Contains(r.electors(), p.boot) && p.report.LastTerm < r.term && !r.missedAdmission(p.ID, p.boot, &wire.Mark{Term: r.term})
+	return slices.Contains(r.electors(), p.incarnation) && p.report.LastTerm < r.term && !r.missedAdmission(p.ID, p.incarnation, &wire.Mark{Term: r.term})
 }
 
 func (r *Replica) electors() []uint64 {
@@ -404,14 +404,14 @@ func (w *voterWarning) note(number, term uint64) {
 // the unanimous election's term, Raft itself refuses a campaign from before it.
 func (r *Replica) warningForCandidates() uint64 {
 	if r.election.askedUnanimouslyIn > r.memLog.last().Term {
-		return r.boot + r.election.unanimousRequests
+		return r.incarnation + r.election.unanimousRequests
 	}
 	return 0
 }
 
 func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	m := envelope.Raft
-	unanimous := m.Unanimous && envelope.ToBoot == r.boot && raftpb.MessageType(m.Type) == raftpb.MsgVote
+	unanimous := m.Unanimous && envelope.ToBoot == r.incarnation && raftpb.MessageType(m.Type) == raftpb.MsgVote
 	if !r.recovery.confirmed() && !unanimous {
 		return
 	}
@@ -455,7 +455,7 @@ func (r *Replica) noteVoteLeaving(m *raftpb.Message) {
 }
 
 func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
-	if envelope.ToBoot != r.boot {
+	if envelope.ToBoot != r.incarnation {
 		return // it was earned by an earlier run's log
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous

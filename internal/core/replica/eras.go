@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -59,7 +59,7 @@ func (r *Replica) renewClaim(p *peer) {
 		return
 	}
 	r.adoptTerm(p.report.LastTerm)
-	if r.learnFloors(p.report.Testimony); k.floors.allow(r.cfg.ID, k.suspended) {
+	if r.learnFloors(p.report.Testimony); k.rejoinMarks.allow(r.cfg.ID, k.suspended) {
 		k.reached, k.suspended, r.gossip.urgent = k.suspended, nil, true
 		r.keepRecord()
 	}
@@ -69,17 +69,17 @@ func (r *Replica) renewClaim(p *peer) {
 // It took a quorum of the others to set one. A run stops vouching when it votes, but forgets nothing, so it counts for a retry too.
 func (r *Replica) floorsOutlastRisk(voters []*peer) bool {
 	remembering := 0
-	count := func(run uint64, vouches bool) {
-		if vouches && !slices.Contains(r.election.vouched, run) {
+	count := func(run uint64, canAttest bool) {
+		if canAttest && !slices.Contains(r.election.vouched, run) {
 			r.election.vouched = append(r.election.vouched, run)
 		}
 		if slices.Contains(r.election.vouched, run) {
 			remembering++
 		}
 	}
-	count(r.boot, r.vouches())
+	count(r.incarnation, r.canAttest())
 	for _, p := range voters {
-		count(p.boot, p.report.Vouches)
+		count(p.incarnation, p.report.Vouches)
 	}
 	return remembering >= len(r.voters)-r.quorum && len(voters)+1 < len(r.voters)
 }
@@ -132,7 +132,7 @@ func (r *Replica) abandonEra() {
 	r.log.Warn("an accepted risk came to nothing; rejoining those who went on without it")
 	state := r.walQueue.State()
 	state.Term, state.Vote, state.Provisional = leader.report.Term, leader.ID, true
-	r.record.kept, r.record.floors = false, floors{new(wire.Floors)}
+	r.record.kept, r.record.rejoinMarks = false, rejoinMarks{new(wire.Floors)}
 	r.queueRecord(wal.Record{}, state)
 	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{leftIn: state.Term}
 	for _, p := range r.peers {

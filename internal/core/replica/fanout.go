@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/fanout"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // This file joins package fanout to the rest of the replica.

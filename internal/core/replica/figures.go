@@ -7,12 +7,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
-	"github.com/quarrystone/steadyhand/internal/core/catchup"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
-	"github.com/quarrystone/steadyhand/internal/core/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/core/state"
-	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 )
 
 // Figures copies what the replica has counted, and measures its queues. Its cost does not
@@ -43,7 +43,7 @@ func (r *Replica) queues() []service.Queue {
 		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
 	}
 	queues := []service.Queue{
-		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.DoorBytes),
+		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.FrontendBytes),
 		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
 		service.Bytes("proposals", r.leaderState.proposer.TakenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),

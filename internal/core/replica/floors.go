@@ -18,7 +18,7 @@ import (
 //     catch-up, so a confirmed run knows of all that took effect with the help of its earlier runs.
 //
 // A floor that never took effect costs the member its record and its standing (ousting.go), but only until its log passes it.
-type floors struct {
+type rejoinMarks struct {
 	known *wire.Floors // replaced and never modified, since messages share it
 }
 
@@ -33,7 +33,7 @@ func precedes(a, b *wire.Mark) bool {
 const everyone = 0
 
 // of returns the highest floor that holds for a member, or nil.
-func (f *floors) of(member uint64) (highest *wire.Mark) {
+func (f *rejoinMarks) of(member uint64) (highest *wire.Mark) {
 	for _, floor := range f.known.GetList() {
 		holds := floor.Member == member || floor.Member == everyone
 		if holds && precedes(highest, floor.At) {
@@ -44,7 +44,7 @@ func (f *floors) of(member uint64) (highest *wire.Mark) {
 }
 
 // own returns the floor that holds for one member alone, or nil.
-func (f *floors) own(member uint64) *wire.Mark {
+func (f *rejoinMarks) own(member uint64) *wire.Mark {
 	for _, floor := range f.known.GetList() {
 		if floor.Member == member {
 			return floor.At
@@ -54,13 +54,13 @@ func (f *floors) own(member uint64) *wire.Mark {
 }
 
 // allow reports whether there is a claim, and no later run of the member is known of.
-func (f *floors) allow(member uint64, claim *wire.Mark) bool {
+func (f *rejoinMarks) allow(member uint64, claim *wire.Mark) bool {
 	return claim != nil && !precedes(claim, f.of(member))
 }
 
 // raise sets a floor, unless one as high is known, and reports whether it did.
 // One that names a run also ousts the others, so one that names none does not stand in for it.
-func (f *floors) raise(member uint64, to *wire.Mark) bool {
+func (f *rejoinMarks) raise(member uint64, to *wire.Mark) bool {
 	own := f.own(member)
 	namesIt := own.GetRun() == 0 && to.GetRun() != 0 && !precedes(to, own)
 	if !precedes(own, to) && !namesIt || to.Run == 0 && !precedes(f.of(member), to) {
@@ -74,8 +74,8 @@ func (f *floors) raise(member uint64, to *wire.Mark) bool {
 }
 
 // admissionsAfter returns the floors beyond a place that name a run, or nil.
-func (f *floors) admissionsAfter(place *wire.Mark) *wire.Floors {
-	var later floors
+func (f *rejoinMarks) admissionsAfter(place *wire.Mark) *wire.Floors {
+	var later rejoinMarks
 	for _, floor := range f.known.GetList() {
 		if floor.At.Run != 0 && precedes(place, floor.At) {
 			later.raise(floor.Member, floor.At)
@@ -85,7 +85,7 @@ func (f *floors) admissionsAfter(place *wire.Mark) *wire.Floors {
 }
 
 // merge takes in another replica's floors, and reports whether any was news. Those of removed members are dropped.
-func (f *floors) merge(theirs *wire.Floors, removed []uint64) (raised bool) {
+func (f *rejoinMarks) merge(theirs *wire.Floors, removed []uint64) (raised bool) {
 	needless := func(floor *wire.Floor) bool { return slices.Contains(removed, floor.Member) }
 	for _, floor := range theirs.GetList() {
 		if !needless(floor) && f.raise(floor.Member, floor.At) {

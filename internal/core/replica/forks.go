@@ -8,8 +8,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // This file deals with members that go on by themselves, from disks that are empty or older than the cluster's growth.
@@ -33,7 +33,7 @@ func (r *Replica) markElection(entries []*raftpb.Entry) {
 }
 
 // markAt names an entry. This run's name is random, and the index tells its marks apart.
-func (r *Replica) markAt(index uint64) uint64 { return r.boot + 2*index }
+func (r *Replica) markAt(index uint64) uint64 { return r.incarnation + 2*index }
 
 // changeEntry returns the entry for a change, which must be proposed next. It gives the new roster
 // the lineage that will hold once that is committed, since nobody sees the roster before then.
@@ -48,7 +48,7 @@ func (r *Replica) changeEntry(c *wire.Change) *wire.Entry {
 		e.Mark = r.markAt(index)
 	}
 	if c.Roster.ClusterVersion >= version.Third {
-		c.Roster.Floors = r.record.floors.known
+		c.Roster.Floors = r.record.rejoinMarks.known
 	}
 	c.Roster.Lineage = r.lineage().Commit(index, r.term, e.Mark).WithVoters(voters).Encode()
 	return e

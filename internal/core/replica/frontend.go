@@ -7,10 +7,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
-	"github.com/quarrystone/steadyhand/internal/core/health"
-	"github.com/quarrystone/steadyhand/internal/core/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -19,8 +19,8 @@ import (
 func (r *Replica) startFrontend() {
 	l := &r.limits
 	r.frontend = frontend.New(frontend.Config{
-		Boot:         r.boot,
-		Room:         admission.Bytes{admission.Ordinary: l.DoorBytes, admission.Renewal: l.RenewalBytes},
+		Boot:         r.incarnation,
+		Room:         admission.Bytes{admission.Ordinary: l.FrontendBytes, admission.Renewal: l.RenewalBytes},
 		BatchBytes:   l.BatchBytes,
 		BatchSpacing: l.BatchSpacing,
 		CallTimeout:  l.CallTimeout,
@@ -87,7 +87,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 }
 
 func (r *Replica) noteBatchApplied(b *wire.Batch) {
-	if b.Boot == r.boot {
+	if b.Boot == r.incarnation {
 		behind := r.memLog.bytesAfter(r.applied()) > r.memLog.bytesAfter(r.commit)+r.limits.BatchBytes
 		r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
 	}
@@ -105,7 +105,7 @@ func (r *Replica) costUnit() int64 {
 // Replicas that are all short of processor time find each other behind, or slow to sync, by turns.
 func (r *Replica) swampedLikeItsPeers() bool {
 	fault := r.health.Verdict(r.cfg.ID).Resource
-	return r.frontend.Swamped(r.now) && !r.health.Lesser(r.cfg.ID) &&
+	return r.frontend.CPUOverloaded(r.now) && !r.health.Lesser(r.cfg.ID) &&
 		fault != health.Network && fault != health.Narrowed && fault != health.Cores
 }
 

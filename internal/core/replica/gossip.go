@@ -9,10 +9,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/catchup"
-	"github.com/quarrystone/steadyhand/internal/core/health"
-	"github.com/quarrystone/steadyhand/internal/core/netpath"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
 const (
@@ -32,15 +32,15 @@ type peer struct {
 	address string // at which it is called
 	movedAt uint64 // the first entry since that changed
 
-	boot    uint64
-	report  *wire.Report // its latest; never nil
-	footing *wire.Mark   // that came with it
-	heardAt time.Duration
-	knowsMe bool // the report was made after this run began
-	differs bool // its state's hash was not ours when last compared
-	history peerHistory
-	former  []formerRun
-	ousted  formerRun // stands for every run that is not heeded, since a later one was let in
+	incarnation  uint64
+	report       *wire.Report // its latest; never nil
+	progressMark *wire.Mark   // that came with it
+	heardAt      time.Duration
+	knowsMe      bool // the report was made after this run began
+	differs      bool // its state's hash was not ours when last compared
+	history      peerHistory
+	former       []formerRun
+	ousted       formerRun // stands for every run that is not heeded, since a later one was let in
 
 	arrivingUntil time.Duration // a long message of its counts as on its way
 
@@ -142,7 +142,7 @@ func (r *Replica) report() *wire.Report {
 	r.describeLinks(report)
 	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
-	report.Vouches = r.vouches()
+	report.Vouches = r.canAttest()
 	report.NewestVersion = r.upgrade.newest
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	r.replacement.Describe(report, r.now)
@@ -199,7 +199,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			r.health.Probed(p.ID, g.reportedAt)
 			r.probeDirectLink(p)
 		}
-		report.Testimony = r.testimony(p)
+		report.Testimony = r.attestation(p)
 		report.YouAreLeaving = r.asksToLeave(p.ID)
 		if left := r.riskLeft(); left > 0 {
 			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
@@ -236,13 +236,13 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
 	}
 	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
-	if m.Boot != p.boot {
+	if m.Boot != p.incarnation {
 		if p.hearsFormerRun(m.Boot, r.now) {
 			return
 		}
 		p.supersede(r.now)
 		r.adoptReaders(p)
-		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
+		p.incarnation, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
 		p.path = netpath.Estimate{}
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
@@ -252,13 +252,13 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.adoptReaders(p)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
-	p.report, p.footing, p.heardAt, p.knowsMe = report, m.Footing, r.now, m.ToBoot == r.boot
+	p.report, p.progressMark, p.heardAt, p.knowsMe = report, m.Footing, r.now, m.ToBoot == r.incarnation
 	r.countPackets(p, &p.packetsIn, packets)
 	r.noteLinks(p)
 	r.renewClaim(p)
 	r.noteTickAge(report)
 
-	testimony := health.Testimony{
+	attestation := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
 		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay),
@@ -273,7 +273,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		},
 	}
 	for _, a := range report.Accusations {
-		testimony.Accusations = append(testimony.Accusations, health.Accusation{
+		attestation.Accusations = append(attestation.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
 			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause, LossInward: a.LossInward})
 	}
@@ -281,7 +281,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	if report.Leading || r.leader == raft.None {
 		lag = 0 // there is nothing to be behind
 	}
-	r.health.Heard(p.ID, testimony, lag, r.now)
+	r.health.Heard(p.ID, attestation, lag, r.now)
 
 	spent := report.Term <= r.election.leftIn && m.Footing != nil // A leader of the last release has no other way to let an elector in.
 	// With an older roster, its electors may not have been all the voters.

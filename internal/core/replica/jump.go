@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/disklimit"
-	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/proposer"
-	"github.com/quarrystone/steadyhand/internal/core/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 )
 
 // rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
@@ -50,7 +50,7 @@ func (r *Replica) resetLeaderState() {
 		electedAt: r.now, readAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: elider,
 		proposer: proposer.New(proposer.Config{
 			WindowBytes: r.limits.WindowBytes, BatchBytes: r.limits.BatchBytes, Spacing: r.limits.BatchSpacing,
-			Seed: r.boot, IsChange: r.isChange, Elider: elider,
+			Seed: r.incarnation, IsChange: r.isChange, Elider: elider,
 		}),
 	}
 }
@@ -144,7 +144,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	e.ClockMicros = r.clockForJump()
 	if e.Rejoins != nil || e.Change != nil {
-		e.Floors = r.record.floors.known
+		e.Floors = r.record.rejoinMarks.known
 	}
 	_ = r.raft.Propose(o.proposer.Encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
 }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/health"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -153,7 +153,7 @@ func (r *Replica) proveConflict(p *peer, m *wire.Message) {
 	switch {
 	case m.Report.GetProbe():
 		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
-	case m.Echo != nil && m.ToBoot == r.boot:
+	case m.Echo != nil && m.ToBoot == r.incarnation:
 		p.history.provenUntil = time.Duration(m.Echo.SentAt) + health.Freshness
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/replacement"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/direct"
+	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
 )
 
 // A member's earlier run may still be alive when another is let in, and the two must not be in a quorum each.
@@ -23,7 +23,7 @@ import (
 
 // footing returns how far this run has got with no sign of another, or nil if its word does not count.
 // So it does for one that trusts its disk, which may rightly be short of a floor.
-func (r *Replica) footing() *wire.Mark {
+func (r *Replica) progressMark() *wire.Mark {
 	switch s := &r.recovery; {
 	case !s.admitted() || s.trusted:
 		return nil
@@ -36,7 +36,7 @@ func (r *Replica) footing() *wire.Mark {
 // admission returns the floor at which a run was last let in for a member, or nil. One of a later era
 // is left to eras.go, since this history may go on and never reach it.
 func (r *Replica) admission(member uint64) *wire.Mark {
-	if floor := r.record.floors.own(member); floor.GetRun() != 0 && !r.inLaterEra(floor.Term) {
+	if floor := r.record.rejoinMarks.own(member); floor.GetRun() != 0 && !r.inLaterEra(floor.Term) {
 		return floor
 	}
 	return nil
@@ -46,9 +46,9 @@ func (r *Replica) admission(member uint64) *wire.Mark {
 const electorsIndex = 1
 
 // missedAdmission reports whether a run's word must no longer count.
-func (r *Replica) missedAdmission(member, run uint64, footing *wire.Mark) bool {
+func (r *Replica) missedAdmission(member, run uint64, progressMark *wire.Mark) bool {
 	floor := r.admission(member)
-	return footing != nil && precedes(footing, floor) && !namesElector(floor, run)
+	return progressMark != nil && precedes(progressMark, floor) && !namesElector(floor, run)
 }
 
 func namesElector(floor *wire.Mark, run uint64) bool {
@@ -66,7 +66,7 @@ func (r *Replica) nameOldFloor(member uint64, at *wire.Mark) {
 	}
 	var reached *wire.Mark
 	if p := r.peer(member); p != nil && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
-		reached = cmp.Or(p.footing, p.logEnd())
+		reached = cmp.Or(p.progressMark, p.logEnd())
 	} else if member == r.cfg.ID {
 		reached = r.record.reached
 	}
@@ -81,13 +81,13 @@ func (p *peer) logEnd() *wire.Mark {
 
 // isOusted reports whether a message is from such a run, and answers its reports with the reason.
 // A replica with neither standing nor claim hears them all. It is in no quorum, and its floors may be from a campaign that came to nothing.
-func (r *Replica) isOusted(p *peer, m *wire.Message) bool {
+func (r *Replica) isSuperseded(p *peer, m *wire.Message) bool {
 	if !r.recovery.admitted() && r.claim() == nil || !r.missedAdmission(p.ID, m.Boot, m.Footing) {
 		return r.mayBeOustedUnawares(p, m)
 	}
 	if m.Report != nil {
 		p.ousted.hear(r.now)
-		r.send(p, wire.Control, &wire.Message{ToBoot: m.Boot, Floors: r.record.floors.admissionsAfter(m.Footing)})
+		r.send(p, wire.Control, &wire.Message{ToBoot: m.Boot, Floors: r.record.rejoinMarks.admissionsAfter(m.Footing)})
 	}
 	return true
 }
@@ -103,7 +103,7 @@ func (r *Replica) mayBeOustedUnawares(p *peer, m *wire.Message) bool {
 		return false
 	}
 	counts := p.report.NewestVersion < version.Third && p.report.Standing == wire.Standing_STANDING_CONFIRMED
-	return m.Boot != p.boot || counts && precedes(p.logEnd(), floor)
+	return m.Boot != p.incarnation || counts && precedes(p.logEnd(), floor)
 }
 
 // admissionsAheadOf returns the floors that go with a report to p, whose log has yet to pass them.
@@ -111,13 +111,13 @@ func (r *Replica) admissionsAheadOf(p *peer) *wire.Floors {
 	if !r.recovery.admitted() {
 		return nil // they may be from a campaign that came to nothing
 	}
-	return r.record.floors.admissionsAfter(&wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex})
+	return r.record.rejoinMarks.admissionsAfter(&wire.Mark{Term: p.report.LastTerm, Index: p.report.LastIndex})
 }
 
 // heedFloors is told that a floor has risen. It comes before the log moves.
 func (r *Replica) heedFloors() {
 	r.direct = direct.Tally{} // an open poll may have counted a run that is now ousted
-	if !r.missedAdmission(r.cfg.ID, r.boot, cmp.Or(r.footing(), r.recovery.enteredAt)) {
+	if !r.missedAdmission(r.cfg.ID, r.incarnation, cmp.Or(r.progressMark(), r.recovery.enteredAt)) {
 		r.keepRecord()
 		return
 	}
@@ -134,28 +134,28 @@ func (r *Replica) heedFloors() {
 // settleTrust holds a run that trusted its disk to later floors, once a leader has shown that it is short of none.
 func (r *Replica) settleTrust() {
 	if r.recovery.trusted && (r.role == raft.StateLeader || r.reportedLeader() != nil) {
-		r.recovery.trusted = r.missedAdmission(r.cfg.ID, r.boot, r.record.reached)
+		r.recovery.trusted = r.missedAdmission(r.cfg.ID, r.incarnation, r.record.reached)
 	}
 }
 
 // mayEnterAt reports whether a committed entry that names this run lets it in.
 func (r *Replica) mayEnterAt(entry *wire.Mark) bool {
 	floor := r.admission(r.cfg.ID)
-	return !precedes(r.record.reached, floor) || floor.Run == r.boot && entry.Term == r.term && !precedes(entry, floor)
+	return !precedes(r.record.reached, floor) || floor.Run == r.incarnation && entry.Term == r.term && !precedes(entry, floor)
 }
 
 // nameNewcomers returns the floors that a vote in a unanimous election sets. The word of an unconfirmed run counts as soon as it
 // is won, so the others must know by then. Each reaches its floor by being admitted.
 func (r *Replica) nameNewcomers(u *unanimousVote, sparesMissing bool) *wire.Floors {
-	var set floors
+	var set rejoinMarks
 	name := func(member, run uint64, standing wire.Standing) {
 		if r.memLog.last().Index > 0 && (standing == wire.Standing_STANDING_UNCONFIRMED || u.riskUntil != 0) {
 			set.raise(member, &wire.Mark{Term: u.term, Run: run})
 		}
 	}
-	name(r.cfg.ID, r.boot, r.recovery.level)
+	name(r.cfg.ID, r.incarnation, r.recovery.level)
 	for _, p := range u.present {
-		name(p.ID, p.boot, p.report.Standing)
+		name(p.ID, p.incarnation, p.report.Standing)
 	}
 	if !sparesMissing {
 		set.raise(everyone, &wire.Mark{Term: u.term})
@@ -177,5 +177,5 @@ func (r *Replica) nameElectors() *wire.Floors {
 		r.raiseFloor(member, &wire.Mark{Term: r.term, Index: electorsIndex, Run: run})
 	}
 	r.learnFloors(r.election.unanimous.newcomers)
-	return r.record.floors.known
+	return r.record.rejoinMarks.known
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
-	"github.com/quarrystone/steadyhand/internal/core/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -26,7 +26,7 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
 	} else {
-		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Boot: r.boot, Number: round})
+		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Boot: r.incarnation, Number: round})
 	}
 }
 
@@ -46,7 +46,7 @@ func (r *Replica) hugeReadsRest() bool {
 // passBarrier makes the cheapest linearizable read. Cut off, it fails soon, so that the client goes elsewhere, but not in a spin.
 func (r *Replica) passBarrier(b state.Barrier) {
 	call := &service.Call{
-		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: b.Holder.Party, Client: b.Holder.Client,
+		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Tenant: b.Holder.Tenant, Client: b.Holder.Client,
 		Done: func(a service.Answer) {
 			b.Passed = a.Err == nil
 			r.handoff.control(b)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 )
 
 func TestHugeReadsTakeHalfOfABusyLoopAndAllOfAnIdleOne(t *testing.T) {

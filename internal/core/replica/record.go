@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
-	"github.com/quarrystone/steadyhand/internal/core/walqueue"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -31,8 +31,8 @@ type runRecord struct {
 	failed bool // it could not be stored then
 
 	// reached is the best log that the member has had on disk while confirmed, or its floor as a confirmed elector. It is what a restarted run claims.
-	reached *wire.Mark
-	floors  floors
+	reached     *wire.Mark
+	rejoinMarks rejoinMarks
 	// suspended takes its place from when the run hears of a later era, in the term suspendedIn, until it is shown that era's floors.
 	suspended   *wire.Mark
 	suspendedIn uint64
@@ -47,7 +47,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	if n := len(from.Entries); n > 0 {
 		disk.Last = wal.PositionOf(from.Entries[n-1])
 	}
-	record := runRecord{floors: floors{new(wire.Floors)}, synced: disk, queued: disk}
+	record := runRecord{rejoinMarks: rejoinMarks{new(wire.Floors)}, synced: disk, queued: disk}
 
 	found := new(wire.RunRecord)
 	if len(encoded) == 0 || found.UnmarshalVTUnsafe(encoded) != nil {
@@ -77,7 +77,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	case !wentOn:
 		record.kept, record.reached = true, found.Reached
 		record.suspended, record.suspendedIn = found.Suspended, found.SuspendedIn
-		record.floors.merge(found.Floors, nil)
+		record.rejoinMarks.merge(found.Floors, nil)
 	}
 	return record
 }
@@ -115,7 +115,7 @@ func (k *runRecord) confirm() {
 func (k *runRecord) encode(history lineage.Lineage, roster *wire.Roster) []byte {
 	encoded, err := (&wire.RunRecord{
 		Lineage: history.Encode(), RosterVersion: roster.Version, HadPeers: len(roster.Members) > 1,
-		Reached: k.reached, Floors: k.floors.known, Suspended: k.suspended, SuspendedIn: k.suspendedIn,
+		Reached: k.reached, Floors: k.rejoinMarks.known, Suspended: k.suspended, SuspendedIn: k.suspendedIn,
 		Term: k.synced.Term, Vote: k.synced.Vote, Last: markOf(k.synced.Last),
 		QueuedTerm: max(k.queued.Term, k.copiedTerm), QueuedLastTerm: max(k.queued.Last.Term, k.synced.Last.Term, k.copiedTerm),
 	}).MarshalVT()

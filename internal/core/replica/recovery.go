@@ -64,7 +64,7 @@ const wentBackReason = "the data folder is an older copy of the one that this re
 
 // noteElectors admits this run if it is among those who elected the leader of term.
 func (r *Replica) noteElectors(term uint64, electors []uint64) {
-	if s := &r.recovery; !s.admitted() && slices.Contains(electors, r.boot) && !r.missedAdmission(r.cfg.ID, r.boot, &wire.Mark{Term: term}) {
+	if s := &r.recovery; !s.admitted() && slices.Contains(electors, r.incarnation) && !r.missedAdmission(r.cfg.ID, r.incarnation, &wire.Mark{Term: term}) {
 		s.level, s.admittedIn, r.gossip.urgent = wire.Standing_STANDING_ADMITTED, term, true
 	}
 }
@@ -78,7 +78,7 @@ func (r *Replica) noteApplied(term, index uint64, e *wire.Entry) {
 	elected := s.level == wire.Standing_STANDING_ADMITTED && term >= s.admittedIn
 	proposed := s.resumed && r.role == raft.StateLeader && term == r.term
 	at := &wire.Mark{Term: term, Index: index}
-	if elected || proposed || slices.Contains(e.GetRejoins(), r.boot) && r.mayEnterAt(at) {
+	if elected || proposed || slices.Contains(e.GetRejoins(), r.incarnation) && r.mayEnterAt(at) {
 		r.markWhole(false)
 		s.caughtUp, s.enteredAt, s.durableAt = true, at, r.walQueue.Written()
 	}

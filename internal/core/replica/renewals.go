@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // starvedRenewalWait is longer than the few periods of a CPU quota that a write needs when replicas are merely busy.
@@ -30,7 +30,7 @@ func (r *Replica) renewalsAreStarved() bool {
 	// Two round trips and two syncs are not the processors' doing, though a sync may include a stop by the quota.
 	path, sync := r.health.UsualReply(r.now)-r.health.UsualQueueing(r.now), max(r.quorumSyncTime()-health.QuotaPeriod, 0)
 	wait -= 2 * (path + sync)
-	if r.frontend.Swamped(r.now) {
+	if r.frontend.CPUOverloaded(r.now) {
 		return wait > starvedRenewalWait
 	}
 	return wait > briefStall && r.health.Saturated(r.cfg.ID) // or else they were busy, but now wait for something else

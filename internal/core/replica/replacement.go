@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/quarrystone/steadyhand/internal/core/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 )
 
 // This file joins package replacement to the rest of the replica.

@@ -20,23 +20,23 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/background"
-	"github.com/quarrystone/steadyhand/internal/core/catchup"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
-	"github.com/quarrystone/steadyhand/internal/core/detour"
-	"github.com/quarrystone/steadyhand/internal/core/direct"
-	"github.com/quarrystone/steadyhand/internal/core/disklimit"
-	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
-	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/proposer"
-	"github.com/quarrystone/steadyhand/internal/core/readindex"
-	"github.com/quarrystone/steadyhand/internal/core/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
-	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -46,10 +46,10 @@ const longAgo = -1000 * time.Hour
 // A Replica is one run of one member. Each of its parts has a file of its own, and only
 // that file changes the part.
 type Replica struct {
-	cfg    Config
-	limits Limits
-	log    *slog.Logger
-	boot   uint64 // names this run
+	cfg         Config
+	limits      Limits
+	log         *slog.Logger
+	incarnation uint64 // names this run
 
 	startedAt time.Duration
 	now       time.Duration
@@ -126,7 +126,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r := &Replica{
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, wakeAt: now,
-		boot: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
+		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
 	}
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
@@ -179,7 +179,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveRoster(m.Roster)
 	}
 	p := r.peer(from)
-	if p == nil || r.isOusted(p, m) {
+	if p == nil || r.isSuperseded(p, m) {
 		return
 	}
 	r.health.Received(from, r.now)
@@ -187,7 +187,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	if m.Report == nil || r.record.kept || r.recovery.admitted() { // An empty run hears other histories too, and gets its floors as it is let in.
 		r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
 	}
-	switch forMe := m.ToBoot == r.boot; {
+	switch forMe := m.ToBoot == r.incarnation; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
 	case m.Report != nil:
@@ -333,6 +333,6 @@ func (m machine) Settle() error { return m.Outdated() }
 // Replay applies an entry of a recovered log, given what DecodeEntry made of it.
 func Replay(st *store.Store, e *raftpb.Entry, decoded *wire.Entry) {
 	st.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
-	for st.Tidy(state.TidyBudget) {
+	for st.CollectGarbage(state.TidyBudget) {
 	}
 }

@@ -58,7 +58,7 @@ func TestAWriteDoesNotRunUntilItsResultHasRoom(t *testing.T) {
 
 func TestAFullDoorSaysThatItIsNotOverloaded(t *testing.T) {
 	s := newScript(t)
-	s.limits.DoorBytes = 64 << 10
+	s.limits.FrontendBytes = 64 << 10
 	s.play(t, "cluster size=3")
 	var refusal service.Answer
 	for range 10 {

@@ -26,7 +26,7 @@ func (r *Replica) keepRecord() {
 	if r.recovery.confirmed() {
 		r.record.confirm()
 		// An elector's word counts before its log reaches this floor, and so does its record.
-		if floor := r.admission(r.cfg.ID); namesElector(floor, r.boot) && precedes(r.record.reached, floor) {
+		if floor := r.admission(r.cfg.ID); namesElector(floor, r.incarnation) && precedes(r.record.reached, floor) {
 			r.record.reached = &wire.Mark{Term: floor.Term, Index: floor.Index}
 		}
 	}
@@ -40,7 +40,7 @@ func (r *Replica) keepRecord() {
 }
 
 func (r *Replica) raiseFloor(member uint64, to *wire.Mark) {
-	if r.record.floors.raise(member, to) {
+	if r.record.rejoinMarks.raise(member, to) {
 		r.keepRecord()
 	}
 }
@@ -56,7 +56,7 @@ func (r *Replica) withinReach(all *wire.Floors) *wire.Floors {
 }
 
 func (r *Replica) learnFloors(theirs *wire.Floors) {
-	if r.record.floors.merge(r.withinReach(theirs), r.roster.Removed) {
+	if r.record.rejoinMarks.merge(r.withinReach(theirs), r.roster.Removed) {
 		r.heedFloors()
 	}
 }
@@ -65,7 +65,7 @@ func (r *Replica) learnFloors(theirs *wire.Floors) {
 // A run that keeps no record may have been shown the roster of another history.
 func (r *Replica) learnRosterFloors() {
 	if r.record.kept {
-		r.record.floors.merge(r.roster.Floors, r.roster.Removed)
+		r.record.rejoinMarks.merge(r.roster.Floors, r.roster.Removed)
 		r.heedFloors()
 	}
 }
@@ -73,14 +73,14 @@ func (r *Replica) learnRosterFloors() {
 // passFloors leaves no floor ahead of a working replica's term, where it would refute every record until the next election.
 // Such a floor is from a campaign whose voters have all forgotten it.
 func (r *Replica) passFloors() {
-	switch known := r.record.floors.known.GetList(); {
+	switch known := r.record.rejoinMarks.known.GetList(); {
 	case r.fetcher.importing():
 	case !r.recovery.current():
 		if r.reportedLeader() != nil { // or else that could never let this run in
 			r.adoptTerm(r.admission(r.cfg.ID).GetTerm())
 		}
 	case slices.ContainsFunc(known, r.outOfReach): // Those stand for none that this replica helped with beyond its own log.
-		r.record.floors = floors{r.withinReach(r.record.floors.known)}
+		r.record.rejoinMarks = rejoinMarks{r.withinReach(r.record.rejoinMarks.known)}
 		r.assumeFloors()
 	default:
 		for _, floor := range known {
@@ -89,7 +89,7 @@ func (r *Replica) passFloors() {
 		}
 		if r.clusterVersion() < version.Third { // A unanimous election of the last release leaves only a floor for everyone.
 			for _, voter := range r.voters {
-				r.nameOldFloor(voter, r.record.floors.own(everyone))
+				r.nameOldFloor(voter, r.record.rejoinMarks.own(everyone))
 			}
 		}
 	}
@@ -97,8 +97,8 @@ func (r *Replica) passFloors() {
 
 // assumeFloors stands in for floors that are not known: none that this disk helped with is beyond it.
 func (r *Replica) assumeFloors() {
-	r.record.floors.raise(everyone, markOf(r.memLog.last()))
-	r.record.floors.raise(everyone, &wire.Mark{Term: r.term})
+	r.record.rejoinMarks.raise(everyone, markOf(r.memLog.last()))
+	r.record.rejoinMarks.raise(everyone, &wire.Mark{Term: r.term})
 }
 
 // learnLoggedFloors looks at entries before they are acknowledged.
@@ -116,7 +116,7 @@ func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
 	if r.clusterVersion() >= version.Third || r.awaitsEra() {
 		return nil
 	}
-	given := r.record.floors
+	given := r.record.rejoinMarks
 	if ofState && !r.recovery.confirmed() { // it may know nothing of those that earlier runs saw
 		given.raise(everyone, markOf(r.memLog.last()))
 	}
@@ -125,20 +125,20 @@ func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
 
 // readmit names p's run in an entry that the leader is about to propose.
 func (r *Replica) readmit(p *peer, e *wire.Entry) {
-	floor := r.record.floors.of(p.ID)
+	floor := r.record.rejoinMarks.of(p.ID)
 	// That entry may confirm the run, which a higher floor would then oust.
-	pending := floor.GetRun() == p.boot && floor.Index > electorsIndex && floor.Term >= p.report.Term
+	pending := floor.GetRun() == p.incarnation && floor.Index > electorsIndex && floor.Term >= p.report.Term
 	switch {
-	case p.report.Resumed, r.record.floors.allow(p.ID, p.report.Claim), pending && floor.Term == r.term:
+	case p.report.Resumed, r.record.rejoinMarks.allow(p.ID, p.report.Claim), pending && floor.Term == r.term:
 	case pending, !r.othersCanCommit(): // A floor that lets nobody in would still shut out a run that can come back.
 		return
-	case p.report.LastTerm < r.era(): // its claim may yet be renewed
+	case p.report.LastTerm < r.epoch(): // its claim may yet be renewed
 		return
 	default:
 		r.drainRaft() // brings the log up to date with earlier proposals
-		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1, Run: p.boot})
+		r.raiseFloor(p.ID, &wire.Mark{Term: r.term, Index: r.memLog.last().Index + 1, Run: p.incarnation})
 	}
-	e.Rejoins = append(e.Rejoins, p.boot)
+	e.Rejoins = append(e.Rejoins, p.incarnation)
 }
 
 // othersCanCommit reports whether a quorum is there to acknowledge this leader's entries.
@@ -154,25 +154,25 @@ func (r *Replica) othersCanCommit() bool {
 
 // claim returns how far an unconfirmed run's record goes, or nil if it has none that may be current.
 func (r *Replica) claim() *wire.Mark {
-	if r.recovery.admitted() || !r.record.floors.allow(r.cfg.ID, r.record.reached) {
+	if r.recovery.admitted() || !r.record.rejoinMarks.allow(r.cfg.ID, r.record.reached) {
 		return nil
 	}
 	return r.record.reached
 }
 
 // vouches reports whether this run can be one of a quorum that resumes: it has forgotten no floor that it should know.
-func (r *Replica) vouches() bool {
+func (r *Replica) canAttest() bool {
 	remembers := r.recovery.confirmed() || r.claim() != nil && !r.named().Outnumbered()
 	return remembers && !r.wasAbandoned() && (r.clusterVersion() >= version.Third || r.sawVotersChosen()) && r.rosterIsRecent()
 }
 
 // testimony returns the floors by which p may judge its claim, or nil if it has none, or these may be incomplete.
-func (r *Replica) testimony(p *peer) *wire.Floors {
-	maybeSuspended := p.report.LastTerm < r.era() || r.era() > 0 && p.report.Standing == wire.Standing_STANDING_UNCONFIRMED
-	if p.report.Claim == nil && !maybeSuspended || !r.vouches() {
+func (r *Replica) attestation(p *peer) *wire.Floors {
+	maybeSuspended := p.report.LastTerm < r.epoch() || r.epoch() > 0 && p.report.Standing == wire.Standing_STANDING_UNCONFIRMED
+	if p.report.Claim == nil && !maybeSuspended || !r.canAttest() {
 		return nil
 	}
-	return r.record.floors.known
+	return r.record.rejoinMarks.known
 }
 
 // sawVotersChosen reports whether this replica has applied the log as far as the present voters, and so
@@ -197,8 +197,8 @@ func (r *Replica) mayResume() bool {
 	witnesses := 1
 	for _, p := range r.peers {
 		testifies := p.attends(r.now) && p.report.Testimony != nil && p.report.RosterVersion == r.roster.Version
-		remembers := p.report.Standing == wire.Standing_STANDING_CONFIRMED || r.record.floors.allow(p.ID, p.report.Claim)
-		if testifies && remembers && !r.missedAdmission(p.ID, p.boot, p.footing) {
+		remembers := p.report.Standing == wire.Standing_STANDING_CONFIRMED || r.record.rejoinMarks.allow(p.ID, p.report.Claim)
+		if testifies && remembers && !r.missedAdmission(p.ID, p.incarnation, p.progressMark) {
 			witnesses++
 		}
 	}

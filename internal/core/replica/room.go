@@ -9,8 +9,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
-	"github.com/quarrystone/steadyhand/internal/core/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -41,7 +41,7 @@ func TestLateRenewalsAtOneDoorSwampAnother(t *testing.T) {
 	for client := range uint64(100) {
 		submit("r2", client, api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")})
 	}
-	swamped := func() bool { return s.node("r2").status.Swamped }
+	swamped := func() bool { return s.node("r2").status.CPUOverloaded }
 	if s.runUntil(time.Second, swamped) {
 		t.Fatal("a door was swamped with no renewal anywhere")
 	}

@@ -126,7 +126,7 @@ func (r *Replica) Status() *service.Status {
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, Behind: r.staleness.behind,
 		Lagging: r.staleness.lags(r.now),
 	}
-	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
+	s.Troubles, s.Stalled, s.CPUOverloaded = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
 	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {

@@ -58,7 +58,7 @@ func (r *Replica) nextTick() *wire.Tick {
 		HistoryBytes: o.disks.Limit().HistoryBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {
-		tick.HistoryName = r.boot
+		tick.HistoryName = r.incarnation
 	}
 	return tick
 }

@@ -17,7 +17,7 @@ const (
 
 // A formerRun is one of a peer's that another has superseded.
 type formerRun struct {
-	boot         uint64
+	incarnation  uint64
 	supersededAt time.Duration
 	// The latest spell of its reports since then.
 	heardSince, heardAt time.Duration
@@ -25,14 +25,14 @@ type formerRun struct {
 
 // supersede is told that a report has come from a new run.
 func (p *peer) supersede(now time.Duration) {
-	if p.boot != 0 {
-		p.former = append(p.former[max(0, len(p.former)+1-maxFormerRuns):], formerRun{p.boot, now, longAgo, longAgo})
+	if p.incarnation != 0 {
+		p.former = append(p.former[max(0, len(p.former)+1-maxFormerRuns):], formerRun{p.incarnation, now, longAgo, longAgo})
 	}
 }
 
 // hearsFormerRun notes a report, and reports whether it is from a run that has been superseded.
-func (p *peer) hearsFormerRun(boot uint64, now time.Duration) bool {
-	i := slices.IndexFunc(p.former, func(f formerRun) bool { return f.boot == boot })
+func (p *peer) hearsFormerRun(incarnation uint64, now time.Duration) bool {
+	i := slices.IndexFunc(p.former, func(f formerRun) bool { return f.incarnation == incarnation })
 	if i < 0 {
 		return false
 	}
@@ -48,8 +48,8 @@ func (f *formerRun) hear(now time.Duration) {
 }
 
 // noteEcho is told that a run has answered the probe that was sent at some time.
-func (p *peer) noteEcho(boot uint64, sentAt time.Duration) {
-	p.former = slices.DeleteFunc(p.former, func(f formerRun) bool { return f.boot == boot && sentAt >= f.supersededAt })
+func (p *peer) noteEcho(incarnation uint64, sentAt time.Duration) {
+	p.former = slices.DeleteFunc(p.former, func(f formerRun) bool { return f.incarnation == incarnation && sentAt >= f.supersededAt })
 }
 
 func (p *peer) hasTwin(now time.Duration) bool {

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
-	"github.com/quarrystone/steadyhand/internal/core/walqueue"
+	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 )
 
 // maxNumber is beyond any real term or index, and leaves room to count on from it.

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 

@@ -23,7 +23,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/watch"

@@ -109,12 +109,12 @@ func TestResultsThatAreNotTakenHoldUpReadsAndEachStillEndsOnce(t *testing.T) {
 func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
 	var q reader
 	for client := range uint64(100) {
-		holder := share.Holder{Party: share.User(1), Client: client}
+		holder := share.Holder{Tenant: share.User(1), Client: client}
 		if q.hasPlaceFor(holder) {
 			q.long = append(q.long, running{Read: Read{Holder: holder}})
 		}
 	}
-	if !q.hasPlaceFor(share.Holder{Party: share.User(2), Client: 100}) {
+	if !q.hasPlaceFor(share.Holder{Tenant: share.User(2), Client: 100}) {
 		t.Errorf("one user has %d places, and another gets none", len(q.long))
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -204,7 +204,7 @@ func (q *reader) finish(result ReadResult) {
 func (q *reader) hasPlaceFor(holder share.Holder) bool {
 	ofParty, ofClient := 0, 0
 	for _, r := range q.long {
-		if r.Holder.Party == holder.Party {
+		if r.Holder.Tenant == holder.Tenant {
 			ofParty++
 		}
 		if r.Holder == holder {

@@ -55,7 +55,7 @@ func (l *load) send(op api.Op, body []byte) {
 	c.Sequence = c.LowestUnanswered + l.outstanding - 1
 	if l.sent++; l.sent%benchBatch == 0 {
 		l.s.Apply(l.s.index+1, 1, l.entry, nil)
-		l.s.Tidy(4 * benchBatch)
+		l.s.CollectGarbage(4 * benchBatch)
 	}
 }
 
@@ -163,7 +163,7 @@ func BenchmarkColdEntry(b *testing.B) {
 		start := time.Now()
 		s.Apply(s.index+1, 1, e, nil)
 		applied := time.Now()
-		s.Tidy(4 * batches * perBatch)
+		s.CollectGarbage(4 * batches * perBatch)
 		applying, tidying = applying+applied.Sub(start), tidying+time.Since(applied)
 	}
 	b.ReportMetric(0, "ns/op")
@@ -180,7 +180,7 @@ func BenchmarkExpiry(b *testing.B) {
 			put := putOf(keyName(rand.IntN(benchKeys)), 1024)
 			put.Lease = must[*pb.LeaseGrantResponse](b, s, &pb.LeaseGrantRequest{TTL: 2}).ID
 			apply(s, entryOf(command(put)))
-			s.Tidy(4)
+			s.CollectGarbage(4)
 		}
 		elapse(s, 2000+lease.SlackMillis-1)
 		for s.Leases() > benchLeases {

@@ -90,7 +90,7 @@ func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 			case n < 10 && !x.copying:
 				c.follow(x.Store, g.pick(20))
 			case n < 14 && !other.copying:
-				other.Tidy(1 + g.pick(30))
+				other.CollectGarbage(1 + g.pick(30))
 			case !x.copying && g.oneIn(6), x.copying && g.oneIn(25):
 				x.beginFile(g.oneIn(4))
 			case x.copying && !other.copying && other.index >= x.leftAt:

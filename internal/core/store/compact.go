@@ -160,7 +160,7 @@ func obsolete(rev, until, compacted int64) bool { return until <= compacted && r
 // It spares what unfinished readings need, up to MemoryLimits.HeldBytes; past that, they
 // fail or begin again. Deletion markers outlive the history, within a quarter of its limit and maxMarkerBytes. It may also move
 // records, to return memory to the system: see defragment.go.
-func (s *Store) Tidy(budget int) (more bool) {
+func (s *Store) CollectGarbage(budget int) (more bool) {
 	budget = max(budget, 1)
 	if s.Deleting() {
 		// Nothing is freed in this call, so that whoever waits for the markers can read them first.

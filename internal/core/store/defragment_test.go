@@ -40,7 +40,7 @@ func (w *twins) write(op api.Op, request proto.Message) {
 	}
 	for _, s := range []*Store{w.limited, w.plain} {
 		s.Apply(s.index+1, 1, entry, nil)
-		s.Tidy(512)
+		s.CollectGarbage(512)
 	}
 	w.peak = max(w.peak, w.limited.ResidentBytes())
 }
@@ -68,7 +68,7 @@ func (w *twins) leaveSurvivors(keyBytes, valueBytes int) {
 	}
 	w.write(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("false/"), RangeEnd: []byte("false0")})
 	w.write(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("next"), Value: make([]byte, 70<<10)})
-	for w.limited.Tidy(512) || w.plain.Tidy(512) {
+	for w.limited.CollectGarbage(512) || w.plain.CollectGarbage(512) {
 	}
 }
 
@@ -129,7 +129,7 @@ func TestMovingChangesNoResult(t *testing.T) {
 		}
 	}
 	reading.Close()
-	for w.limited.Tidy(512) {
+	for w.limited.CollectGarbage(512) {
 	}
 	if overlaps == 0 {
 		t.Error("nothing was moved during a reading")
@@ -150,7 +150,7 @@ func TestPassesDoNotCauseEachOther(t *testing.T) {
 			} else {
 				w.write(api.Op_OP_PUT, &pb.PutRequest{Key: key, Value: make([]byte, random.IntN(600))})
 			}
-			for calls := 0; w.limited.Tidy(1); calls++ { // so that each pass ends with its call
+			for calls := 0; w.limited.CollectGarbage(1); calls++ { // so that each pass ends with its call
 				if calls == 100_000 {
 					t.Fatalf("seed %d: after write %d, Tidy never ends", seed, i)
 				}

@@ -43,7 +43,7 @@ func TestADeletionInSlicesIsLikeOneDoneAtOnce(t *testing.T) {
 			request := g.request()
 			switch g.pick(30) {
 			case 0:
-				sliced.Tidy(1 + g.pick(3))
+				sliced.CollectGarbage(1 + g.pick(3))
 			case 1:
 				elapse(sliced, lease.UsualTickMillis)
 				elapse(plain, lease.UsualTickMillis)
@@ -253,7 +253,7 @@ func BenchmarkDeleteAMillionKeys(b *testing.B) {
 		for more := true; more; {
 			timed(&tidies, func() {
 				instantTick(s)
-				more = s.Tidy(512)
+				more = s.CollectGarbage(512)
 			})
 		}
 		s.Close()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // This file prepares the state from which a new cluster starts, of Steadyhand or of etcd. None of it may be used on the
@@ -76,7 +76,7 @@ func (s *Store) LeaseTTLs() iter.Seq2[int64, int64] {
 
 // TidyAll leaves Tidy nothing to do.
 func (s *Store) TidyAll() {
-	for s.Tidy(prefetch.Window) {
+	for s.CollectGarbage(prefetch.Window) {
 	}
 }
 

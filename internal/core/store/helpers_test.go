@@ -144,7 +144,7 @@ func setLimits(s *Store, history, quota int64) {
 }
 
 func tidy(s *Store) {
-	for s.Tidy(1000) {
+	for s.CollectGarbage(1000) {
 	}
 }
 

@@ -111,7 +111,7 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
 	m.held = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	// A chunk of large values must free as much as it brought, though small records be first in line.
-	s.Tidy(2*added + int(int64(h.RecordBytes)/index.RecordBytes) + extraTrimPerApply)
+	s.CollectGarbage(2*added + int(int64(h.RecordBytes)/index.RecordBytes) + extraTrimPerApply)
 	// A list that comes while another is being worked on can be dropped, since the lists go round.
 	if m.sweeping == nil && len(chunk.list) > 0 {
 		m.sweeping = newSweep(new(codec.NewDecoder(slices.Clone(chunk.list))))
@@ -176,7 +176,7 @@ func (m *Importer) Finish(budget int) (done bool, err error) {
 	}
 	if e.sweep != nil {
 		// Tidy goes first, so that every dead key is down to one record.
-		if s.Tidy(budget) {
+		if s.CollectGarbage(budget) {
 			return false, nil
 		}
 		if !e.sweep.step(s, max(budget, 1)) {

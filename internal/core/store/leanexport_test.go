@@ -42,7 +42,7 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 			case n < 6:
 				c.extend()
 			case n == 6:
-				s.Tidy(1 + g.pick(30))
+				s.CollectGarbage(1 + g.pick(30))
 			case !final:
 				chunk, err := s.exporter.next(at, make([]byte, 0, 100+g.pick(600)), !g.oneIn(10))
 				if err != nil {

@@ -25,7 +25,7 @@ func TestAPastHashIsWhatItWasThen(t *testing.T) {
 			g := generator{t, s.rev}
 			_, _ = run(t, s, g.request())
 			then[s.rev] = s.KeysHash()
-			s.Tidy(1 + g.pick(8))
+			s.CollectGarbage(1 + g.pick(8))
 			if rev := max(s.rev-int64(g.pick(20)), s.compacted, 1); slow == nil {
 				slow = s.Read(api.Op_OP_HASH_KV, command(&pb.HashKVRequest{Revision: rev}).Body)
 			}

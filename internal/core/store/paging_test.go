@@ -95,7 +95,7 @@ func TestAPageCountsWhatTheWholeRangeHolds(t *testing.T) {
 			if from := c.random.IntN(c.keys); c.random.IntN(200) == 0 {
 				apply(c.s, entryOf(command(&pb.DeleteRangeRequest{Key: keyName(from), RangeEnd: keyName(from + 80)})))
 			}
-			c.s.Tidy(16)
+			c.s.CollectGarbage(16)
 		}
 		for round := range 120 {
 			c.churn(300)

@@ -43,7 +43,7 @@ func TestAnswersMatchTheModel(t *testing.T) {
 				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: millis}})
 				m.tick(millis)
 			case n < 3:
-				s.Tidy(1 + g.pick(8))
+				s.CollectGarbage(1 + g.pick(8))
 			case n < 5 && slow == nil:
 				request := g.get()
 				if slowWant, _ = m.run(request); slowWant != nil {
@@ -214,7 +214,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 			case n < 13:
 				c.follow(importer, g.pick(10))
 			case n < 16:
-				c.replicas[g.pick(3)].Tidy(1 + g.pick(30))
+				c.replicas[g.pick(3)].CollectGarbage(1 + g.pick(30))
 			case n == 16 && g.oneIn(8):
 				importer.Reset()
 				at, rewound = nil, false

@@ -36,7 +36,7 @@ func TestIndexesAsKeysComeAndGo(t *testing.T) {
 			k, size := key(), random.IntN(40)
 			must[proto.Message](t, s, putOf([]byte(k), size))
 			want[k] = size
-			s.Tidy(4)
+			s.CollectGarbage(4)
 		}
 		sorted := slices.Sorted(maps.Keys(want))
 		for range 20 {
@@ -75,7 +75,7 @@ func TestMemoryIsFlat(t *testing.T) {
 				command(putOf(fmt.Appendf(nil, "lock/%02d/%04d", round, i), 8)),
 				command(&pb.DeleteRangeRequest{Key: fmt.Appendf(nil, "lock/%02d/%04d", round, i)}),
 			))
-			s.Tidy(8)
+			s.CollectGarbage(8)
 		}
 		if round == 1 {
 			pages = s.arena.Pages()
@@ -102,7 +102,7 @@ func TestLargestValues(t *testing.T) {
 func fill(s *Store, keys, size int) {
 	for i := range keys {
 		apply(s, entryOf(command(putOf(keyName(i), size))))
-		s.Tidy(4)
+		s.CollectGarbage(4)
 	}
 }
 

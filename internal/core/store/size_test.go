@@ -48,7 +48,7 @@ func BenchmarkStepsBySize(b *testing.B) {
 					for i := range putsAStep {
 						apply(s, entryOf(command(putOf(scatteredKey(key(i)), i%64))))
 					}
-					s.Tidy(tidyBudget)
+					s.CollectGarbage(tidyBudget)
 				}
 				timeSteps(b, "fill", func(step int) bool {
 					write(func(i int) int { return step*putsAStep + i })
@@ -79,7 +79,7 @@ func deleteInSteps(b *testing.B, s *Store, tidyBudget int) {
 		}
 		e.DeleteSliceKeys = 512
 		apply(s, e)
-		return s.Tidy(tidyBudget) || s.Deleting()
+		return s.CollectGarbage(tidyBudget) || s.Deleting()
 	})
 }
 

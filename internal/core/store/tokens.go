@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // From these editions of the rules and of the state, tokens are sealed with their history.

@@ -39,7 +39,7 @@ func (h *hoard) End(err error) { h.ended = append(h.ended, err) }
 func (r *rig) unread(user uint32, streams, ranges int) *hoard {
 	h := &hoard{buffers: map[*byte]bool{}}
 	for i := range streams {
-		c := client{Stream: r.Open(h).For(share.Holder{Party: share.User(user)})}
+		c := client{Stream: r.Open(h).For(share.Holder{Tenant: share.User(user)})}
 		c.watch(&pb.WatchCreateRequest{Key: marker(i % ranges), RangeEnd: []byte("k0"), PrevKv: true})
 	}
 	return h
@@ -75,7 +75,7 @@ func (r *rig) fill(keys, size int) {
 func (r *rig) run(after func()) {
 	for more := true; more; {
 		more = r.Pump(r.now, 1000)
-		more = r.store.Tidy(1000) || more
+		more = r.store.CollectGarbage(1000) || more
 		after()
 	}
 }
@@ -234,7 +234,7 @@ func TestWatchersAreLimitedByParty(t *testing.T) {
 	refusals := func(user uint32, watchers int) (count int) {
 		for range watchers {
 			c := r.client()
-			c.For(share.Holder{Party: share.User(user)}).Request(&pb.WatchRequest{
+			c.For(share.Holder{Tenant: share.User(user)}).Request(&pb.WatchRequest{
 				RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: on("k", 0)},
 			})
 			if c.responses[0].CancelReason == reasonOverShare {
@@ -293,7 +293,7 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
 	r.unread(2, 100, 100)
 	reader := r.client()
-	reader.For(share.Holder{Party: share.User(2), Client: 9})
+	reader.For(share.Holder{Tenant: share.User(2), Client: 9})
 	reader.watch(&pb.WatchCreateRequest{Key: []byte("k/a")})
 	for range 2 {
 		r.putMarked("k/a", 400_000)
@@ -315,7 +315,7 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 // lateness reports if a reader of user 2 has to wait for two large events.
 func (r *rig) lateness(put func(key string, size int)) error {
 	reader := r.client()
-	reader.For(share.Holder{Party: share.User(2), Client: 1000})
+	reader.For(share.Holder{Tenant: share.User(2), Client: 1000})
 	reader.watch(on("k/a", 0))
 	for range 2 {
 		put("k/a", 400_000)
@@ -331,7 +331,7 @@ func (r *rig) lateness(put func(key string, size int)) error {
 func (r *rig) unreadApart() (streams []*Stream) {
 	h := &hoard{buffers: map[*byte]bool{}}
 	for i := range 100 {
-		c := client{Stream: r.Open(h).For(share.Holder{Party: share.User(2), Client: uint64(i)})}
+		c := client{Stream: r.Open(h).For(share.Holder{Tenant: share.User(2), Client: uint64(i)})}
 		c.watch(&pb.WatchCreateRequest{Key: marker(i), RangeEnd: []byte("k0")})
 		streams = append(streams, c.Stream)
 	}

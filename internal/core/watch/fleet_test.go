@@ -82,7 +82,7 @@ func TestALaneThatLosesItsPlaceDemotesAFleetInSlices(t *testing.T) {
 	r.put(workerKey(0), 1)
 	for range 100 {
 		r.put("other", 100)
-		r.store.Tidy(workers)
+		r.store.CollectGarbage(workers)
 	}
 	r.Pump(r.now, budget)
 	if n := laggingWatchers(streams); n == 0 || n > budget {

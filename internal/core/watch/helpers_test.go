@@ -50,7 +50,7 @@ func (r *rig) delete(key, end string) int64 {
 func (r *rig) settle() (pumps int) {
 	for pumps = 1; r.Pump(r.now, 1000); pumps++ {
 	}
-	for r.store.Tidy(1000) {
+	for r.store.CollectGarbage(1000) {
 	}
 	return pumps
 }

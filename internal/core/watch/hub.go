@@ -39,7 +39,7 @@ type Hub struct {
 	header func() (clusterID, memberID, term uint64)
 
 	lanes   []*lane
-	parties map[share.Party]*party
+	parties map[share.Tenant]*party
 	holds   btree.Map[uint64, int] // how many lagging watchers need the changes from each position
 
 	limits       Limits
@@ -68,7 +68,7 @@ func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *H
 		ProgressEvery: DefaultProgressEvery,
 		store:         s,
 		header:        header,
-		parties:       map[share.Party]*party{},
+		parties:       map[share.Tenant]*party{},
 	}
 	h.Limit(DefaultLimits())
 	return h

@@ -81,11 +81,11 @@ func (h *Hub) join(st *Stream) {
 	if st.party != nil {
 		return
 	}
-	p := h.parties[st.holder.Party]
+	p := h.parties[st.holder.Tenant]
 	if p == nil {
 		p = &party{lane: h.chooseLane(), connections: map[uint64]*connection{}}
 		p.lane.parties++
-		h.parties[st.holder.Party] = p
+		h.parties[st.holder.Tenant] = p
 	}
 	c := p.connections[st.holder.Client]
 	if c == nil {
@@ -124,7 +124,7 @@ func (h *Hub) leave(st *Stream) {
 	if len(p.connections) > 0 {
 		return
 	}
-	delete(h.parties, st.holder.Party)
+	delete(h.parties, st.holder.Tenant)
 	l.parties--
 	if l.parties == 0 {
 		h.lanes = slices.DeleteFunc(h.lanes, func(other *lane) bool { return other == l })

@@ -174,7 +174,7 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 		}
 		w.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		clients, watchers := []*client{w.client(), w.client(), w.client()}, make([][]*expectation, 3)
-		clients[0].For(share.Holder{Party: share.User(1)})
+		clients[0].For(share.Holder{Tenant: share.User(1)})
 		for range 1000 {
 			i := w.random.IntN(len(clients))
 			switch c, n := clients[i], w.random.IntN(100); {
@@ -185,9 +185,9 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 				w.write()
 			case n < 75:
 				w.Pump(w.now+1, 1+w.random.IntN(60))
-				w.store.Tidy(1 + w.random.IntN(8))
+				w.store.CollectGarbage(1 + w.random.IntN(8))
 			case n < 76:
-				w.store.Tidy(100) // against the rules, but it must not make a gap
+				w.store.CollectGarbage(100) // against the rules, but it must not make a gap
 			case n < 83:
 				watchers[i] = append(watchers[i], w.watch(c))
 			case n < 87:

@@ -37,7 +37,7 @@ func TestOnlyWatchersOfItsRangeWaitForALargeDeletion(t *testing.T) {
 	// The watcher did nothing wrong, so a compaction meanwhile does not end it.
 	r.apply(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: r.store.Revision()})
 	for r.Pump(r.now, 1000) {
-		r.store.Tidy(1000)
+		r.store.CollectGarbage(1000)
 	}
 	got := inside.take()
 	if len(got) != 2 || len(got[0].Events) != keys || len(got[1].Events) != 2 {

@@ -281,7 +281,7 @@ func BenchmarkPump(b *testing.B) {
 				for r.Pump(0, 1000) {
 				}
 				pumping += time.Since(start)
-				r.store.Tidy(10)
+				r.store.CollectGarbage(10)
 			}
 			b.ReportMetric(float64(pumping)/float64(b.N), "ns/op")
 		})
@@ -325,9 +325,9 @@ func TestUnreadRepliesCountAgainstTheirParty(t *testing.T) {
 	const limit = 1 << 20
 	r := newRig(t, 0)
 	r.Limit(Limits{EventBytes: limit, WatcherBytes: limit})
-	ask := func(party share.Party, requests int) *client {
+	ask := func(party share.Tenant, requests int) *client {
 		c := r.client()
-		c.For(share.Holder{Party: party})
+		c.For(share.Holder{Tenant: party})
 		c.room = 1
 		for range requests {
 			c.watch(on("k", -1))
@@ -343,7 +343,7 @@ func TestUnreadRepliesCountAgainstTheirParty(t *testing.T) {
 	if held > limit/4 {
 		t.Errorf("%d bytes of refusals wait for one party's streams", held)
 	}
-	for party, requests := range map[share.Party]int{10: 5, 11: 100} {
+	for party, requests := range map[share.Tenant]int{10: 5, 11: 100} {
 		c := ask(party, requests)
 		if c.resume(1000); c.ended != nil || len(c.take()) != requests {
 			t.Errorf("a modest stream of party %d ended with %v", party, c.ended)

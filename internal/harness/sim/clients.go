@@ -90,7 +90,7 @@ type request struct {
 	session *session // nil for a stock client's
 	claim   *claim   // nil unless it is a user's other than root
 	copies  int
-	fate    routing.Fate
+	fate    routing.RetryState
 	out     int // copies whose answers have not been taken
 	sent    bool
 	done    bool
@@ -254,7 +254,7 @@ func (cs *clients) send(r *request, m *Machine) {
 // submit hands the replica a call, and holds it to the contract of one.
 func (p *process) submit(command *api.Command, kind store.Kind, repeat bool, now time.Duration, reply func(service.Answer)) {
 	c, size, answered := p.c, len(command.Body)+callOverhead, false
-	held, limit := &p.callBytes, c.cfg.Limits.DoorBytes
+	held, limit := &p.callBytes, c.cfg.Limits.FrontendBytes
 	if command.Op == api.Op_OP_LEASE_RENEW {
 		held, limit = &p.renewalBytes, c.cfg.Limits.RenewalBytes
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 

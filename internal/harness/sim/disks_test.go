@@ -324,7 +324,7 @@ func TestADivergedReplicaStopsAnswering(t *testing.T) {
 func tight() Config {
 	l := replica.DefaultLimits()
 	l.BatchBytes, l.WindowBytes, l.BacklogBytes, l.TailBytes, l.FetchBytes = 4<<10, 32<<10, 64<<10, 64<<10, 16<<10
-	l.MinLogBytes, l.MaxLogBytes, l.HistoryBytes, l.DoorBytes = 64<<10, 128<<10, 128<<10, 64<<10
+	l.MinLogBytes, l.MaxLogBytes, l.HistoryBytes, l.FrontendBytes = 64<<10, 128<<10, 128<<10, 64<<10
 	l.BusyProbeEvery = 20 * ms
 	return Config{Limits: l, SegmentBytes: 32 << 10, Load: Load{Every: 3 * ms, MaxOutstanding: 100, ValueBytes: 1000, HedgeAfter: 20 * ms, Watchers: 1}}
 }

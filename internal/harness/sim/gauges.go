@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/health"
-	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
 // usageEvery is how often a process looks at what it has used, as a server reads its cgroup.

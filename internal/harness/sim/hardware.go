@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"

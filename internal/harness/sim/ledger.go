@@ -245,7 +245,7 @@ func (l *ledger) commit(last *entry) {
 		e.hash, l.committed = l.store.Hash(), append(l.committed, e)
 		l.noteRoster()
 		for l.store.Deleting() {
-			l.store.Tidy(math.MaxInt32) // which frees nothing meanwhile
+			l.store.CollectGarbage(math.MaxInt32) // which frees nothing meanwhile
 		}
 		for change := range l.store.Changes(head) {
 			l.c.clients.noteChange(change)

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // timeOfDay is the same on every machine.

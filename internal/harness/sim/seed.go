@@ -81,7 +81,7 @@ func randomConfig(seed uint64) Config {
 		Seed: seed, Replicas: pick(r, 1, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7), TrustDisk: r.IntN(4) == 0,
 		SegmentBytes: int64(pick(r, 4*kb, 16*kb)),
 		Limits: replica.Limits{
-			DoorBytes: pick(r, 4*kb, 32*kb), RenewalBytes: 4 * kb, BatchBytes: batch, WindowBytes: window, BacklogBytes: window * pick(r, 2, 4),
+			FrontendBytes: pick(r, 4*kb, 32*kb), RenewalBytes: 4 * kb, BatchBytes: batch, WindowBytes: window, BacklogBytes: window * pick(r, 2, 4),
 			TailBytes: pick(r, 2*kb, 8*kb, 64*kb), FetchBytes: batch * pick(r, 1, 4), CopyBytesASecond: pick(r, 64*kb, 1024*kb),
 			MinLogBytes: log, MaxLogBytes: log * pick[int64](r, 1, 4), HeavyLogBytesASecond: []int64{0, kb / 4, 4 * kb}[seed/7%3],
 			HistoryBytes: int64(pick(r, kb, 8*kb, 1024*kb)), QuotaBytes: 1 << 30,

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 

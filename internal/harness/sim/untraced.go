@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // rememberedMarks is how many marks docs/guarantees.md says that a history remembers.

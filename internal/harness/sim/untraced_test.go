@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 func TestOnlyARemovedMemberBeyondAllMarksMayBeUntraced(t *testing.T) {

@@ -181,7 +181,7 @@ func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (ha
 
 // followFate follows an inconclusive answer. It awaits no other copy, since that may have been lost without a sign.
 func (us *users) followFate(r *request) {
-	if r.fate.Next(r.out, r.session != nil) != routing.BearAgain {
+	if r.fate.Next(r.out, r.session != nil) != routing.Reissue {
 		us.c.clients.end(r, checker.Unknown)
 		return
 	}

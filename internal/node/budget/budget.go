@@ -116,7 +116,7 @@ func (m machine) share(w Wishes) (Plan, error) {
 	for _, limit := range []*int{&l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
 		*limit = shrink(*limit)
 	}
-	l.DoorBytes = max(shrink(l.DoorBytes), leastDoorBytes)
+	l.FrontendBytes = max(shrink(l.FrontendBytes), leastDoorBytes)
 	l.FetchBytes = max(shrink(l.FetchBytes), leastFetchBytes)
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.CatchUpTailBytes = int(p.Total / catchUpShare)
@@ -173,7 +173,7 @@ func (p Plan) reserved() int64 {
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
 	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
-	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
+	calls := l.FrontendBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
 	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)
 	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes + p.WatchStreams*streamBytes

@@ -25,7 +25,7 @@ func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
 func TestEveryBudgetLeavesRoomForKeys(t *testing.T) {
 	for total := int64(Least); total < 1<<40; total += total / 3 {
 		p, err := Share(Wishes{Total: total})
-		if l := p.Limits; err != nil || l.StateBytes < total/5 || l.QuotaBytes > l.StateBytes || l.DoorBytes < 2<<20 {
+		if l := p.Limits; err != nil || l.StateBytes < total/5 || l.QuotaBytes > l.StateBytes || l.FrontendBytes < 2<<20 {
 			t.Errorf("%d: %+v, %v", total, p, err)
 		}
 	}
@@ -78,7 +78,7 @@ func TestWhatCannotBeTakenBackFitsTheBudget(t *testing.T) {
 // liveBytes is the heap with every queue full.
 func liveBytes(p Plan) int {
 	l := p.Limits
-	return l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + l.RenewalBytes*3/2 +
+	return l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.FrontendBytes + l.RenewalBytes*3/2 +
 		2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
 		l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
 		fixedBytes - programBytes

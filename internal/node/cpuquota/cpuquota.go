@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/idle"
-	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/node/cgroup"
 )
 

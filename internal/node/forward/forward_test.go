@@ -90,7 +90,7 @@ func newRig(t testing.TB) *rig {
 		Replica: r.replica, Peers: func() []string { return nil }, Log: slog.New(slog.DiscardHandler), WatchRequestBytes: 1 << 20,
 		NewRelay: func([]string) (Relay, error) { return r.peers, nil },
 	})
-	r.stream = r.OpenWatch(r, nil, share.Holder{Party: share.User(1)})
+	r.stream = r.OpenWatch(r, nil, share.Holder{Tenant: share.User(1)})
 	return r
 }
 

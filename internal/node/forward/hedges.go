@@ -54,8 +54,8 @@ func (l *lender) lend(to *service.Call, born uint64) identity {
 // sessionOf differs between users, since the store lets only one have each session.
 // With authentication off it goes by the credential, since that may have been turned on since.
 func (l *lender) sessionOf(call *service.Call) uint64 {
-	caller := uint64(call.Party)
-	if !call.Party.IsUser() {
+	caller := uint64(call.Tenant)
+	if !call.Tenant.IsUser() {
 		caller = xxhash.Sum64(call.Command.Credential)
 	}
 	return splitmix.Hash(l.session, caller) | 1
@@ -75,7 +75,7 @@ func (id identity) stamp(c *api.Command) {
 // mayBeLent is false for a caller whom this replica does not recognize, since it may turn out to be any user.
 func (c *localCall) mayBeLent(status *service.Status) bool {
 	isOrdinary := len(c.command.Body) <= maxHedgedBytes && c.call.Room == nil && !c.call.Lasting
-	isKnown := !status.AuthEnabled || c.call.Party.IsUser()
+	isKnown := !status.AuthEnabled || c.call.Tenant.IsUser()
 	return isOrdinary && isKnown && c.command.Session == 0 && c.isEverydayWrite()
 }
 

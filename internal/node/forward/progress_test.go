@@ -61,7 +61,7 @@ func TestAStreamLeavesThoughItsSourceGivesNoNotice(t *testing.T) {
 	for _, forwarded := range []bool{false, true} {
 		r := newRig(t)
 		r.stream.Close()
-		r.stream = r.OpenWatch(leaving{r}, nil, share.Holder{Party: share.User(1)})
+		r.stream = r.OpenWatch(leaving{r}, nil, share.Holder{Tenant: share.User(1)})
 		r.watch("quiet")
 		place := r.put("other")
 		r.replica.step(allTasks)

@@ -138,8 +138,8 @@ func TestAWriteWhoseLentSessionIsForgottenIsSubmittedWithoutIt(t *testing.T) {
 func TestEachUsersWritesAreHedgedInASessionOfItsOwn(t *testing.T) {
 	r := newRig(t)
 	r.replica.status.AuthEnabled = true
-	for _, party := range []share.Party{share.User(1), share.User(2), share.User(1), share.Strangers} {
-		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT, Credential: []byte{byte(party)}}, Party: party})
+	for _, party := range []share.Tenant{share.User(1), share.User(2), share.User(1), share.Unauthenticated} {
+		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT, Credential: []byte{byte(party)}}, Tenant: party})
 	}
 	r.DivertWrites(true)
 	r.setBehind(false)

@@ -107,7 +107,7 @@ func (r *Recorder) Record(c *service.Call, e service.Expense) {
 func (r *Recorder) fill(s *sample, c *service.Call, e service.Expense, work int64) {
 	key, ranged := request.Subject(c.Command.Op, c.Command.Body)
 	*s = sample{
-		Expense: e, at: r.now, user: c.Party.UserID(), op: c.Command.Op, requestBytes: len(c.Command.Body),
+		Expense: e, at: r.now, user: c.Tenant.UserID(), op: c.Command.Op, requestBytes: len(c.Command.Body),
 		work: work, calls: 1, ranged: ranged, keyLength: len(key),
 	}
 	s.client, s.relay = c.From.Addresses()

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 func TestTwoHistoriesAreAnEmergency(t *testing.T) {

@@ -45,7 +45,7 @@ func (*bench) Retain([]byte)         {}
 func (*bench) Release([]byte)        {}
 func (*bench) Receipt([]byte) []byte { return nil }
 
-func (*bench) Accepted(credential []byte) share.Party {
+func (*bench) Accepted(credential []byte) share.Tenant {
 	token, _ := api.ParseToken(credential)
 	return share.User(token.User)
 }

@@ -42,9 +42,9 @@ type reader struct {
 	ended     bool
 }
 
-func (b *bench) newReader(credential []byte, party share.Party) *reader {
+func (b *bench) newReader(credential []byte, party share.Tenant) *reader {
 	c := &reader{b: b, room: 10, watches: map[int64]*pb.WatchCreateRequest{}, canceled: map[int64]bool{}}
-	c.WatchStream = b.Open(c, credential, share.Holder{Party: party})
+	c.WatchStream = b.Open(c, credential, share.Holder{Tenant: party})
 	return c
 }
 

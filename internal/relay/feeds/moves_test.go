@@ -38,7 +38,7 @@ func (c *resumer) Send(head, events []byte) bool {
 
 func (b *bench) watchFrom(start int64) *resumer {
 	c := new(resumer)
-	c.WatchStream = b.Open(c, nil, share.Holder{Party: 10})
+	c.WatchStream = b.Open(c, nil, share.Holder{Tenant: 10})
 	c.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}}})
 	return c
 }
@@ -250,7 +250,7 @@ func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
 	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
 	direct, relayed := new(resumer), new(resumer)
 	b.hub.Open(direct).Request(create)
-	b.Open(relayed, nil, share.Holder{Party: 10}).Request(create)
+	b.Open(relayed, nil, share.Holder{Tenant: 10}).Request(create)
 	if b.settle(); len(direct.responses) != 1 || len(relayed.responses) != 1 {
 		t.Fatalf("got %v and %v", direct.responses, relayed.responses)
 	}
@@ -262,7 +262,7 @@ func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
 // Its own notices look like those that speak for the whole stream.
 func TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther(t *testing.T) {
 	b, c := newBench(t, 0), recorder{}
-	s := b.Open(c, nil, share.Holder{Party: 10})
+	s := b.Open(c, nil, share.Holder{Tenant: 10})
 	for _, id := range []int64{-1, 7, -1} {
 		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: fmt.Append(nil, id), WatchId: id}}})
 	}

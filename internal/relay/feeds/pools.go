@@ -174,7 +174,7 @@ func (f *feed) absorb(other *feed) {
 }
 
 func (f *feed) isAnotherUsers(s *stream) bool {
-	return s.holder.Load().Party != f.holder.Party && !bytes.Equal(s.credential, f.credential)
+	return s.holder.Load().Tenant != f.holder.Tenant && !bytes.Equal(s.credential, f.credential)
 }
 
 // mergeTopics follows the answer to a probe. A watch's guard is asked for before its own topic is canceled,

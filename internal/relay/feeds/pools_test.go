@@ -256,7 +256,7 @@ func BenchmarkAChange(t *testing.B) {
 	b := newBench(t, 0)
 	before := heapBytes()
 	for i := range size {
-		s := b.Open(discard{}, nil, share.Holder{Party: share.User(uint32(i + 1))})
+		s := b.Open(discard{}, nil, share.Holder{Tenant: share.User(uint32(i + 1))})
 		s.Request(creating(&pb.WatchCreateRequest{Key: []byte("config")}))
 		s.Request(creating(&pb.WatchCreateRequest{Key: fmt.Append(nil, "assignments/", i)}))
 	}

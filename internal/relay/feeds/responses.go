@@ -144,7 +144,7 @@ func (f *feed) takeFirstCreation(w *watch, r *response) {
 		s.deliver(r.head, nil)
 		return
 	}
-	if f.holder.Party == share.Strangers && len(f.held) == 0 {
+	if f.holder.Tenant == share.Unauthenticated && len(f.held) == 0 {
 		s.recognize()
 	}
 	if old := s.watches[w.id]; old != nil { // It ended at another replica.

@@ -59,7 +59,7 @@ type Host interface {
 	// Receipt returns the api.Receipt for a retained token, or nil.
 	Receipt(credential []byte) []byte
 	// Accepted is told that a replica has accepted a credential, and returns whose it is.
-	Accepted(credential []byte) share.Party
+	Accepted(credential []byte) share.Tenant
 }
 
 // A Link is one connection to a replica, or to another relay.

@@ -44,9 +44,9 @@ func TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept(t *testing.T) {
 		l := r.replicas[0]
 		r.Lost(r.replicas[1])
 		response, _ := proto.Marshal(answer)
-		watch := func(party share.Party, sink *tally) {
+		watch := func(party share.Tenant, sink *tally) {
 			create := &pb.WatchCreateRequest{Key: make([]byte, keyBytes)}
-			r.Open(sink, nil, share.Holder{Party: party}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+			r.Open(sink, nil, share.Holder{Tenant: party}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 			if r.tick(); slices.ContainsFunc(l.up, func(c *api.WatchControl) bool { return len(c.Request) > keyBytes }) {
 				r.Receive(l, &api.WatchData{Stream: r.lastStream, Response: response})
 			}
@@ -73,7 +73,7 @@ func TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt(t *testing.T) {
 	sink := new(tally)
 	var streams []service.WatchStream
 	for user := range uint32(4000) { // more than strangers may have
-		s := r.Open(sink, []byte(api.Token{User: user + 1}.String()), share.Holder{Party: share.Strangers, Client: uint64(user)})
+		s := r.Open(sink, []byte(api.Token{User: user + 1}.String()), share.Holder{Tenant: share.Unauthenticated, Client: uint64(user)})
 		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: new(pb.WatchCreateRequest)}})
 		r.now += time.Millisecond
 		r.drain()

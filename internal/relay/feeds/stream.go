@@ -208,7 +208,7 @@ func (s *stream) takeOver(from share.Holder, ofWatches, ofRequests int64) {
 // nothing. From then on both count against the user, since a client may well have logged in elsewhere.
 func (s *stream) recognize() {
 	set, f, stranger := s.set, s.feed, *s.holder.Load()
-	user := share.Holder{Party: set.host.Accepted(s.credential), Client: stranger.Client}
+	user := share.Holder{Tenant: set.host.Accepted(s.credential), Client: stranger.Client}
 	ofWatches, ofRequests := s.watchBytes, s.requestBytes
 	s.watchBytes, s.requestBytes = 0, 0
 	s.holder.Store(&user)

@@ -32,10 +32,10 @@ func (h *hoarder) read() {
 	h.stream.Resume()
 }
 
-func (b *bench) hoarders(n int, party share.Party, from int64) (all []*hoarder) {
+func (b *bench) hoarders(n int, party share.Tenant, from int64) (all []*hoarder) {
 	for range n {
 		h := new(hoarder)
-		h.stream = b.Open(h, nil, share.Holder{Party: party})
+		h.stream = b.Open(h, nil, share.Holder{Tenant: party})
 		h.stream.Request(creating(&pb.WatchCreateRequest{Key: []byte("large"), StartRevision: from}))
 		b.run(time.Millisecond)
 		all = append(all, h)

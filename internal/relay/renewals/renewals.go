@@ -49,14 +49,14 @@ type Gatherer struct {
 type key struct {
 	credential string
 	scope      api.Scope
-	party      share.Party // zero without a credential, when it would be each worker's address
+	party      share.Tenant // zero without a credential, when it would be each worker's address
 }
 
 func keyOf(c *service.Call) key {
 	if len(c.Command.Credential) == 0 {
 		return key{scope: c.Scope}
 	}
-	return key{string(c.Command.Credential), c.Scope, c.Party}
+	return key{string(c.Command.Credential), c.Scope, c.Tenant}
 }
 
 // A Set is the renewals that one command carries. The gatherer's mutex guards it while it is open.
@@ -117,7 +117,7 @@ func (g *Gatherer) join(m member) {
 	s := &Set{gatherer: g, key: k, leases: make([]int64, 1, 8)}
 	s.command.Op, s.command.Credential = api.Op_OP_LEASE_RENEW, m.Command.Credential
 	s.call = service.Call{
-		Command: &s.command, Party: m.Party, Client: m.Client, Scope: m.Scope, Timeout: g.timeoutOf(m), Done: s.answer,
+		Command: &s.command, Tenant: m.Tenant, Client: m.Client, Scope: m.Scope, Timeout: g.timeoutOf(m), Done: s.answer,
 	}
 	s.add(m)
 	g.open[k] = s

@@ -33,8 +33,8 @@ func newFixture(free, shared int64) *fixture {
 	return f
 }
 
-func (f *fixture) renew(id int64, party share.Party) bool {
-	return f.Add(&service.Call{Command: service.RenewalOf(id), Party: party, Done: func(a service.Answer) { f.answers[id] = a }})
+func (f *fixture) renew(id int64, party share.Tenant) bool {
+	return f.Add(&service.Call{Command: service.RenewalOf(id), Tenant: party, Done: func(a service.Answer) { f.answers[id] = a }})
 }
 
 // after returns the sets that have been handed on by then.

@@ -34,7 +34,7 @@ const (
 )
 
 // A visit is what one connection's logins and streams have shown of its client.
-type visit struct {
+type connState struct {
 	host    netip.Addr
 	invited bool // see Server.invite, whose mutex guards it
 
@@ -53,7 +53,7 @@ type visit struct {
 	places places
 }
 
-func visitOf(s *h2.Stream) *visit { return s.Note().(*visit) }
+func visitOf(s *h2.Stream) *connState { return s.Note().(*connState) }
 
 // passesLoginOn is shown each login, and reports whether it has ended it. One that is for a stream of renewals requires a leader,
 // and its client would rest after a refusal. So a server that has no leader refuses it only once it has been round the other endpoints.
@@ -69,7 +69,7 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 		s.Finish(errTryElsewhere)
 		return true
 	case !cannotServe && inStep && !s.Proxied():
-		s.Bounce(errTryElsewhere)
+		s.Redirect(errTryElsewhere)
 		return true
 	}
 	return false
@@ -93,7 +93,7 @@ func (g *generation) isAmidRoll() bool {
 }
 
 // sawLogin reports whether a login follows another at once.
-func (v *visit) sawLogin() (cameBack bool) {
+func (v *connState) sawLogin() (cameBack bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	cameBack = time.Since(v.loginAt) < loginRound
@@ -102,7 +102,7 @@ func (v *visit) sawLogin() (cameBack bool) {
 }
 
 // isInStep is shown each login, and reports whether it is for a second attempt at renewals, whose streams go elsewhere.
-func (v *visit) isInStep(forRenewals, busy bool) bool {
+func (v *connState) isInStep(forRenewals, busy bool) bool {
 	first := cmp.Or(v.loneSince.Swap(nil), new(time.Now()))
 	inStep := forRenewals && !busy && time.Since(*first) >= loginRound
 	if forRenewals && !inStep {
@@ -112,7 +112,7 @@ func (v *visit) isInStep(forRenewals, busy bool) bool {
 }
 
 // sawCommand is for any but a login. One that a server without a quorum would bounce puts its client out of step.
-func (v *visit) sawCommand(op api.Op, body []byte) {
+func (v *connState) sawCommand(op api.Op, body []byte) {
 	if v.loneSince.Load() != nil && !v.busy.Load() && !needsNoQuorum(op, body) {
 		v.busy.Store(true)
 	}
@@ -128,7 +128,7 @@ func noteStreams(m h2.Method) h2.Method {
 	return m
 }
 
-func (v *visit) sawToken(token string) {
+func (v *connState) sawToken(token string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if hash := xxhash.Sum64String(token); hash != v.token {
@@ -136,7 +136,7 @@ func (v *visit) sawToken(token string) {
 	}
 }
 
-func (v *visit) logsIn() bool {
+func (v *connState) logsIn() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.loginAt.IsZero()

@@ -56,7 +56,7 @@ func TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere(t *tes
 			_, _ = pb.NewWatchClient(cli.ActiveConnection()).Watch(ctx)
 		},
 	}
-	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+	for state, stance := range map[string]Mode{"removed": Welcoming, "cut off": CutOff} {
 		for kind, open := range streams {
 			t.Run(state+", "+kind, func(t *testing.T) {
 				t.Parallel()
@@ -102,7 +102,7 @@ func TestWithoutAQuorumAnywhereNoClientIsSentAway(t *testing.T) {
 }
 
 func TestAReplicaThatCannotServeTakesNoTwoLoginsInARow(t *testing.T) {
-	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+	for state, stance := range map[string]Mode{"removed": Welcoming, "cut off": CutOff} {
 		t.Run(state, func(t *testing.T) {
 			f := start(t)
 			f.update(func(s *service.Status) { s.Serving = stance == CutOff })
@@ -235,7 +235,7 @@ func TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe(t *testing.T) {
 		"one renewal": func(ctx context.Context, cli *clientv3.Client) { _, _ = cli.KeepAliveOnce(ctx, 1) },
 		"watch":       func(ctx context.Context, cli *clientv3.Client) { <-cli.Watch(ctx, "k") },
 	}
-	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+	for state, stance := range map[string]Mode{"removed": Welcoming, "cut off": CutOff} {
 		for kind, open := range streams {
 			t.Run(state+", "+kind, func(t *testing.T) {
 				t.Parallel()

@@ -89,7 +89,7 @@ func TestAWriteWhoseResponseCannotBeHeldIsNotRepeated(t *testing.T) {
 	const limit = 8 << 20
 	f := start(t, withMemory(limit, defaultCallBytes))
 	f.hog(t, limit)
-	f.server.limits.Room.Overdraw(share.Holder{Party: 1}, limit, true)
+	f.server.limits.Room.Overdraw(share.Holder{Tenant: 1}, limit, true)
 	kv := pb.NewKVClient(f.dial(t))
 	done := async(func() (any, error) {
 		return kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}})
@@ -192,7 +192,7 @@ func TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests(t *testing.T) {
 func TestOnlyASwapThatFailedIsRunAgain(t *testing.T) {
 	const limit = 8 << 20
 	f := start(t, withMemory(limit, defaultCallBytes))
-	hog := share.Holder{Party: 1}
+	hog := share.Holder{Tenant: 1}
 	f.server.limits.Bytes.Force(hog, limit)
 	kv := pb.NewKVClient(f.dial(t))
 	done := async(func() (any, error) { return kv.Txn(t.Context(), swap) })
@@ -328,7 +328,7 @@ func TestANestedTransactionThatOnlyReadsIsRunAgain(t *testing.T) {
 		again   bool
 	}{"reads": {nested(getConfig), true}, "writes": {nested(putOwnKey), false}} {
 		f := start(t, withMemory(limit, defaultCallBytes))
-		kv, hog := pb.NewKVClient(f.dial(t)), share.Holder{Party: 1}
+		kv, hog := pb.NewKVClient(f.dial(t)), share.Holder{Tenant: 1}
 		done := async(func() (any, error) { return kv.Txn(t.Context(), c.request) })
 		call := <-f.calls
 		f.server.limits.Bytes.Force(hog, limit)

@@ -42,7 +42,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 	nameHolder(ctx, command)
 	call := &service.Call{
 		Command: command,
-		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),
+		Tenant:  service.PartyOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
 		From:    senderOf(ctx),
 		Done:    func(a service.Answer) { done(s.expiredInstead(command, a)) },

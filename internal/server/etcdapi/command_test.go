@@ -39,7 +39,7 @@ func TestOnlyAWriteCanShowAReplicaToBeStuck(t *testing.T) {
 			return kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{read, op}})
 		})
 		call := <-f.calls
-		if u := f.server.usher; u.stuck(u.now()+stuckAfter) != want {
+		if u := f.server.callGate; u.stuck(u.now()+stuckAfter) != want {
 			t.Errorf("an unanswered transaction with %v: stuck = %v", op, !want)
 		}
 		call.Done(service.Answer{Err: api.ErrTooCostly})

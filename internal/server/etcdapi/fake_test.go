@@ -57,7 +57,7 @@ func (b *fakeBackend) Submit(c *service.Call) {
 
 func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte) error { return nil }
 
-func (*fakeBackend) Party(_ []byte, address share.Party) share.Party { return address }
+func (*fakeBackend) Tenant(_ []byte, address share.Tenant) share.Tenant { return address }
 
 func (b *fakeBackend) Snapshot(context.Context, []byte, io.Writer) error { return nil }
 func (b *fakeBackend) MoveLeader(context.Context, []byte, uint64) error  { return nil }

@@ -61,7 +61,7 @@ func (g *glimpses) believes(host netip.Addr, sign signs) bool {
 
 // mustRedial returns how many of the oldest guests must dial again now, for all to do so in time at an even pace.
 // A crowd that came together would otherwise take all of a starved server's processor for seconds.
-func (l *lobby) mustRedial(now time.Time) (count int) {
+func (l *parkedConns) mustRedial(now time.Time) (count int) {
 	elapsed := min(now.Sub(l.pacedAt), time.Second)
 	l.pacedAt = now
 	var ahead time.Duration
@@ -75,10 +75,10 @@ func (l *lobby) mustRedial(now time.Time) (count int) {
 }
 
 // takeDue removes the guests that must dial again now, and up to so many whose turn it is for a glimpse. It keeps their places.
-func (l *lobby) takeDue(most int) (overdue, due []h2.Socket) {
+func (l *parkedConns) takeDue(most int) (overdue, due []h2.Socket) {
 	now := time.Now()
 	redials := l.mustRedial(now)
-	l.waiting = slices.DeleteFunc(l.waiting, func(g guest) bool {
+	l.waiting = slices.DeleteFunc(l.waiting, func(g parkedConn) bool {
 		waited, doubted := now.Sub(g.since), g.since.IsZero()
 		switch {
 		case len(due) < most && (doubted || waited >= glimpseShare*glimpseLasts):
@@ -98,12 +98,12 @@ func (l *lobby) takeDue(most int) (overdue, due []h2.Socket) {
 
 // giveGlimpses does not block. It needs g.mu.
 func (g *generation) giveGlimpses() {
-	guests, most := len(g.lobby.waiting), 0
+	guests, most := len(g.parkedConns.waiting), 0
 	if !g.glimpses.underWay && !time.Now().Before(g.glimpses.nextAt) {
 		const batchesARound = 50
 		most = min(1+guests/batchesARound, movesAtOnce)
 	}
-	overdue, due := g.lobby.takeDue(most)
+	overdue, due := g.parkedConns.takeDue(most)
 	if len(overdue) > 0 {
 		g.running.Go(func() { g.transport.Glimpse(overdue, 0) })
 	}
@@ -136,17 +136,17 @@ func (g *generation) heedGlimpses(m h2.Method) h2.Method {
 }
 
 // invite lets in the connection that a client has dialled since its glimpse, or is about to. It does not block.
-func (s *Server) invite(v *visit, sign signs) {
+func (s *Server) invite(v *connState, sign signs) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v.invited || !s.glimpses.believes(v.host, sign) {
 		return
 	}
 	v.invited = true
-	if _, found := s.lobby.takePlace(v.host); found {
+	if _, found := s.parkedConns.takePlace(v.host); found {
 		return
 	}
-	for _, g := range s.lobby.takeLatest(v.host, 1) {
+	for _, g := range s.parkedConns.takeLatest(v.host, 1) {
 		s.running.Go(func() { s.serve(g.Socket, false) })
 	}
 }

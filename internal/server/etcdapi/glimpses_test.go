@@ -103,7 +103,7 @@ func TestAClientThatWasSentAwayStaysAwayWhileTheReplicaIsSlow(t *testing.T) {
 func TestACrowdThatCameTogetherDialsAgainInTimeAndAtAnEvenPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const guests, looks = 3000, 150
-		var l lobby
+		var l parkedConns
 		for range guests {
 			l.expect(hostOf(connFrom{}.RemoteAddr()))
 			l.enter(h2.Socket{Conn: connFrom{}})
@@ -123,7 +123,7 @@ func TestACrowdThatCameTogetherDialsAgainInTimeAndAtAnEvenPace(t *testing.T) {
 func TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const guests = 20
-		var l lobby
+		var l parkedConns
 		for range guests {
 			l.expect(hostOf(connFrom{}.RemoteAddr()))
 			l.enter(h2.Socket{Conn: connFrom{}})
@@ -146,10 +146,10 @@ func TestAGuestHasTimeToSendItsCallsInAGlimpse(t *testing.T) {
 		defer s.Close()
 		near, far := net.Pipe()
 		defer near.Close()
-		guest := connFrom{Conn: far}
+		parkedConn := connFrom{Conn: far}
 		s.Adopt(Slow)
-		s.expectBack(guest.RemoteAddr(), true)
-		s.ServeConn(guest, []byte(http2.ClientPreface), nil)
+		s.expectBack(parkedConn.RemoteAddr(), true)
+		s.ServeConn(parkedConn, []byte(http2.ClientPreface), nil)
 		time.Sleep(glimpseShare * glimpseLasts)
 		s.Adopt(Slow)
 		_ = near.SetReadDeadline(time.Now().Add(time.Second))
@@ -199,9 +199,9 @@ func TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost(t *testing.T) {
 	t.Parallel()
 	cli, _, slow := sendAwayOne(t, stockClient)
 	bounces := func() int {
-		slow.server.usher.mu.Lock()
-		defer slow.server.usher.mu.Unlock()
-		return len(slow.server.usher.bounced)
+		slow.server.callGate.mu.Lock()
+		defer slow.server.callGate.mu.Unlock()
+		return len(slow.server.callGate.bounced)
 	}
 	visits, before := 0, bounces()
 	for n, began := 0, time.Now(); time.Since(began) < 6*time.Second; n++ {

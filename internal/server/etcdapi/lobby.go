@@ -29,9 +29,9 @@ const (
 //
 // A client that tries one address at a time is better off refused. So each host has places only
 // for the etcd clients that were sent away from it, which are connected to the other replicas too.
-type lobby struct {
+type parkedConns struct {
 	places     map[netip.Addr]*vacancies
-	waiting    []guest // in the order of since
+	waiting    []parkedConn // in the order of since
 	admittedAt time.Time
 	pacedAt    time.Time // see mustRedial
 	openAt     time.Time // when all were last due to be admitted
@@ -44,7 +44,7 @@ type vacancies struct {
 	changedAt time.Time
 }
 
-type guest struct {
+type parkedConn struct {
 	h2.Socket
 	host  netip.Addr
 	since time.Time // when it began to dial, or zero if it is doubted
@@ -58,9 +58,9 @@ func hostOf(remote net.Addr) netip.Addr {
 }
 
 // expect keeps a place for a client that dials at once.
-func (l *lobby) expect(host netip.Addr) { l.keepPlace(host, time.Now()) }
+func (l *parkedConns) expect(host netip.Addr) { l.keepPlace(host, time.Now()) }
 
-func (l *lobby) keepPlace(host netip.Addr, since time.Time) {
+func (l *parkedConns) keepPlace(host netip.Addr, since time.Time) {
 	if l.places == nil {
 		l.places = map[netip.Addr]*vacancies{}
 	}
@@ -73,7 +73,7 @@ func (l *lobby) keepPlace(host netip.Addr, since time.Time) {
 }
 
 // takePlace returns when the dial began, if there was a place.
-func (l *lobby) takePlace(host netip.Addr) (since time.Time, found bool) {
+func (l *parkedConns) takePlace(host netip.Addr) (since time.Time, found bool) {
 	v := l.places[host]
 	if v == nil {
 		return time.Time{}, false
@@ -86,10 +86,10 @@ func (l *lobby) takePlace(host netip.Addr) (since time.Time, found bool) {
 }
 
 // noteQueue says that expected clients may be waiting to be accepted.
-func (l *lobby) noteQueue() { l.queuedAt = time.Now() }
+func (l *parkedConns) noteQueue() { l.queuedAt = time.Now() }
 
 // enter reports whether there was a place.
-func (l *lobby) enter(socket h2.Socket) bool {
+func (l *parkedConns) enter(socket h2.Socket) bool {
 	host := hostOf(socket.RemoteAddr())
 	since, found := l.takePlace(host)
 	if !found {
@@ -99,13 +99,13 @@ func (l *lobby) enter(socket h2.Socket) bool {
 		l.noteQueue()
 	}
 	at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].since.After(since) })
-	l.waiting = slices.Insert(l.waiting, at, guest{socket, host, since})
+	l.waiting = slices.Insert(l.waiting, at, parkedConn{socket, host, since})
 	return true
 }
 
 // doubt follows a dial that found no place. That may be a client that was sent away, whose place a newcomer has
 // just taken. So its host's latest guests go to the front.
-func (l *lobby) doubt(host netip.Addr) {
+func (l *parkedConns) doubt(host netip.Addr) {
 	doubted := l.takeLatest(host, mostDoubted)
 	for i := range doubted {
 		doubted[i].since = time.Time{}
@@ -114,7 +114,7 @@ func (l *lobby) doubt(host netip.Addr) {
 }
 
 // takeLatest removes up to so many of the guests that have lately come from a host.
-func (l *lobby) takeLatest(host netip.Addr, most int) (taken []guest) {
+func (l *parkedConns) takeLatest(host netip.Addr, most int) (taken []parkedConn) {
 	for i := len(l.waiting) - 1; i >= 0 && len(taken) < most && time.Since(l.waiting[i].since) < placeKept; i-- {
 		if l.waiting[i].host == host {
 			taken = append(taken, l.waiting[i])
@@ -125,13 +125,13 @@ func (l *lobby) takeLatest(host netip.Addr, most int) (taken []guest) {
 }
 
 // admit returns those whose turn has come, now that the server is well.
-func (l *lobby) admit() []h2.Socket {
+func (l *parkedConns) admit() []h2.Socket {
 	l.places, l.openAt = nil, time.Now()
 	return l.admitUpTo(l.openAt)
 }
 
 // admitOverdue is admit for a server that cannot serve, and has stepped aside. It keeps nobody for longer than patience.
-func (l *lobby) admitOverdue(patience time.Duration) []h2.Socket {
+func (l *parkedConns) admitOverdue(patience time.Duration) []h2.Socket {
 	l.forgetAbsent()
 	if overdue := time.Now().Add(-patience); overdue.After(l.openAt) {
 		return l.admitUpTo(overdue)
@@ -140,7 +140,7 @@ func (l *lobby) admitOverdue(patience time.Duration) []h2.Socket {
 }
 
 // forgetAbsent gives up the places of clients that have not come back.
-func (l *lobby) forgetAbsent() {
+func (l *parkedConns) forgetAbsent() {
 	now := time.Now()
 	for host, v := range l.places {
 		if now.Sub(v.changedAt) >= placeKept && now.Sub(l.queuedAt) >= placeKept {
@@ -149,7 +149,7 @@ func (l *lobby) forgetAbsent() {
 	}
 }
 
-func (l *lobby) admitUpTo(latest time.Time) (admitted []h2.Socket) {
+func (l *parkedConns) admitUpTo(latest time.Time) (admitted []h2.Socket) {
 	const mostTurns = 5 // that a late caller makes up for
 	now := time.Now()
 	turns := int(min(now.Sub(l.admittedAt)/moveEvery, mostTurns))
@@ -163,7 +163,7 @@ func (l *lobby) admitUpTo(latest time.Time) (admitted []h2.Socket) {
 }
 
 // dismiss closes the connections that have waited for so long.
-func (l *lobby) dismiss(after time.Duration) {
+func (l *parkedConns) dismiss(after time.Duration) {
 	for len(l.waiting) > 0 && time.Since(l.waiting[0].since) >= after {
 		g := queue.TakeFirst(&l.waiting)
 		if g.Discard(); l.places != nil {

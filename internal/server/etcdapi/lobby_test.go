@@ -44,9 +44,9 @@ func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0
 
 func TestAPlaceIsKeptWhileItsClientMayBeWaitingToBeAccepted(t *testing.T) {
 	s := start(t).server
-	s.usher.adopt(Starved)
+	s.callGate.adopt(Starved)
 	s.goodbyes = make(chan struct{})
-	defer func() { s.lobby = lobby{} }()
+	defer func() { s.parkedConns = parkedConns{} }()
 	synctest.Test(t, func(t *testing.T) {
 		s.starvedAt = time.Now()
 		for host := range byte(3) {
@@ -65,7 +65,7 @@ func TestAPlaceIsKeptWhileItsClientMayBeWaitingToBeAccepted(t *testing.T) {
 				s.PutsOffAccepting()
 				s.Adopt(Starved)
 			}
-			if kept := s.lobby.enter(h2.Socket{Conn: connFrom{host: byte(host)}}); kept != c.kept {
+			if kept := s.parkedConns.enter(h2.Socket{Conn: connFrom{host: byte(host)}}); kept != c.kept {
 				t.Errorf("%s, and kept is %v", c.why, kept)
 			}
 		}
@@ -74,7 +74,7 @@ func TestAPlaceIsKeptWhileItsClientMayBeWaitingToBeAccepted(t *testing.T) {
 
 func TestAGuestThatHasBackedOffHasItsWholeWaitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var l lobby
+		var l parkedConns
 		socket := h2.Socket{Conn: fromHost{host: 1}}
 		l.expect(hostOf(socket.RemoteAddr()))
 		l.enter(socket)

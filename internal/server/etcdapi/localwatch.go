@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A localSender wakes the goroutine of a local caller's stream.

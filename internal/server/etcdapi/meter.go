@@ -184,7 +184,7 @@ func (m *Meter) MayGiveWay() bool {
 func (m *Meter) RoomIsWanted() bool { return m.server.limits.Room.Wanted(m.holder) }
 
 // IsStranger reports whether authentication is on, and the caller has no valid credential.
-func (m *Meter) IsStranger() bool { return m.holder.Party == share.Strangers }
+func (m *Meter) IsStranger() bool { return m.holder.Tenant == share.Unauthenticated }
 
 // Pace waits, if the caller is a stranger, until the strangers' allowance covers work on so many bytes.
 func (m *Meter) Pace(ctx context.Context, bytes int) error {
@@ -192,7 +192,7 @@ func (m *Meter) Pace(ctx context.Context, bytes int) error {
 		return nil
 	}
 	select {
-	case <-time.After(m.server.limits.Strangers.Spend(time.Now(), bytes)):
+	case <-time.After(m.server.limits.Unauthenticated.Spend(time.Now(), bytes)):
 		return nil
 	case <-ctx.Done():
 		return contextError(ctx)

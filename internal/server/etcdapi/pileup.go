@@ -5,7 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A client that only watches makes no call by which it could be tried, and so is never sent away. So a slow server ends a stream
@@ -43,10 +43,10 @@ func (p *pileUp) count(r *pb.WatchRequest) {
 func (w *watches) pilesUp() bool {
 	p := &w.pileUp
 	switch {
-	case !w.usher.stance().dismisses():
+	case !w.callGate.stance().dismisses():
 		p.found = false
 	case !p.found && p.movable && p.watches <= mostWatchesToMove:
-		late := w.sink.holds(backlogStepBytes) || w.usher.stance() == Distant && w.sink.holds(1)
+		late := w.sink.holds(backlogStepBytes) || w.callGate.stance() == Distant && w.sink.holds(1)
 		p.found = late && !w.stream.Stranded() && visitOf(w.stream).maySendOn(p.began)
 	}
 	return p.found
@@ -58,7 +58,7 @@ type sendings struct {
 	last  time.Time
 }
 
-func (v *visit) maySendOn(began time.Time) bool {
+func (v *connState) maySendOn(began time.Time) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	sent := &v.sentOn

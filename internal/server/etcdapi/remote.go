@@ -65,8 +65,8 @@ func (g *generation) offer(name string, m method) h2.Method {
 		if err != nil {
 			return err
 		}
-		if s.stream.EtcdClient() && g.usher.stance() == CutOff && g.needsQuorum(name, body) {
-			if err := g.usher.await(s.ctx, ticket{stream: s.stream, unary: true, client: s.stream.Caller().Client, body: body}); err != nil {
+		if s.stream.EtcdClient() && g.callGate.stance() == CutOff && g.needsQuorum(name, body) {
+			if err := g.callGate.await(s.ctx, gatedCall{stream: s.stream, unary: true, client: s.stream.Caller().Client, body: body}); err != nil {
 				return err
 			}
 		}
@@ -184,10 +184,10 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	c := &remoteCommand{request: request, generation: g, stream: s, shape: shapeOfCall(ctx, op, body)}
 	c.command = api.Command{Op: op, Body: body, Credential: g.credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
-	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
-	c.Repeat = request.resubmitted                                  // so that it does not count as new demand
-	if op == api.Op_OP_AUTHENTICATE || c.Party == share.Strangers { // who may have been recognized since
-		c.Party = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
+	c.Call = service.Call{Command: &c.command, Tenant: s.Caller().Tenant, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
+	c.Repeat = request.resubmitted                                         // so that it does not count as new demand
+	if op == api.Op_OP_AUTHENTICATE || c.Tenant == share.Unauthenticated { // who may have been recognized since
+		c.Tenant = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
 	}
 	var err error
 	if c.write {
@@ -198,7 +198,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	if err == nil {
 		err = g.admitBy(ctx, g.leaderFor(op))
 	}
-	switch servable := g.usher.stance() == CutOff && needsNoQuorum(op, body); {
+	switch servable := g.callGate.stance() == CutOff && needsNoQuorum(op, body); {
 	case err != nil:
 		s.Finish(err)
 	case op == api.Op_OP_AUTHENTICATE && s.EtcdClient() && g.usersMayBeOld() && s.EveryOther(): // see alternating
@@ -207,14 +207,14 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 		c.enter()
 	default:
 		login := op == api.Op_OP_AUTHENTICATE || servable // which leads to one, unless another endpoint knows its token
-		g.usher.receive(ticket{
+		g.callGate.receive(gatedCall{
 			applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write, login: login,
 			tied: service.IsBadToken(c.command.Credential) && g.holdsPlace(s),
 		})
 	}
 }
 
-func (c *remoteCommand) bounce() { c.stream.Bounce(errTryElsewhere) }
+func (c *remoteCommand) bounce() { c.stream.Redirect(errTryElsewhere) }
 
 // abort ends a command whose handler has panicked.
 func (c *remoteCommand) abort(err error) {
@@ -224,7 +224,7 @@ func (c *remoteCommand) abort(err error) {
 
 func (c *remoteCommand) uncount(answered bool) {
 	if c.counted.Swap(false) {
-		c.generation.usher.writeEnded(answered)
+		c.generation.callGate.writeEnded(answered)
 	}
 }
 
@@ -272,7 +272,7 @@ func (c *remoteCommand) submit(err error) {
 	}
 	// A read may take long on a healthy replica, so only what is surely a write can show it to be stuck.
 	if c.write && c.shape.writes && !c.shape.unknown {
-		c.generation.usher.writeBegan()
+		c.generation.callGate.writeBegan()
 		c.counted.Store(true)
 	}
 	if c.needsRoomFirst() {

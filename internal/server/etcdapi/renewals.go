@@ -13,7 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 const (
@@ -48,7 +48,7 @@ type renewals struct {
 func (g *generation) startRenewals(s *h2.Stream) {
 	defer g.contain(s.Finish)
 	ctx := g.pinStream(s.Values(), s, true)
-	r := &renewals{generation: g, stream: s, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), ushered: !s.EtcdClient()}
+	r := &renewals{generation: g, stream: s, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(), ushered: !s.EtcdClient()}
 	r.pipeline.submit = r.submitRenewals
 	r.pipeline.post = r.post
 	s.MarkRepeatable()
@@ -137,7 +137,7 @@ func (r *renewals) read() (found bool, _ error) {
 	if err := unmarshal(data, &req); err != nil {
 		return false, err
 	}
-	cutOff := r.stream.EtcdClient() && r.usher.stance() == CutOff && r.usher.now()-r.began >= shortestStream
+	cutOff := r.stream.EtcdClient() && r.callGate.stance() == CutOff && r.callGate.now()-r.began >= shortestStream
 	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && r.stream.Dismissed() {
 		r.stream.Finish(errTryElsewhere)
 		return false, errTryElsewhere
@@ -147,7 +147,7 @@ func (r *renewals) read() (found bool, _ error) {
 		r.pipeline.flush()
 	} else {
 		r.ushered, r.held = true, true
-		r.usher.receive(ticket{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: service.RenewalOf(req.ID).Body})
+		r.callGate.receive(gatedCall{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: service.RenewalOf(req.ID).Body})
 	}
 	return true, nil
 }
@@ -158,7 +158,7 @@ func (r *renewals) submitRenewals(c *api.Command, done func(service.Answer)) {
 	})
 }
 
-func (r *renewals) bounce() { r.stream.Bounce(errTryElsewhere) }
+func (r *renewals) bounce() { r.stream.Redirect(errTryElsewhere) }
 
 func (r *renewals) enter() {
 	r.post(func() {

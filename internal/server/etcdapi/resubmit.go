@@ -89,7 +89,7 @@ func (c *remoteCommand) bouncesLoginLater(a service.Answer) bool {
 func (s *Server) reserveTurn(bytes int, longest time.Duration) (wait time.Duration, reserved bool) {
 	spacing := min(max(time.Duration(bytes)*resubmitAByte, leastSpacing), mostSpacing)
 	for {
-		now, last := s.usher.now(), s.resubmitAt.Load()
+		now, last := s.callGate.now(), s.resubmitAt.Load()
 		at := max(now, time.Duration(last)) + spacing
 		if at-now > longest {
 			return 0, false

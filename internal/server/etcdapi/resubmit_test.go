@@ -56,7 +56,7 @@ func TestWritesThatWaitForRoomShareALimit(t *testing.T) {
 	const limit = 4 << 20
 	f := start(t, withMemory(limit, defaultCallBytes))
 	kv := pb.NewKVClient(f.dial(t))
-	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
+	f.server.resubmitAt.Store(int64(f.server.callGate.now() + time.Hour))
 	const writes = 2 * limit / largeWriteBytes
 	for range writes {
 		putOfSize(t.Context(), kv, largeWriteBytes)
@@ -84,7 +84,7 @@ func TestWritesThatWaitForRoomShareALimit(t *testing.T) {
 
 func TestAWriteWhoseTurnWouldComeTooLateIsRefused(t *testing.T) {
 	f := start(t)
-	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
+	f.server.resubmitAt.Store(int64(f.server.callGate.now() + time.Hour))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 	defer cancel()
 	done := putOfSize(ctx, pb.NewKVClient(f.dial(t)), largeWriteBytes)

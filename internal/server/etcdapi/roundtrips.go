@@ -13,7 +13,7 @@ func (s *Server) ClientRoundTrips() (near, far time.Duration) {
 	const sampled, lately = 16, 2 * time.Second
 	var sockets []h2.Socket
 	s.mu.Lock()
-	for _, g := range s.lobby.waiting[max(0, len(s.lobby.waiting)-sampled):] {
+	for _, g := range s.parkedConns.waiting[max(0, len(s.parkedConns.waiting)-sampled):] {
 		sockets = append(sockets, g.Socket)
 	}
 	guests, g := len(sockets), s.current

@@ -43,12 +43,12 @@ type Server struct {
 	probes http.ServeMux
 	calls  callstats.Table
 
-	backend service.Backend
-	log     *slog.Logger
-	leader  *leaderMonitor
-	usher   *usher
-	lines   *locks.Service
-	ended   sync.Once // the waits in lines
+	backend  service.Backend
+	log      *slog.Logger
+	leader   *leaderMonitor
+	callGate *callGate
+	lines    *locks.Service
+	ended    sync.Once // the waits in lines
 	// streamLeader is leader for streams of watches and renewals, and for logins.
 	streamLeader *leaderMonitor
 	// inquiries never retires, and has no connections. It answers a local call for the status.
@@ -70,26 +70,26 @@ type Server struct {
 	keepsClients atomic.Bool // see KeepClients
 	cannotServe  atomic.Bool // it was cut off or out of service at the latest Adopt
 
-	mu        sync.Mutex
-	limits    h2.Limits
-	current   *generation // nil until a client needs one
-	lobby     lobby
-	glimpses  glimpses
-	crowd     int // the constant, but in tests
-	goodbyes  chan struct{}
-	starvedAt time.Time
-	toldAt    time.Time // when the goodbyes ended
+	mu          sync.Mutex
+	limits      h2.Limits
+	current     *generation // nil until a client needs one
+	parkedConns parkedConns
+	glimpses    glimpses
+	crowd       int // the constant, but in tests
+	goodbyes    chan struct{}
+	starvedAt   time.Time
+	toldAt      time.Time // when the goodbyes ended
 }
 
 // NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: h2.Limits{
+	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), callGate: newUsher(), limits: h2.Limits{
 		MessageBytes: api.DefaultBodyBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.streamLeader = newLeaderMonitor()
 	s.streamLeader.grace = streamGrace
 	s.streamLeader.onLost = s.wakeStreams
-	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
+	s.limits.Unauthenticated, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.crowd, s.goodbyes = crowd, make(chan struct{})
@@ -106,7 +106,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })
-	s.running.Go(func() { s.usher.run(s.ctx) })
+	s.running.Go(func() { s.callGate.run(s.ctx) })
 	return s
 }
 
@@ -127,17 +127,17 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 func (s *Server) Probes() *http.ServeMux { return &s.probes }
 
 func (s *Server) serve(socket h2.Socket, isNew bool) {
-	socket.Note = &visit{host: hostOf(socket.RemoteAddr())}
-	if s.usher.stance() != Welcoming || s.cannotServe.Load() {
+	socket.Note = &connState{host: hostOf(socket.RemoteAddr())}
+	if s.callGate.stance() != Welcoming || s.cannotServe.Load() {
 		socket = socket.WithOpening()
 	}
 	mayHavePlace := !socket.Proxied()
 	s.mu.Lock()
 	g := s.open()
-	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
-	waits := mayHavePlace && (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
-	if mayHavePlace && isNew && !waits && s.usher.stance().dismisses() {
-		s.lobby.doubt(hostOf(socket.RemoteAddr()))
+	keepsOut := s.callGate.stance().dismisses() || s.cannotServe.Load()
+	waits := mayHavePlace && (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.parkedConns.enter(socket)
+	if mayHavePlace && isNew && !waits && s.callGate.stance().dismisses() {
+		s.parkedConns.doubt(hostOf(socket.RemoteAddr()))
 	}
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {
@@ -147,7 +147,7 @@ func (s *Server) serve(socket h2.Socket, isNew bool) {
 
 // open returns the generation that takes new clients, or nil if none does. It requires s.mu.
 func (s *Server) open() *generation {
-	if s.current == nil && s.usher.stance() != Shedding && s.ctx.Err() == nil {
+	if s.current == nil && s.callGate.stance() != Shedding && s.ctx.Err() == nil {
 		s.current = s.newGeneration()
 		s.current.transport = h2.NewServer(s.current.remote, s.limits)
 		s.transports.Store(s.current.transport, nil)
@@ -201,7 +201,7 @@ func (s *Server) Close() {
 	s.mu.Lock()
 	s.cancel()
 	s.retireCurrent()
-	s.lobby.dismiss(0)
+	s.parkedConns.dismiss(0)
 	s.mu.Unlock()
 	s.running.Wait()
 }

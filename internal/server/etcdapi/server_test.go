@@ -445,9 +445,9 @@ func TestAWriteThatTheStoreRefusesIsProgress(t *testing.T) {
 	for _, a := range []service.Answer{{Err: rpctypes.ErrGRPCNoSpace}, {Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}} {
 		put := async(func() (any, error) { return kv.Put(t.Context(), &pb.PutRequest{}) })
 		call := <-f.calls
-		f.server.usher.progressAt.Store(0)
+		f.server.callGate.progressAt.Store(0)
 		call.Done(a)
-		if <-put; (f.server.usher.progressAt.Load() != 0) != (a.Outcome == service.Final) {
+		if <-put; (f.server.callGate.progressAt.Load() != 0) != (a.Outcome == service.Final) {
 			t.Errorf("%v is misjudged", a.Err)
 		}
 	}

@@ -43,7 +43,7 @@ func (s *Server) LimitMemory(messageBytes, callBytes int) {
 func (s *Server) ShareHeap(isWanted func() bool) { s.limits.Room.HeapIsWanted = isWanted }
 
 // AddressOf returns the party of the address that a call came from.
-func AddressOf(ctx context.Context) share.Party {
+func AddressOf(ctx context.Context) share.Tenant {
 	if p, ok := peer.FromContext(ctx); ok {
 		return share.Address(p.Addr)
 	}
@@ -52,7 +52,7 @@ func AddressOf(ctx context.Context) share.Party {
 
 // holderOf returns whom a call counts against.
 func (s *Server) holderOf(ctx context.Context) share.Holder {
-	return share.Holder{Party: s.backend.Party(s.credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
+	return share.Holder{Tenant: s.backend.Tenant(s.credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
 }
 
 // recognize is holderOf, once a voter has been asked about the credential. A relay knows only those that it has seen accepted.
@@ -75,7 +75,7 @@ func (s *Server) hasBadToken(ctx context.Context) bool {
 // A login is left out: etcd's Go client sends its old token with one, and would answer with another at once.
 func (s *Server) expiredInstead(c *api.Command, a service.Answer) service.Answer {
 	if a.Outcome == service.Refused && errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests) &&
-		c.Op != api.Op_OP_AUTHENTICATE && service.IsBadToken(c.Credential) && s.backend.Party(c.Credential, 0) == share.Strangers {
+		c.Op != api.Op_OP_AUTHENTICATE && service.IsBadToken(c.Credential) && s.backend.Tenant(c.Credential, 0) == share.Unauthenticated {
 		return service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken}
 	}
 	return a

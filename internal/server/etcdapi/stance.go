@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/h2"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A Stance is how a server treats its clients, given its replica's health. Bringing thousands of
 // connections back is dear, so the first stances keep them and only pass calls on: see usher.
-type Stance int32
+type Mode int32
 
 const (
 	// Welcoming serves every call.
-	Welcoming Stance = iota
+	Welcoming Mode = iota
 	// Deflecting bounces a call, unless its client turns out to have nowhere else to take it.
 	Deflecting
 	// CutOff bounces every call that needs a quorum, and keeps ending watches and keep-alives.
@@ -32,12 +32,12 @@ const (
 	Shedding
 )
 
-func (s Stance) String() string {
+func (s Mode) String() string {
 	return [...]string{"welcoming", "deflecting", "cut off", "slow", "distant", "starved", "shedding"}[s]
 }
 
-func (s Stance) deflects() bool  { return s == Deflecting || s.dismisses() }
-func (s Stance) dismisses() bool { return s == Slow || s == Distant || s == Starved }
+func (s Mode) deflects() bool  { return s == Deflecting || s.dismisses() }
+func (s Mode) dismisses() bool { return s == Slow || s == Distant || s == Starved }
 
 const (
 	// shedGrace is how long writes in flight may take to finish once their clients have been
@@ -62,11 +62,11 @@ const (
 
 // Adopt changes the stance. It does not block. Call it many times a second, since each call also
 // lets in some of the clients that have been waiting.
-func (s *Server) Adopt(stance Stance) {
+func (s *Server) Adopt(stance Mode) {
 	cannotServe := stance == CutOff || stance != Shedding && s.usersMayBeOld()
 	s.mu.Lock()
 	couldNotServe := s.cannotServe.Swap(cannotServe)
-	previous := s.usher.adopt(stance)
+	previous := s.callGate.adopt(stance)
 	g := s.current
 	if g != nil && stance == CutOff && previous != CutOff {
 		s.running.Go(func() {
@@ -77,8 +77,8 @@ func (s *Server) Adopt(stance Stance) {
 	if g != nil && stance.dismisses() && !previous.dismisses() {
 		s.running.Go(s.backlogs.wakeAll)
 	}
-	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
-		s.usher.crowded.Store(true)
+	if g != nil && !s.callGate.crowded.Load() && g.transport.Conns() >= s.crowd {
+		s.callGate.crowded.Store(true)
 	}
 	if g != nil && previous != stance && (!previous.deflects() || !stance.deflects()) {
 		g.transport.VoidTrials()
@@ -87,16 +87,16 @@ func (s *Server) Adopt(stance Stance) {
 	switch {
 	case stance == Shedding:
 		s.retireCurrent()
-		s.lobby.dismiss(longestDial)
+		s.parkedConns.dismiss(longestDial)
 	case stance.dismisses() && previous.dismisses():
-		s.lobby.forgetAbsent()
+		s.parkedConns.forgetAbsent()
 		if g != nil {
 			g.giveGlimpses()
 		}
 	case cannotServe && couldNotServe:
-		admitted = s.lobby.admitOverdue(asideFor)
+		admitted = s.parkedConns.admitOverdue(asideFor)
 	default:
-		admitted = s.lobby.admit()
+		admitted = s.parkedConns.admit()
 		s.glimpses.hosts = nil
 	}
 	if g != nil && stance == Starved && previous != Starved {
@@ -127,7 +127,7 @@ func (s *Server) KeepClients() { s.keepsClients.Store(true) }
 func (s *Server) Settled() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.usher.stance() == Welcoming && len(s.lobby.waiting) == 0
+	return s.callGate.stance() == Welcoming && len(s.parkedConns.waiting) == 0
 }
 
 // Goodbyes is closed unless a Starved server has yet to tell its clients to go, which waits for none of them.
@@ -144,7 +144,7 @@ func (s *Server) PutsOffAccepting() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lobby.noteQueue()
+	s.parkedConns.noteQueue()
 	return true
 }
 
@@ -152,13 +152,13 @@ func (s *Server) PutsOffAccepting() bool {
 // which cannot be repeated. The little CPU there is should then go to those, and not to the clients
 // that were sent away and are dialling again.
 func (s *Server) Preoccupied() bool {
-	if s.usher.stance() != Starved {
+	if s.callGate.stance() != Starved {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	owes := !isClosed(s.goodbyes) || time.Since(s.toldAt) < preoccupiedFor && s.usher.writes.Load() > 0
-	return owes && s.lobby.places != nil && time.Since(s.starvedAt) < GoodbyeTime
+	owes := !isClosed(s.goodbyes) || time.Since(s.toldAt) < preoccupiedFor && s.callGate.writes.Load() > 0
+	return owes && s.parkedConns.places != nil && time.Since(s.starvedAt) < GoodbyeTime
 }
 
 // A generation is the connections taken between two sheddings, and their calls.
@@ -230,7 +230,7 @@ func (s *Server) expectBack(remote net.Addr, etcdClient bool) {
 	if etcdClient {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.lobby.expect(hostOf(remote))
+		s.parkedConns.expect(hostOf(remote))
 		s.glimpses.sentAway(hostOf(remote))
 	}
 }

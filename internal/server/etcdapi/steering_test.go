@@ -28,7 +28,7 @@ import (
 )
 
 // keepAdopting does as a replica does, until the function that it returns is called.
-func (f *fixture) keepAdopting(t *testing.T, stance Stance) (stop func()) {
+func (f *fixture) keepAdopting(t *testing.T, stance Mode) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var adopting sync.WaitGroup
 	f.server.Adopt(stance)
@@ -45,7 +45,7 @@ func (f *fixture) keepAdopting(t *testing.T, stance Stance) (stop func()) {
 func (f *fixture) inLobby() int {
 	f.server.mu.Lock()
 	defer f.server.mu.Unlock()
-	return len(f.server.lobby.waiting)
+	return len(f.server.parkedConns.waiting)
 }
 
 func (f *fixture) inLobbyAfterAnyGlimpse() int {
@@ -289,7 +289,7 @@ func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {
 
 func TestAWatchThatIsMovedResumesFromWhereItHadGot(t *testing.T) {
 	t.Parallel()
-	for _, stance := range []Stance{CutOff, Shedding} {
+	for _, stance := range []Mode{CutOff, Shedding} {
 		f := start(t)
 		cli := stockClient(t, f)
 		go cli.Watch(t.Context(), "quiet")
@@ -346,7 +346,7 @@ func TestARangeStreamIsNotBounced(t *testing.T) {
 	f := start(t)
 	f.answerAll(t, service.Answer{Body: encode(rangeOfSize(1))})
 	cli := stockClient(t, f)
-	for _, stance := range []Stance{Deflecting, CutOff, Slow} {
+	for _, stance := range []Mode{Deflecting, CutOff, Slow} {
 		f.server.Adopt(stance)
 		stream, err := cli.GetStream(t.Context(), "k")
 		if err == nil {
@@ -426,8 +426,8 @@ func TestAWithdrawalThatFindsNoRoomIsMadeAgain(t *testing.T) {
 
 // With a twentieth of a core, 3,000 goodbyes take about three seconds.
 func TestGoodbyesThatTakeSecondsStillGoBeforeNewConnections(t *testing.T) {
-	s := &Server{usher: newUsher(), goodbyes: make(chan struct{})}
-	s.usher.adopt(Starved)
+	s := &Server{callGate: newUsher(), goodbyes: make(chan struct{})}
+	s.callGate.adopt(Starved)
 	s.expectBack(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}, true)
 	synctest.Test(t, func(t *testing.T) {
 		s.starvedAt = time.Now()
@@ -451,7 +451,7 @@ func TestWritesThatWaitedForTheGoodbyesGoBeforeNewConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := f.server
-	s.usher.writeBegan()
+	s.callGate.writeBegan()
 	began := time.Now()
 	s.Adopt(Starved)
 	s.expectBack(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}, true)
@@ -462,7 +462,7 @@ func TestWritesThatWaitedForTheGoodbyesGoBeforeNewConnections(t *testing.T) {
 	if !s.Preoccupied() && time.Since(began) < preoccupiedFor {
 		t.Error("those who were sent away come back before the write has had its turn")
 	}
-	if s.usher.writeEnded(true); s.Preoccupied() {
+	if s.callGate.writeEnded(true); s.Preoccupied() {
 		t.Error("new connections wait for nothing")
 	}
 }

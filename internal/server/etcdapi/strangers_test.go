@@ -23,11 +23,11 @@ type newRelay struct {
 	proven atomic.Bool
 }
 
-func (r *newRelay) Party(credential []byte, _ share.Party) share.Party {
+func (r *newRelay) Tenant(credential []byte, _ share.Tenant) share.Tenant {
 	if token, ok := api.ParseToken(credential); ok && r.proven.Load() {
 		return share.User(token.User)
 	}
-	return share.Strangers
+	return share.Unauthenticated
 }
 
 func (r *newRelay) Submit(c *service.Call) {
@@ -66,14 +66,14 @@ func TestAnExpiredTokenThatFindsNoRoomIsToldThatItHasExpired(t *testing.T) {
 
 func TestAValidTokenThatIsNewToARelayIsNotPacedAsAStrangers(t *testing.T) {
 	f := startNewRelay(t)
-	f.server.limits.Strangers.Spend(time.Now(), 1<<30)
+	f.server.limits.Unauthenticated.Spend(time.Now(), 1<<30)
 	done := putOfSize(withTokenFor(t, time.Hour), pb.NewKVClient(f.dial(t)), 200<<10)
 	select {
 	case err := <-done:
 		t.Fatal(err)
 	case call := <-f.calls:
-		if call.Done(service.Answer{}); call.Party != share.User(7) {
-			t.Errorf("the put counts against party %d", call.Party)
+		if call.Done(service.Answer{}); call.Tenant != share.User(7) {
+			t.Errorf("the put counts against party %d", call.Tenant)
 		}
 	}
 }

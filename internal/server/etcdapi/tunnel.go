@@ -25,7 +25,7 @@ func (s *Server) tunnel(stream grpc.ServerStream) error {
 	if !known || s.serveTunnel == nil {
 		return errTunnelClosed
 	}
-	if s.recognize(ctx).Party == share.Strangers {
+	if s.recognize(ctx).Tenant == share.Unauthenticated {
 		if err := stream.SendMsg(new(wrapperspb.BytesValue)); err != nil {
 			return err
 		}

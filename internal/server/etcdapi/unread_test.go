@@ -40,7 +40,7 @@ func TestAnUnreadWatchGivesWayToOneThatIsRead(t *testing.T) {
 func TestAnEventWithoutRoomStaysOnTheBackendsAccount(t *testing.T) {
 	const limit = 8 << 20
 	f := start(t, withMemory(limit, defaultCallBytes))
-	f.server.limits.Bytes.Force(share.Holder{Party: 1}, limit)
+	f.server.limits.Bytes.Force(share.Holder{Tenant: 1}, limit)
 	stream, err := pb.NewWatchClient(f.dial(t)).Watch(t.Context())
 	if err != nil {
 		t.Fatal(err)

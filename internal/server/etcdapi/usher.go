@@ -41,7 +41,7 @@ const (
 // errTryElsewhere, on which that client takes it to its next replica. A write that has been let in
 // can never be moved, so the usher holds writes as soon as the replica looks stuck, and bounces them
 // if its peers then say that the fault is its own.
-type usher struct {
+type callGate struct {
 	current atomic.Int32  // a Stance
 	crowded atomic.Bool   // clients are tried while the server is Welcoming
 	holding chan struct{} // signals that held is no longer empty
@@ -52,7 +52,7 @@ type usher struct {
 	progressAt atomic.Int64 // when one last got its result, or the first began
 
 	mu        sync.Mutex
-	held      []ticket
+	held      []gatedCall
 	heldBytes int
 	// By hash. When bounced is full it becomes bouncedEarlier, so no call displaces a recent one.
 	bounced, bouncedEarlier map[uint64]*bounces
@@ -64,7 +64,7 @@ type applicant interface {
 	bounce()
 }
 
-type ticket struct {
+type gatedCall struct {
 	applicant
 	stream *h2.Stream // may be nil
 	client uint64
@@ -90,36 +90,36 @@ const (
 	bounce
 )
 
-func newUsher() *usher {
-	return &usher{holding: make(chan struct{}, 1), epoch: time.Now(), seed: maphash.MakeSeed()}
+func newUsher() *callGate {
+	return &callGate{holding: make(chan struct{}, 1), epoch: time.Now(), seed: maphash.MakeSeed()}
 }
 
-func (u *usher) now() time.Duration { return time.Since(u.epoch) }
-func (u *usher) stance() Stance     { return Stance(u.current.Load()) }
+func (u *callGate) now() time.Duration { return time.Since(u.epoch) }
+func (u *callGate) stance() Mode       { return Mode(u.current.Load()) }
 
-func (u *usher) adopt(stance Stance) (previous Stance) { return Stance(u.current.Swap(int32(stance))) }
+func (u *callGate) adopt(stance Mode) (previous Mode) { return Mode(u.current.Swap(int32(stance))) }
 
 // writeBegan and writeEnded bracket every client's writes.
-func (u *usher) writeBegan() {
+func (u *callGate) writeBegan() {
 	if u.writes.Load() == 0 {
 		u.progressAt.Store(int64(u.now()))
 	}
 	u.writes.Add(1)
 }
 
-func (u *usher) writeEnded(decided bool) {
+func (u *callGate) writeEnded(decided bool) {
 	if decided {
 		u.progressAt.Store(int64(u.now()))
 	}
 	u.writes.Add(-1)
 }
 
-func (u *usher) stuck(now time.Duration) bool {
+func (u *callGate) stuck(now time.Duration) bool {
 	return u.writes.Load() > 0 && now-time.Duration(u.progressAt.Load()) >= stuckAfter
 }
 
 // receive has the applicant enter or bounce, now or later. It does not block.
-func (u *usher) receive(t ticket) {
+func (u *callGate) receive(t gatedCall) {
 	u.mu.Lock()
 	t.since = u.now()
 	r := letIn
@@ -139,7 +139,7 @@ func (u *usher) receive(t ticket) {
 }
 
 // await is receive for a call that has a goroutine. It returns nil once that may enter.
-func (u *usher) await(ctx context.Context, t ticket) error {
+func (u *callGate) await(ctx context.Context, t gatedCall) error {
 	ruled := make(awaitedRuling, 1)
 	t.applicant = ruled
 	u.receive(t)
@@ -156,7 +156,7 @@ type awaitedRuling chan error
 func (r awaitedRuling) enter()  { r <- nil }
 func (r awaitedRuling) bounce() { r <- errTryElsewhere }
 
-func (t *ticket) carryOut(r ruling) {
+func (t *gatedCall) carryOut(r ruling) {
 	switch r {
 	case letIn:
 		t.enter()
@@ -167,7 +167,7 @@ func (t *ticket) carryOut(r ruling) {
 }
 
 // rule needs u.mu.
-func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
+func (u *callGate) rule(t *gatedCall, now time.Duration, wary bool) ruling {
 	stance, waited := u.stance(), now-t.since
 	wary = t.write && (wary || u.stuck(now))
 	switch {
@@ -193,7 +193,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 }
 
 // triesBeforehand reports whether a call is to be bounced only to learn if its client has other endpoints. It needs u.mu.
-func (u *usher) triesBeforehand(t *ticket) bool {
+func (u *callGate) triesBeforehand(t *gatedCall) bool {
 	if !t.unary || t.tied || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() || t.stream.Proxied() {
 		return false
 	}
@@ -210,13 +210,13 @@ func (u *usher) triesBeforehand(t *ticket) bool {
 }
 
 // mayBounce reports whether the call's client may yet have somewhere else to take it.
-func (t *ticket) mayBounce(b *bounces) bool {
+func (t *gatedCall) mayBounce(b *bounces) bool {
 	switch {
 	case t.stream == nil:
 		return b.count < deflections
 	case !t.unary:
 		return b.count < deflections && !t.stream.Stranded()
-	case b.count == 0 || b.count < deflections && t.stream.Mobile():
+	case b.count == 0 || b.count < deflections && t.stream.HasOtherEndpoints():
 		return t.stream.MayBounce(b.hash)
 	}
 	t.stream.CameBack(b.hash)
@@ -224,7 +224,7 @@ func (t *ticket) mayBounce(b *bounces) bool {
 }
 
 // sender is what stays the same when a call comes back. A proxy may use another connection for each attempt.
-func (t *ticket) sender() uint64 {
+func (t *gatedCall) sender() uint64 {
 	if t.stream != nil && t.stream.Proxied() {
 		return uint64(AddressOf(t.stream.Values()))
 	}
@@ -232,7 +232,7 @@ func (t *ticket) sender() uint64 {
 }
 
 // bouncesOf takes the same request from the same sender for the same call. It needs u.mu.
-func (u *usher) bouncesOf(t *ticket, now time.Duration) *bounces {
+func (u *callGate) bouncesOf(t *gatedCall, now time.Duration) *bounces {
 	const remembered, hashedBytes = 1 << 14, 4 << 10
 	hash := maphash.Bytes(u.seed, t.body[:min(len(t.body), hashedBytes)]) ^ t.sender()
 	b := cmp.Or(u.bounced[hash], u.bouncedEarlier[hash])
@@ -247,7 +247,7 @@ func (u *usher) bouncesOf(t *ticket, now time.Duration) *bounces {
 }
 
 // run reviews the held calls until ctx ends.
-func (u *usher) run(ctx context.Context) {
+func (u *callGate) run(ctx context.Context) {
 	for {
 		select {
 		case <-u.holding:
@@ -264,7 +264,7 @@ func (u *usher) run(ctx context.Context) {
 	}
 }
 
-func (u *usher) review(wary bool) (more bool) {
+func (u *callGate) review(wary bool) (more bool) {
 	u.mu.Lock()
 	now, reviewed := u.now(), u.held
 	rulings := make([]ruling, len(reviewed))

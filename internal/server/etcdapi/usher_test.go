@@ -12,7 +12,7 @@ import (
 )
 
 // withUsher runs a test on a clock of its own.
-func withUsher(t *testing.T, test func(*testing.T, *usher)) {
+func withUsher(t *testing.T, test func(*testing.T, *callGate)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		u, stopped := newUsher(), make(chan struct{})
@@ -27,14 +27,14 @@ type waiter chan error
 func (w waiter) enter()  { w <- nil }
 func (w waiter) bounce() { w <- errTryElsewhere }
 
-func apply(u *usher, body string, write bool) waiter {
+func apply(u *callGate, body string, write bool) waiter {
 	w := make(waiter, 1)
-	u.receive(ticket{applicant: w, body: []byte(body), write: write})
+	u.receive(gatedCall{applicant: w, body: []byte(body), write: write})
 	return w
 }
 
 func TestDeflectingTakesACallThatKeepsComingBack(t *testing.T) {
-	withUsher(t, func(t *testing.T, u *usher) {
+	withUsher(t, func(t *testing.T, u *callGate) {
 		u.adopt(Deflecting)
 		for attempt := range deflections + 1 {
 			if err := <-apply(u, "a", true); (err == nil) != (attempt == deflections) {
@@ -49,16 +49,16 @@ func TestDeflectingTakesACallThatKeepsComingBack(t *testing.T) {
 
 func TestWritesAreHeldWhileTheReplicaIsStuck(t *testing.T) {
 	for name, c := range map[string]struct {
-		then func(*usher)
+		then func(*callGate)
 		want error
 	}{
-		"it answers":      {func(u *usher) { u.writeEnded(true) }, nil},
-		"nothing changes": {func(*usher) {}, nil},
-		"it is convicted": {func(u *usher) { u.adopt(Deflecting) }, errTryElsewhere},
-		"it is cut off":   {func(u *usher) { u.adopt(CutOff) }, errTryElsewhere},
-		"it sheds":        {func(u *usher) { u.adopt(Shedding) }, errTryElsewhere},
+		"it answers":      {func(u *callGate) { u.writeEnded(true) }, nil},
+		"nothing changes": {func(*callGate) {}, nil},
+		"it is convicted": {func(u *callGate) { u.adopt(Deflecting) }, errTryElsewhere},
+		"it is cut off":   {func(u *callGate) { u.adopt(CutOff) }, errTryElsewhere},
+		"it sheds":        {func(u *callGate) { u.adopt(Shedding) }, errTryElsewhere},
 	} {
-		withUsher(t, func(t *testing.T, u *usher) {
+		withUsher(t, func(t *testing.T, u *callGate) {
 			u.writeBegan()
 			early := apply(u, "early", true)
 			time.Sleep(stuckAfter)
@@ -75,7 +75,7 @@ func TestWritesAreHeldWhileTheReplicaIsStuck(t *testing.T) {
 }
 
 func TestAnOutageCausesNoStormOfRetries(t *testing.T) {
-	withUsher(t, func(t *testing.T, u *usher) {
+	withUsher(t, func(t *testing.T, u *callGate) {
 		u.adopt(CutOff)
 		began := time.Now()
 		for attempt := range 100 {
@@ -110,7 +110,7 @@ func (fromHost) Close() error           { return nil }
 func TestTheLobbyHoldsThoseSentAwayAndLetsThemInAtAPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients = 500
-		var l lobby
+		var l parkedConns
 		closed := 0
 		from := func(host byte) h2.Socket {
 			return h2.Socket{Conn: fromHost{host: host}, Closed: func() { closed++ }}
@@ -139,7 +139,7 @@ func TestTheLobbyHoldsThoseSentAwayAndLetsThemInAtAPace(t *testing.T) {
 }
 
 func TestCallsDoNotResetEachOthersCountOfBounces(t *testing.T) {
-	withUsher(t, func(t *testing.T, u *usher) {
+	withUsher(t, func(t *testing.T, u *callGate) {
 		u.adopt(Deflecting)
 		const calls = 5000
 		for round := range 20 { // so that older calls must be forgotten meanwhile

@@ -11,7 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // watches is the h2.Handler of a Watch stream.
@@ -47,7 +47,7 @@ func (g *generation) startWatches(s *h2.Stream) {
 	ctx := g.pinStream(s.Values(), s, false)
 	expired, refused := g.expiredToken(ctx) != "", service.IsBadToken(g.credentialOf(ctx))
 	w := &watches{
-		generation: g, stream: s, ctx: ctx, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), cameExpired: expired && refused,
+		generation: g, stream: s, ctx: ctx, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(), cameExpired: expired && refused,
 		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient()},
 	}
 	w.departure = newDeparture(w.began, expired && !refused)
@@ -174,7 +174,7 @@ func (w *watches) considerLeaving() error {
 	case isClosed(w.leaderLost):
 		return rpctypes.ErrGRPCNoLeader
 	case w.sink.resumes:
-		cutOff := w.usher.stance() == CutOff
+		cutOff := w.callGate.stance() == CutOff
 		return w.depart(reasons{retired: retired, dismissed: w.stream.Dismissed(), cutOff: cutOff, pilesUp: w.pilesUp()})
 	case retired:
 		return errTryElsewhere
@@ -186,7 +186,7 @@ func (w *watches) depart(why reasons) error {
 	if why == (reasons{}) && !w.sink.Leaving() {
 		return nil
 	}
-	plan := w.departure.review(w.usher.now(), why)
+	plan := w.departure.review(w.callGate.now(), why)
 	if plan.overdue {
 		return errTryElsewhere
 	}
@@ -207,7 +207,7 @@ func (w *watches) depart(why reasons) error {
 // finish does not block.
 func (w *watches) finish(err error) {
 	w.ending = true
-	age := w.usher.now() - w.began
+	age := w.callGate.now() - w.began
 	if !w.stream.EtcdClient() || (w.requested && age >= shortestStream && w.rest == 0) {
 		w.stream.Finish(err)
 		return

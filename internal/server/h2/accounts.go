@@ -52,14 +52,14 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 		return false
 	}
 	s.caller = limits.Identify(s.Values())
-	if s.caller.Party != share.Strangers {
+	if s.caller.Tenant != share.Unauthenticated {
 		// Once a user has spoken, it answers for the connection, even after its token has expired.
 		c.holder = s.caller
 	}
 	s.holder, s.cost = c.holder, callBytes+2*headerBytes+s.method.HandlerBytes
 	s.payer = s.holder
 	free := freeCallBytes
-	if c.holder.Party == share.Strangers {
+	if c.holder.Tenant == share.Unauthenticated {
 		free = strangersFreeCallBytes
 		c.wasted -= c.sentUnasked()
 	}
@@ -107,13 +107,13 @@ func (s *Stream) IdentifyAgain() {
 // chargeKnownCaller moves the cost of a stranger's call to its caller, if that has become known. A relay learns of a token from
 // elsewhere only by the call's own answer, and such streams would fill the share that logins need. It needs the connection's mutex.
 func (s *Stream) chargeKnownCaller() {
-	if s.source == nil || s.payer.Party != share.Strangers {
+	if s.source == nil || s.payer.Tenant != share.Unauthenticated {
 		return
 	}
 	c, source := s.conn, s.source
 	caller := c.server.limits.Identify(s.Values())
 	switch {
-	case caller.Party == share.Strangers:
+	case caller.Tenant == share.Unauthenticated:
 		return
 	case c.freeBytesUsed+s.cost <= freeCallBytes:
 		c.freeBytesUsed += s.cost
@@ -227,10 +227,10 @@ func (c *conn) dischargeControl() {
 
 // refuse ends a call for whose request there is no room. It needs the connection's mutex.
 func (s *Stream) refuse(why string) {
-	if s.holder.Party == share.Strangers {
+	if s.holder.Tenant == share.Unauthenticated {
 		s.conn.wasted += len(s.unread)
 	}
-	if s.holder.Party == share.Strangers && len(s.metadata[rpctypes.TokenFieldNameGRPC]) > 0 {
+	if s.holder.Tenant == share.Unauthenticated && len(s.metadata[rpctypes.TokenFieldNameGRPC]) > 0 {
 		// Its token has most likely expired. Told only to wait, it might never log in again.
 		s.end(trailersOf(rpctypes.ErrGRPCInvalidAuthToken))
 		return
@@ -240,7 +240,7 @@ func (s *Stream) refuse(why string) {
 
 // hasExpiredToken needs the connection's mutex.
 func (s *Stream) hasExpiredToken() bool {
-	return s.holder.Party == share.Strangers && s.method.Expired != nil && s.method.Expired(s.Values())
+	return s.holder.Tenant == share.Unauthenticated && s.method.Expired != nil && s.method.Expired(s.Values())
 }
 
 // turnAway ends a call that was not admitted. It needs c.mu.

@@ -167,9 +167,9 @@ func TestStrangersAreReadOnlyAsFastAsTheirAllowance(t *testing.T) {
 	limits := testLimits
 	limits.Identify = func(ctx context.Context) share.Holder {
 		if user := metadata.ValueFromIncomingContext(ctx, "user"); slices.Contains(user, "a") {
-			return share.Holder{Party: share.User(1)}
+			return share.Holder{Tenant: share.User(1)}
 		}
-		return share.Holder{Party: share.Strangers}
+		return share.Holder{Tenant: share.Unauthenticated}
 	}
 	bubbled(t, limits, func(t *testing.T, f *fixture) {
 		calls := func(user string, streams uint32, length int) (s script) {
@@ -326,7 +326,7 @@ func TestAnUnreadStreamGivesNoWayToOneWhoHoldsMore(t *testing.T) {
 	bubbled(t, limits, func(t *testing.T, f *fixture) {
 		s := script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize}))
 		s = s.open(1, "/t/Chat").frame(http2.FrameData, 0, 1, append(binary.BigEndian.AppendUint32([]byte{0}, length), make([]byte, length)...))
-		c, began, hog := f.pipe(s), time.Now(), share.Holder{Party: 77}
+		c, began, hog := f.pipe(s), time.Now(), share.Holder{Tenant: 77}
 		limits.Bytes.Force(hog, 3<<20)
 		defer limits.Bytes.Release(hog, 3<<20)
 		limits.Room.Wait(Claim{Holder: hog, Bytes: 1 << 20, Gone: func() bool { return time.Since(began) > 20*time.Second }, Done: func(bool) {}})
@@ -343,20 +343,20 @@ func TestASlowReaderLeavesRoomForAnothersCostlyWrite(t *testing.T) {
 	const limit, cost = 48 << 20, 8 << 20
 	room := NewRoom(share.NewLimit(limit))
 	reserve := func(h share.Holder) bool { return (&Reservation{Room: room, Holder: h}).Reserve(cost) }
-	hog := share.Holder{Party: 2, Client: 1}
+	hog := share.Holder{Tenant: 2, Client: 1}
 	for reserve(hog) {
 	}
-	if !reserve(share.Holder{Party: 2, Client: 2}) {
+	if !reserve(share.Holder{Tenant: 2, Client: 2}) {
 		t.Error("another client of its party has no room")
 	}
 	for client := range uint64(100) {
-		reserve(share.Holder{Party: 2, Client: client})
+		reserve(share.Holder{Tenant: 2, Client: client})
 	}
-	if !reserve(share.Holder{Party: 3}) {
+	if !reserve(share.Holder{Tenant: 3}) {
 		t.Error("another party has no room")
 	}
-	for party := range share.Party(100) {
-		reserve(share.Holder{Party: party + 4})
+	for party := range share.Tenant(100) {
+		reserve(share.Holder{Tenant: party + 4})
 	}
 	if held := room.overdraft.Total(); held > limit/overdraftPart+2*cost {
 		t.Errorf("the overdraft holds %d bytes", held)
@@ -375,14 +375,14 @@ func TestAStreamLeavesTheStrangersShareOnceItsCallerIsKnown(t *testing.T) {
 				if known.Load() {
 					return identify(ctx)
 				}
-				return share.Holder{Party: share.Strangers}
+				return share.Holder{Tenant: share.Unauthenticated}
 			}
 			f, s := start(t, limits, true), opening()
 			for i := range uint32(streams) {
 				s = s.openAs("a", 2*i+1, "/t/Hold").send(2*i+1, 0, 0)
 			}
 			roomOfStrangers := func() int64 {
-				stranger := share.Holder{Party: share.Strangers, Client: 1}
+				stranger := share.Holder{Tenant: share.Unauthenticated, Client: 1}
 				room := f.limits.Calls.TakeUpTo(stranger, f.limits.Calls.Capacity())
 				f.limits.Calls.Release(stranger, room)
 				return room

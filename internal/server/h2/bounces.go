@@ -22,7 +22,7 @@ const (
 )
 
 // Bounce is Finish for a call that has had no effect, and that its client should repeat on getting err.
-func (s *Stream) Bounce(err error) {
+func (s *Stream) Redirect(err error) {
 	trailers := trailersOf(err)
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()

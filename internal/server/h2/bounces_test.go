@@ -22,7 +22,7 @@ func (s script) openAsEtcd(stream uint32, path string) script {
 func (f *fixture) findAllMobile() {
 	for _, c := range f.list(false) {
 		c.mu.Lock()
-		c.trial.mobile = true
+		c.failoverProbe.mobile = true
 		c.mu.Unlock()
 	}
 	f.anyMobile.Store(true)
@@ -45,7 +45,7 @@ func TestABounceIsARefusalTooUnlessItGoesThroughAProxy(t *testing.T) {
 	f := start(t, testLimits, true)
 	bounce := func(s script) rawClient {
 		c := f.play(t, s.openAsEtcd(1, "/t/Hold").frame(http2.FrameData, http2.FlagDataEndStream, 1, make([]byte, messageHeadBytes)))
-		(<-f.held).Bounce(errElsewhere)
+		(<-f.held).Redirect(errElsewhere)
 		return c
 	}
 	expectBounce(t, bounce(opening()), 1)

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 const (
@@ -60,7 +60,7 @@ type conn struct {
 	controlAccount controlAccount
 	proxyWindow    proxyWindow
 	unacknowledged int // of our SETTINGS
-	trial          trial
+	failoverProbe  failoverProbe
 	echoes         echoes
 	greeted        bool // the client has acknowledged our settings
 	passedOn       bool // the latest call that Method.PassOn applied to

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A Handler serves a streaming call that has no goroutine. Its methods run on the connection's shard, and must not block.
@@ -60,7 +60,7 @@ func (s *Stream) Handle(h Handler) {
 // postpone reports whether the connection is one of a crowd of newcomers, and if so has its handlers woken after that. It needs c.mu.
 func (c *conn) postpone() bool {
 	isNewcomer := time.Since(c.servedAt) < newcomerTime
-	if !isNewcomer || !c.flusher.Swamped() {
+	if !isNewcomer || !c.flusher.CPUOverloaded() {
 		return false
 	}
 	c.list(poll.Postponed)

@@ -141,8 +141,8 @@ func TestWhatWasLentIsChargedOrDroppedWhenItsCallEnds(t *testing.T) {
 			s, limit := <-f.held, f.limits.Bytes
 			synctest.Wait()
 			if !room {
-				limit.Force(share.Holder{Party: 7}, limit.Capacity())
-				defer limit.Release(share.Holder{Party: 7}, limit.Capacity())
+				limit.Force(share.Holder{Tenant: 7}, limit.Capacity())
+				defer limit.Release(share.Holder{Tenant: 7}, limit.Capacity())
 			}
 			s.Lend(pattern(size))
 			s.Finish(nil)

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A reader is the part of a connection that belongs to whoever reads it.
@@ -78,7 +78,7 @@ func (c *conn) readBlocking() {
 
 // receiveSealed handles bytes as they came from the socket. Opened is scratch space.
 func (c *conn) receiveSealed(data []byte, opened *[]byte) (open bool) {
-	if c.holder.Party != share.Strangers {
+	if c.holder.Tenant != share.Unauthenticated {
 		c.work = 0
 	}
 	plain := data
@@ -124,7 +124,7 @@ func (c *conn) receive(data []byte) (open bool) {
 	default:
 		c.partial = append([]byte(nil), data...)
 	}
-	c.raw.Sip(c.holder.Party == share.Strangers)
+	c.raw.Sip(c.holder.Tenant == share.Unauthenticated)
 	c.runSteps()
 	return true
 }
@@ -214,8 +214,8 @@ func (c *conn) apply(f frame) (started *Stream, violation http2.ErrCode) {
 }
 
 func (c *conn) applyReset(f frame) http2.ErrCode {
-	if f.stream == c.trial.stream {
-		c.trial.stream = 0 // A call that was given up does not come back, wherever else its client could go.
+	if f.stream == c.failoverProbe.stream {
+		c.failoverProbe.stream = 0 // A call that was given up does not come back, wherever else its client could go.
 	}
 	switch s := c.streams[f.stream]; {
 	case len(f.payload) != 4:
@@ -248,7 +248,7 @@ func (c *conn) applyData(f frame) (*Stream, http2.ErrCode) {
 		c.wakeLocked()
 	}
 	s := c.streams[f.stream]
-	if c.holder.Party == share.Strangers && (s == nil || s.over()) {
+	if c.holder.Tenant == share.Unauthenticated && (s == nil || s.over()) {
 		// A window's worth may be on its way when a call is refused. More only wastes the strangers' allowance.
 		c.wasted += len(f.payload)
 		if c.wasted > connWindow {

@@ -46,8 +46,8 @@ type Room struct {
 
 	mu      sync.Mutex
 	joined  []Claim // since the last look
-	parties map[share.Party]*waitingParty
-	wants   map[share.Party]want
+	parties map[share.Tenant]*waitingParty
+	wants   map[share.Tenant]want
 }
 
 // A want says that a party's claim had waited for wantedAfter, and what the party and that client held.
@@ -89,7 +89,7 @@ func NewRoom(limit *share.Limit) *Room {
 	return &Room{
 		HeapIsWanted: func() bool { return false },
 		limit:        limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart),
-		parties: map[share.Party]*waitingParty{}, wants: map[share.Party]want{},
+		parties: map[share.Tenant]*waitingParty{}, wants: map[share.Tenant]want{},
 	}
 }
 
@@ -126,7 +126,7 @@ func (r *Room) fits(bytes int) bool {
 
 // grant is Take for one who can wait, and so leaves a little of the share to those who cannot.
 func (r *Room) grant(h share.Holder, bytes, later int) bool {
-	if h.Party == share.Strangers { // whose share is less than a large message
+	if h.Tenant == share.Unauthenticated { // whose share is less than a large message
 		return r.Take(h, bytes)
 	}
 	return r.fits(bytes) && r.limit.TakeLeaving(h, int64(bytes), int64(later)+r.limit.Capacity()/sparePart)
@@ -138,7 +138,7 @@ func (r *Room) TakeInTurn(h share.Holder, bytes int) bool { return r.takeInTurn(
 func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 	if r.length.Load() > 0 {
 		r.mu.Lock()
-		waits := r.parties[h.Party] != nil && r.parties[h.Party].claims > 0
+		waits := r.parties[h.Tenant] != nil && r.parties[h.Tenant].claims > 0
 		r.mu.Unlock()
 		if waits {
 			return false
@@ -151,10 +151,10 @@ func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 func (r *Room) Wait(c Claim) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.since = time.Now(); r.parties[c.Holder.Party] == nil || r.parties[c.Holder.Party].forgotten(c.since) {
-		r.parties[c.Holder.Party] = &waitingParty{grantedAt: c.since}
+	if c.since = time.Now(); r.parties[c.Holder.Tenant] == nil || r.parties[c.Holder.Tenant].forgotten(c.since) {
+		r.parties[c.Holder.Tenant] = &waitingParty{grantedAt: c.since}
 	}
-	r.parties[c.Holder.Party].claims++
+	r.parties[c.Holder.Tenant].claims++
 	r.joined = append(r.joined, c)
 	if r.length.Add(1) == 1 {
 		go r.serve()
@@ -172,7 +172,7 @@ func (r *Room) Wanted(h share.Holder) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for p, w := range r.wants {
-		if time.Since(w.at) < wantedFor && (p == h.Party && w.client <= client || p != h.Party && w.party <= party) {
+		if time.Since(w.at) < wantedFor && (p == h.Tenant && w.client <= client || p != h.Tenant && w.party <= party) {
 			return true
 		}
 	}
@@ -182,20 +182,20 @@ func (r *Room) Wanted(h share.Holder) bool {
 func (r *Room) anyWant() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.wants, func(_ share.Party, w want) bool { return time.Since(w.at) >= wantedFor })
+	maps.DeleteFunc(r.wants, func(_ share.Tenant, w want) bool { return time.Since(w.at) >= wantedFor })
 	return len(r.wants) > 0 || r.HeapIsWanted()
 }
 
 // noteWants keeps, for each party, the client that has lately waited while it held the least. It needs r.mu.
 func (r *Room) noteWants(line []Claim, now time.Time) {
-	maps.DeleteFunc(r.wants, func(_ share.Party, w want) bool { return now.Sub(w.at) >= wantedFor })
+	maps.DeleteFunc(r.wants, func(_ share.Tenant, w want) bool { return now.Sub(w.at) >= wantedFor })
 	for _, c := range line {
 		if now.Sub(c.since) < wantedAfter {
 			return
 		}
 		party, client := r.limit.Held(c.Holder)
-		if w, ok := r.wants[c.Holder.Party]; !ok || client <= w.client {
-			r.wants[c.Holder.Party] = want{now, party, client}
+		if w, ok := r.wants[c.Holder.Tenant]; !ok || client <= w.client {
+			r.wants[c.Holder.Tenant] = want{now, party, client}
 		}
 	}
 }
@@ -216,7 +216,7 @@ func (r *Room) serve() {
 		if r.joined = nil; looks%thoroughEvery == 0 {
 			r.noteWants(line, began)
 		}
-		maps.DeleteFunc(r.parties, func(_ share.Party, p *waitingParty) bool { return p.forgotten(began) })
+		maps.DeleteFunc(r.parties, func(_ share.Tenant, p *waitingParty) bool { return p.forgotten(began) })
 		r.mu.Unlock()
 		before := len(ahead) + len(line)
 		ahead = r.look(ahead, began, looks%thoroughEvery == 0)
@@ -235,8 +235,8 @@ func (r *Room) look(line []Claim, now time.Time, thorough bool) (left []Claim) {
 	for _, c := range line {
 		if least, refused := leastRefused[c.Holder]; refused && c.Bytes+c.Later >= least && !thorough {
 			left = append(left, c)
-		} else if taken := r.grant(c.Holder, c.Bytes, c.Later); taken || c.Gone() || c.Optional && r.isStuck(c.Holder.Party, now) {
-			r.leave(c.Holder.Party, taken || c.Ahead && !r.isStuck(c.Holder.Party, now), now)
+		} else if taken := r.grant(c.Holder, c.Bytes, c.Later); taken || c.Gone() || c.Optional && r.isStuck(c.Holder.Tenant, now) {
+			r.leave(c.Holder.Tenant, taken || c.Ahead && !r.isStuck(c.Holder.Tenant, now), now)
 			c.Done(taken)
 		} else {
 			left, leastRefused[c.Holder] = append(left, c), c.Bytes+c.Later
@@ -246,13 +246,13 @@ func (r *Room) look(line []Claim, now time.Time, thorough bool) (left []Claim) {
 	return left
 }
 
-func (r *Room) isStuck(party share.Party, now time.Time) bool {
+func (r *Room) isStuck(party share.Tenant, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return now.Sub(r.parties[party].grantedAt) >= stuckAfter
 }
 
-func (r *Room) leave(party share.Party, moved bool, now time.Time) {
+func (r *Room) leave(party share.Tenant, moved bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.parties[party]

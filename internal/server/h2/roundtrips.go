@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // RoundTrip is poll.Socket's.

@@ -18,7 +18,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A Method serves one kind of call.
@@ -74,7 +74,7 @@ type Limits struct {
 	// Room is where it waits. It need be given only if Bytes has other users.
 	Room *Room
 	// Strangers paces the reading of connections on which no user has made a call.
-	Strangers *share.Allowance
+	Unauthenticated *share.Allowance
 	// Identify says whom a call counts against, given its Values. It must be quick.
 	Identify func(context.Context) share.Holder
 	// Recognize, unless nil, is Identify for a stranger who is about to be paced. It may take a moment to find out.

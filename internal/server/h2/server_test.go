@@ -32,7 +32,7 @@ var testLimits = Limits{MessageBytes: 1 << 20, Streams: 8, WriteStall: time.Minu
 // identify takes the header "user" for the number of one, and other callers for a party without a name.
 func identify(ctx context.Context) share.Holder {
 	if user := metadata.ValueFromIncomingContext(ctx, "user"); len(user) > 0 {
-		return share.Holder{Party: share.User(uint32(user[0][0]))}
+		return share.Holder{Tenant: share.User(uint32(user[0][0]))}
 	}
 	return share.Holder{}
 }
@@ -49,7 +49,7 @@ func newFixture(limits Limits) *fixture {
 	f := &fixture{held: make(chan *Stream, 1<<16)}
 	limits.Calls = cmp.Or(limits.Calls, share.NewLimit(32<<20))
 	limits.Bytes = cmp.Or(limits.Bytes, share.NewLimit(64<<20))
-	limits.Strangers = cmp.Or(limits.Strangers, new(share.Allowance))
+	limits.Unauthenticated = cmp.Or(limits.Unauthenticated, new(share.Allowance))
 	if limits.Identify == nil {
 		limits.Identify = identify
 	}
@@ -299,7 +299,7 @@ func TestAbandonedConnectionsAreClosedAFewAtATime(t *testing.T) {
 	}
 	for _, c := range f.list(false) {
 		c.mu.Lock()
-		c.trial.mobile = true
+		c.failoverProbe.mobile = true
 		c.mu.Unlock()
 	}
 	began := time.Now()

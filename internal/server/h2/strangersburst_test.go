@@ -13,7 +13,7 @@ import (
 )
 
 func TestABurstThatFindsTheStrangersShareFullKeepsItsConnection(t *testing.T) {
-	limits, strangers := testLimits, share.Holder{Party: share.Strangers}
+	limits, strangers := testLimits, share.Holder{Tenant: share.Unauthenticated}
 	limits.Identify = func(context.Context) share.Holder { return strangers }
 	limits.Bytes = share.NewLimit(16 << 20)
 	var taken int64
@@ -33,9 +33,9 @@ func TestABurstThatFindsTheStrangersShareFullKeepsItsConnection(t *testing.T) {
 func TestLittleIsReadFromStrangersWhoMustWait(t *testing.T) {
 	const limit, connections = 1 << 20, 100
 	limits := testLimits
-	limits.Strangers = new(share.Allowance)
-	limits.Strangers.Spend(time.Now(), 1<<30)
-	limits.Identify = func(context.Context) share.Holder { return share.Holder{Party: share.Strangers} }
+	limits.Unauthenticated = new(share.Allowance)
+	limits.Unauthenticated.Spend(time.Now(), 1<<30)
+	limits.Identify = func(context.Context) share.Holder { return share.Holder{Tenant: share.Unauthenticated} }
 	waiting := make(chan struct{}, connections)
 	limits.Recognize = func(ctx context.Context) share.Holder {
 		waiting <- struct{}{}
@@ -64,7 +64,7 @@ func TestAStrangersLargeRequestsAreRefusedAtOnceOrMayBeSentWhole(t *testing.T) {
 	for _, expired := range []bool{false, true} {
 		limits := testLimits
 		limits.MessageBytes, limits.Streams, limits.Bytes = requestBytes, calls, share.NewLimit(1<<20)
-		limits.Identify = func(context.Context) share.Holder { return share.Holder{Party: share.Strangers} }
+		limits.Identify = func(context.Context) share.Holder { return share.Holder{Tenant: share.Unauthenticated} }
 		bubbled(t, limits, func(t *testing.T, f *fixture) {
 			f.methods["/t/Put"] = Method{Expired: func(context.Context) bool { return expired }}
 			burst, head := opening(), binary.BigEndian.AppendUint32([]byte{0}, requestBytes)
@@ -93,7 +93,7 @@ func TestAStrangersLargeRequestsAreRefusedAtOnceOrMayBeSentWhole(t *testing.T) {
 }
 
 func TestAnExpiredCallThatFindsNoRoomIsToldOfItsToken(t *testing.T) {
-	limits, strangers := testLimits, share.Holder{Party: share.Strangers}
+	limits, strangers := testLimits, share.Holder{Tenant: share.Unauthenticated}
 	limits.Identify = func(context.Context) share.Holder { return strangers }
 	limits.Calls = share.NewLimit(1 << 20)
 	limits.Calls.Force(strangers, 1<<20)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 const (
@@ -292,7 +292,7 @@ func (s *Stream) shut() {
 
 func (s *Stream) interrupt() {
 	if s.mayRepeatTrial() {
-		s.conn.trial.stream = 0 // Nobody will know.
+		s.conn.failoverProbe.stream = 0 // Nobody will know.
 	}
 	s.unread, s.expected, s.reserved, s.promised = nil, 0, 0, 0
 	s.settle(0)

@@ -45,7 +45,7 @@ const (
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
-type trial struct {
+type failoverProbe struct {
 	mobile   bool // it has been served elsewhere
 	returned bool // the latest call came back, which is a doubt if the next does too
 	doubts   int
@@ -66,7 +66,7 @@ type trial struct {
 func (s *Stream) MayBounce(name uint64) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	t := &s.conn.trial
+	t := &s.conn.failoverProbe
 	return t.mobile || s.follow(name) || t.doubts == 0 && s.hasTime(time.Now())
 }
 
@@ -88,7 +88,7 @@ func (s *Stream) MayTry(name uint64) bool {
 
 // follow reports whether a call is on trial, or is from now on. It needs the connection's mutex.
 func (s *Stream) follow(name uint64) bool {
-	c, t, now := s.conn, &s.conn.trial, time.Now()
+	c, t, now := s.conn, &s.conn.failoverProbe, time.Now()
 	if round := c.server.trialRound.Load(); t.round != round || now.Sub(t.began) >= trialLasts {
 		t.stream, t.round = 0, round
 	}
@@ -118,10 +118,10 @@ func (s *Stream) CameBack(name uint64) {
 }
 
 // Mobile reports whether the client has been served elsewhere.
-func (s *Stream) Mobile() bool {
+func (s *Stream) HasOtherEndpoints() bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return s.conn.trial.mobile
+	return s.conn.failoverProbe.mobile
 }
 
 // Stranded reports whether the client seems to have no other endpoint.
@@ -130,12 +130,12 @@ func (s *Stream) Stranded() bool { return s.conn.isStranded() }
 func (c *conn) isStranded() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.trial.doubts > 0
+	return c.failoverProbe.doubts > 0
 }
 
 // cameBack needs c.mu.
 func (c *conn) cameBack(name uint64, now time.Time) {
-	t := &c.trial
+	t := &c.failoverProbe
 	if t.stream == 0 || t.call != name {
 		return
 	}
@@ -151,13 +151,13 @@ func (c *conn) cameBack(name uint64, now time.Time) {
 
 // appendPing adds the first or second PING of the trial. It needs c.mu.
 func (c *conn) appendPing(b []byte, which uint64) []byte {
-	c.trial.waiting = uint64(c.trial.stream)<<2 | which
-	return appendFrame(b, http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, c.trial.waiting))
+	c.failoverProbe.waiting = uint64(c.failoverProbe.stream)<<2 | which
+	return appendFrame(b, http2.FramePing, 0, 0, binary.BigEndian.AppendUint64(nil, c.failoverProbe.waiting))
 }
 
 // pingAnswered needs c.mu.
 func (c *conn) pingAnswered(payload uint64) {
-	t := &c.trial
+	t := &c.failoverProbe
 	if t.stream == 0 || t.waiting == 0 || payload != t.waiting {
 		return
 	}
@@ -188,7 +188,7 @@ func (c *conn) pingAnswered(payload uint64) {
 
 // mayRepeatTrial reports whether a call whose request has not come may be the one on trial. It needs the connection's mutex.
 func (s *Stream) mayRepeatTrial() bool {
-	t := &s.conn.trial
+	t := &s.conn.failoverProbe
 	return !s.started && t.stream != 0 && s.id > t.stream && (t.through == 0 || s.id <= t.through)
 }
 
@@ -272,7 +272,7 @@ func unmute(conns []*conn) {
 func (c *conn) isMobile() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.trial.mobile && !c.proxied.Load()
+	return c.failoverProbe.mobile && !c.proxied.Load()
 }
 
 // hasUnsent reports whether a response may be waiting for the client to extend a window.

@@ -8,13 +8,13 @@ import (
 // A busy client with three endpoints brings a third of its calls back by chance. One with no other brings them all.
 func TestChanceDelaysATrialLittleAndALoneClientIsSeldomTried(t *testing.T) {
 	c, began := new(conn), time.Now()
-	c.trial.restEnds = began
+	c.failoverProbe.restEnds = began
 	restedAfter := func(calls int) time.Duration {
 		for range calls {
-			c.trial.stream = 1
-			c.cameBack(c.trial.call, c.trial.restEnds)
+			c.failoverProbe.stream = 1
+			c.cameBack(c.failoverProbe.call, c.failoverProbe.restEnds)
 		}
-		return c.trial.restEnds.Sub(began)
+		return c.failoverProbe.restEnds.Sub(began)
 	}
 	if rested := restedAfter(8); rested > time.Second {
 		t.Errorf("after a run of bad luck a client stays for %v more", rested)

@@ -27,7 +27,7 @@ const (
 
 // turnIsOver reports whether the connection must catchUp before any more of its frames are handled.
 func (c *conn) turnIsOver() bool {
-	if c.holder.Party == share.Strangers {
+	if c.holder.Tenant == share.Unauthenticated {
 		return c.work >= strangersTurnWork
 	}
 	return c.work >= turnWork
@@ -38,7 +38,7 @@ func (c *conn) turnIsOver() bool {
 func (c *conn) catchUp() (open bool) {
 	server := c.server
 	for open = true; open && c.turnIsOver(); {
-		if c.holder.Party == share.Strangers && !c.awaitAllowance() {
+		if c.holder.Tenant == share.Unauthenticated && !c.awaitAllowance() {
 			c.close()
 			return false
 		}
@@ -62,7 +62,7 @@ func (c *conn) recognize(identify func(context.Context) share.Holder) bool {
 		return false
 	}
 	caller := identify(call.Values())
-	if caller.Party == share.Strangers {
+	if caller.Tenant == share.Unauthenticated {
 		return false
 	}
 	c.mu.Lock()
@@ -83,7 +83,7 @@ func (c *conn) awaitAllowance() bool {
 		return true
 	}
 	select {
-	case <-time.After(limits.Strangers.Spend(time.Now(), c.work*bytesPerWork)):
+	case <-time.After(limits.Unauthenticated.Spend(time.Now(), c.work*bytesPerWork)):
 		return true
 	case <-c.server.closed:
 		return false

@@ -203,7 +203,7 @@ func (s *Stream) expectNext() {
 	switch {
 	case s.source != nil && s.hasExpiredToken(): // A burst of those would hold up its client's login.
 		s.end(trailersOf(rpctypes.ErrGRPCInvalidAuthToken))
-	case s.holder.Party == share.Strangers:
+	case s.holder.Tenant == share.Unauthenticated:
 		s.conn.wasted -= n // All that was asked for may be on its way when the call is refused.
 		credit(false)
 	case room.takeInTurn(s.holder, size, later):

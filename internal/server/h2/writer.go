@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 
 	"golang.org/x/net/http2"
 )
@@ -178,7 +178,7 @@ func (s *Stream) takeTurn(b []byte) []byte {
 	if !s.halfClosed {
 		c.lastReset = max(c.lastReset, s.id)
 	}
-	if s.id == c.trial.stream {
+	if s.id == c.failoverProbe.stream {
 		b = c.appendPing(b, 1)
 	}
 	s.shut()

@@ -61,7 +61,7 @@ func (c Config) TokenLife() time.Duration {
 }
 
 // A Desk takes the calls that need it. Its methods are safe for concurrent use.
-type Desk struct {
+type Authenticator struct {
 	replica   Replica
 	tokenLife time.Duration
 	jwts      *jwts // nil for ordinary tokens
@@ -76,13 +76,13 @@ type Desk struct {
 }
 
 // LimitBytes replaces deskBytes, and maxWaiting in proportion. It must come before any call.
-func (d *Desk) LimitBytes(bytes int) {
+func (d *Authenticator) LimitBytes(bytes int) {
 	d.room, d.passwords.waiting = share.NewLimit(int64(bytes)), share.NewLimit(int64(bytes/callOverhead/2))
 }
 
 // NewDesk returns a desk, which must be closed.
-func NewDesk(r Replica, cfg Config) *Desk {
-	d := &Desk{replica: r, tokenLife: cfg.TokenLife(), passwords: newPasswords(cfg.BcryptCost)}
+func NewDesk(r Replica, cfg Config) *Authenticator {
+	d := &Authenticator{replica: r, tokenLife: cfg.TokenLife(), passwords: newPasswords(cfg.BcryptCost)}
 	d.room = share.NewLimit(deskBytes)
 	if cfg.JWT != nil {
 		d.jwts = &jwts{JWTOptions: cfg.JWT}
@@ -92,7 +92,7 @@ func NewDesk(r Replica, cfg Config) *Desk {
 }
 
 // Close refuses the calls in hand, and waits for them.
-func (d *Desk) Close() {
+func (d *Authenticator) Close() {
 	d.mu.Lock()
 	d.cancel()
 	d.mu.Unlock()
@@ -100,7 +100,7 @@ func (d *Desk) Close() {
 }
 
 // Submit is service.Backend's. It does not block.
-func (d *Desk) Submit(call *service.Call) {
+func (d *Authenticator) Submit(call *service.Call) {
 	c := call.Command
 	credential, err := d.Resolve(c.Credential)
 	if err != nil && c.Op != api.Op_OP_AUTHENTICATE { // which may carry the token that it is to replace
@@ -125,7 +125,7 @@ func (d *Desk) Submit(call *service.Call) {
 	}
 }
 
-func (d *Desk) start(call *service.Call, work func(context.Context, *service.Call)) {
+func (d *Authenticator) start(call *service.Call, work func(context.Context, *service.Call)) {
 	holder, cost := call.Holder(), int64(len(call.Command.Body)+callOverhead)
 	d.mu.Lock()
 	refusal := d.ctx.Err()
@@ -184,7 +184,7 @@ func fail(call *service.Call, err error, current bool) {
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
 // replica knows them, since an operator must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
-func (d *Desk) state(ctx context.Context, holder share.Holder, patience time.Duration) (s *auth.State, current bool, err error) {
+func (d *Authenticator) state(ctx context.Context, holder share.Holder, patience time.Duration) (s *auth.State, current bool, err error) {
 	if current, err = d.catchUp(ctx, holder, patience); err != nil {
 		return nil, false, err
 	}
@@ -193,13 +193,13 @@ func (d *Desk) state(ctx context.Context, holder share.Holder, patience time.Dur
 }
 
 // catchUp reports whether a quorum confirms the local state within patience. After catchUpWait it waits only while the replica seems well.
-func (d *Desk) catchUp(ctx context.Context, holder share.Holder, patience time.Duration) (current bool, err error) {
+func (d *Authenticator) catchUp(ctx context.Context, holder share.Holder, patience time.Duration) (current bool, err error) {
 	if known, _ := d.replica.Status(); !known.Serving || known.Leader == 0 {
 		return false, nil
 	}
 	answer := make(chan service.Answer, 1)
 	d.replica.Pass(&service.Call{
-		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
+		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Tenant: holder.Tenant, Client: holder.Client,
 		Timeout: patience,
 		Done:    func(a service.Answer) { answer <- a },
 	})
@@ -221,7 +221,7 @@ func (d *Desk) catchUp(ctx context.Context, holder share.Holder, patience time.D
 }
 
 // identify checks that the caller is a user, and if root is set, one with that role.
-func (d *Desk) identify(ctx context.Context, call *service.Call, root bool) (current bool, err error) {
+func (d *Authenticator) identify(ctx context.Context, call *service.Call, root bool) (current bool, err error) {
 	state, current, err := d.state(ctx, call.Holder(), catchUpWait)
 	if err != nil {
 		return false, err
@@ -236,7 +236,7 @@ func (d *Desk) identify(ctx context.Context, call *service.Call, root bool) (cur
 	return current, err
 }
 
-func (d *Desk) authorize(ctx context.Context, call *service.Call) {
+func (d *Authenticator) authorize(ctx context.Context, call *service.Call) {
 	if current, err := d.identify(ctx, call, len(call.Command.Body) > 0); err != nil {
 		fail(call, err, current)
 	} else {
@@ -244,7 +244,7 @@ func (d *Desk) authorize(ctx context.Context, call *service.Call) {
 	}
 }
 
-func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
+func (d *Authenticator) authenticate(ctx context.Context, call *service.Call) {
 	var request pb.AuthenticateRequest
 	if proto.Unmarshal(call.Command.Body, &request) != nil {
 		fail(call, errMalformed, true)
@@ -291,7 +291,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 }
 
 // hashPassword passes a command on with a hash in place of its password, which never reaches the log.
-func (d *Desk) hashPassword(ctx context.Context, call *service.Call) {
+func (d *Authenticator) hashPassword(ctx context.Context, call *service.Call) {
 	add, change := new(pb.AuthUserAddRequest), new(pb.AuthUserChangePasswordRequest)
 	request, password, hashed := proto.Message(add), &add.Password, &add.HashedPassword
 	if call.Command.Op == api.Op_OP_AUTH_USER_CHANGE_PASSWORD {

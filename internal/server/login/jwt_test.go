@@ -57,14 +57,14 @@ func writeKeys(t testing.TB) {
 // rootAndApp is at revision 5. Only root has a password.
 var rootAndApp = auth.Import(true, 5, []*authpb.User{{Name: []byte("root"), Password: make([]byte, 60)}, {Name: []byte("app")}}, nil)
 
-func deskWith(t testing.TB, options string) *Desk {
+func deskWith(t testing.TB, options string) *Authenticator {
 	d := NewDesk(&oldDisk{users: rootAndApp}, Config{JWT: sure(ParseTokenOptions(options))})
 	t.Cleanup(d.Close)
 	return d
 }
 
 // judge takes a token the way that a command's goes.
-func judge(d *Desk, users *auth.State, token string) error {
+func judge(d *Authenticator, users *auth.State, token string) error {
 	credential, err := d.Resolve(new(service.Caller).Credential(nil, []byte(token)))
 	if err == nil {
 		_, err = users.Identify(credential)

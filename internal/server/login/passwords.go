@@ -145,4 +145,4 @@ func (p *passwords) check(ctx context.Context, call *service.Call, u *auth.User,
 }
 
 // RightPasswords is the table that the desk shares with the other replicas' desks.
-func (d *Desk) RightPasswords() *uses.Passwords { return d.passwords.right }
+func (d *Authenticator) RightPasswords() *uses.Passwords { return d.passwords.right }

@@ -56,9 +56,9 @@ func TestALoginGetsThroughAFloodFromElsewhere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPasswords(bcrypt.MinCost)
 		p.idle = 0
-		var served []share.Party
-		ask := func(party share.Party, client int) {
-			go p.inTurn(t.Context(), share.Holder{Party: party, Client: uint64(client)}, func() error {
+		var served []share.Tenant
+		ask := func(party share.Tenant, client int) {
+			go p.inTurn(t.Context(), share.Holder{Tenant: party, Client: uint64(client)}, func() error {
 				served = append(served, party)
 				return nil
 			})

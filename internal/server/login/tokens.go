@@ -9,7 +9,7 @@ import (
 )
 
 // issue returns a token of the configured kind, for a user whose password has been checked.
-func (d *Desk) issue(state *auth.State, name string) (string, error) {
+func (d *Authenticator) issue(state *auth.State, name string) (string, error) {
 	if d.jwts != nil {
 		return d.jwts.issue(state, name)
 	}
@@ -21,7 +21,7 @@ func (d *Desk) issue(state *auth.State, name string) (string, error) {
 
 // Resolve turns a credential from service.Caller into one that auth.State can judge. A token that is not of the configured
 // kind, or whose signature is wrong, becomes a bad one. So does one that cannot be checked now, which the error says. It does not block.
-func (d *Desk) Resolve(credential []byte) ([]byte, error) {
+func (d *Authenticator) Resolve(credential []byte) ([]byte, error) {
 	token, isToken := api.ParseToken(credential)
 	switch {
 	case service.IsDoubtedToken(credential):

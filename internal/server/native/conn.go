@@ -19,7 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 const (
@@ -47,7 +47,7 @@ type conn struct {
 	number  uint64
 	turn    int // for its periodic notice
 
-	address share.Party
+	address share.Tenant
 	relay   bool
 	member  uint64 // see ServeMember, or else zero
 
@@ -55,8 +55,8 @@ type conn struct {
 	request   api.Request // scratch space
 	proof     []byte      // the latest credential that was valid
 	renewer   renewer
-	inspected bool        // it has had its free request for the status
-	owner     share.Party // see identify; changed only under the mutex
+	inspected bool         // it has had its free request for the status
+	owner     share.Tenant // see identify; changed only under the mutex
 
 	sentRevocations uint64 // also the reader's: their digest
 
@@ -89,7 +89,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 		c.raw = poll.NewSocket(c.secure.Socket())
 	}
 	c.readable.L = &c.mu
-	c.address, c.relay, c.owner = share.Address(socket.RemoteAddr()), c.isRelay(), share.Strangers
+	c.address, c.relay, c.owner = share.Address(socket.RemoteAddr()), c.isRelay(), share.Unauthenticated
 	return c
 }
 
@@ -336,7 +336,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
 		Command:  &call.command,
-		Party:    party,
+		Tenant:   party,
 		Client:   c.clientFor(c.request.Origin),
 		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
 		Repeat:   c.request.Repeat,
@@ -380,7 +380,7 @@ func (c *conn) decline(id uint64) {
 }
 
 // admit returns a command's party once its turn has come. Its body has not been looked at yet.
-func (c *conn) admit(command *api.Command, frameBytes int, w waiting) (share.Party, error) {
+func (c *conn) admit(command *api.Command, frameBytes int, w waiting) (share.Tenant, error) {
 	if service.IsLogin(command) {
 		return c.address, c.spend(c.server.allowances.forLogin(c.address), frameBytes, w)
 	}
@@ -504,7 +504,7 @@ func (c *conn) addSpared(n int) {
 }
 
 // spareHolder, unlike holder, never changes.
-func (c *conn) spareHolder() share.Holder { return share.Holder{Party: c.address, Client: c.number} }
+func (c *conn) spareHolder() share.Holder { return share.Holder{Tenant: c.address, Client: c.number} }
 
 // administer answers a request that has no command to run: an operator's, or a ping.
 func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
@@ -540,7 +540,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	if kind == api.Kind_KIND_INSPECT {
 		current, _ := c.server.backend.Status()
 		described := Describe(current)
-		if party == share.Strangers && len(described.Members) > 0 {
+		if party == share.Unauthenticated && len(described.Members) > 0 {
 			described.Members, described.MembersWithheld = nil, true
 		}
 		if !described.MembersWithheld {

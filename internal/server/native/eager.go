@@ -2,7 +2,7 @@ package native
 
 import (
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // newFlush returns what one flusher does with each connection.

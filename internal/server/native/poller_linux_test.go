@@ -8,7 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A stalledBackend holds up the poller with its first call, as a paused process would be.

@@ -147,7 +147,7 @@ func (c *conn) noteRelay(report *api.RelayReport) {
 	if report == nil || api.CheckRelayName(report.Name) != nil {
 		return
 	}
-	needsCredential := c.server.backend.Party(nil, c.address) == share.Strangers
+	needsCredential := c.server.backend.Tenant(nil, c.address) == share.Unauthenticated
 	if needsCredential && !c.relay {
 		c.server.listed.closed(c.number, time.Now()) // It may have reported before authentication was on.
 		c.server.listed.warning.Do(func() {

@@ -22,7 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
-	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // limits bound what clients can cost. Each says what happens when it is reached.

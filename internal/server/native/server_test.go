@@ -74,14 +74,14 @@ func (b *backend) Status() (*service.Status, <-chan struct{}) {
 func (*backend) AcceptRisk(context.Context, []byte, []byte) error { return nil }
 
 // Party takes any token for its user's, if the status says that authentication is on.
-func (b *backend) Party(credential []byte, address share.Party) share.Party {
+func (b *backend) Tenant(credential []byte, address share.Tenant) share.Tenant {
 	status, _ := b.Status()
 	token, ok := api.ParseToken(credential)
 	switch {
 	case !status.AuthEnabled:
 		return address
 	case !ok:
-		return share.Strangers
+		return share.Unauthenticated
 	}
 	return share.User(token.User)
 }

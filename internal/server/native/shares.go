@@ -48,7 +48,7 @@ type allowances struct {
 	seed      maphash.Seed
 }
 
-func (a *allowances) forLogin(address share.Party) *share.Allowance {
+func (a *allowances) forLogin(address share.Tenant) *share.Allowance {
 	return &a.logins[maphash.Comparable(a.seed, address)%loginAllowances]
 }
 
@@ -68,9 +68,9 @@ func (c *conn) isRelay() bool {
 // identify returns the party of a credential from Caller.Credential, and lets the connection's own
 // buffers count against it. Once a connection has carried two parties, they count against its address.
 // It runs on the reader.
-func (c *conn) identify(credential []byte) share.Party {
-	party := c.server.backend.Party(credential, c.address)
-	if party == share.Strangers {
+func (c *conn) identify(credential []byte) share.Tenant {
+	party := c.server.backend.Tenant(credential, c.address)
+	if party == share.Unauthenticated {
 		return party
 	}
 	if !bytes.Equal(credential, c.proof) {
@@ -78,7 +78,7 @@ func (c *conn) identify(credential []byte) share.Party {
 	}
 	switch c.owner {
 	case party, c.address:
-	case share.Strangers:
+	case share.Unauthenticated:
 		c.setOwner(party)
 	default:
 		c.setOwner(c.address)
@@ -86,7 +86,7 @@ func (c *conn) identify(credential []byte) share.Party {
 	return party
 }
 
-func (c *conn) setOwner(party share.Party) {
+func (c *conn) setOwner(party share.Tenant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	unsent := c.unsentBytes
@@ -96,7 +96,7 @@ func (c *conn) setOwner(party share.Party) {
 }
 
 // holder is whom the connection's buffers count against. Any but the reader needs c.mu.
-func (c *conn) holder() share.Holder { return share.Holder{Party: c.owner, Client: c.number} }
+func (c *conn) holder() share.Holder { return share.Holder{Tenant: c.owner, Client: c.number} }
 
 // addUnsent needs c.mu. What is beyond the connection's share is an overdraft, which stops that connection and no other.
 func (c *conn) addUnsent(n int) {
@@ -122,8 +122,8 @@ func (c *conn) withinShare(moreBytes int) bool {
 }
 
 // pace holds back a stranger's frame until the strangers' allowance has paid for it.
-func (c *conn) pace(party share.Party, frameBytes int, w waiting) error {
-	if party != share.Strangers {
+func (c *conn) pace(party share.Tenant, frameBytes int, w waiting) error {
+	if party != share.Unauthenticated {
 		return nil
 	}
 	return c.spend(&c.server.allowances.strangers, frameBytes, w)
@@ -135,7 +135,7 @@ func (c *conn) pace(party share.Party, frameBytes int, w waiting) error {
 // which is still valid, since it could do the same harm under that.
 func (c *conn) spend(allowance *share.Allowance, frameBytes int, w waiting) error {
 	switch {
-	case c.relay || c.server.backend.Party(c.proof, c.address) != share.Strangers:
+	case c.relay || c.server.backend.Tenant(c.proof, c.address) != share.Unauthenticated:
 		return nil
 	case w == mustNotWait && allowance.TrySpend(time.Now(), frameBytes):
 		return nil

@@ -37,11 +37,11 @@ func callFrame(op api.Op, credential []byte, bodyBytes int) []byte {
 	return api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command})
 }
 
-func (r rig) callsOf(party share.Party) (n int) {
+func (r rig) callsOf(party share.Tenant) (n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, call := range r.calls {
-		if call.Party == party {
+		if call.Tenant == party {
 			n++
 		}
 	}
@@ -59,7 +59,7 @@ func TestStrangersShareOneAllowanceOfTime(t *testing.T) {
 			r.Errorf("%d of a user's calls and %d logins got through", users, logins)
 		}
 		time.Sleep(2 * time.Second)
-		if n := r.callsOf(share.Strangers); n < 4 || n > 8 {
+		if n := r.callsOf(share.Unauthenticated); n < 4 || n > 8 {
 			r.Errorf("strangers got %d MiB to the backend in two seconds", n)
 		}
 	})
@@ -192,7 +192,7 @@ func TestARelayCanBeKnownByItsAddress(t *testing.T) {
 			for origin := range uint32(2) {
 				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Origin: origin + 1}))
 			}
-			if a, b := r.calls[0], r.calls[1]; (a.Client != b.Client) != many || a.Party != b.Party {
+			if a, b := r.calls[0], r.calls[1]; (a.Client != b.Client) != many || a.Tenant != b.Tenant {
 				r.Errorf("from %s, two origins count as %v and %v", ip, a.Holder(), b.Holder())
 			}
 		})

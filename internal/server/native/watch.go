@@ -58,8 +58,8 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	}
 	if control.Open {
 		// The stream keeps its credential, which must not keep the frame.
-		holder := share.Holder{Party: party, Client: c.number}
-		if control.Shared && party != share.Strangers {
+		holder := share.Holder{Tenant: party, Client: c.number}
+		if control.Shared && party != share.Unauthenticated {
 			holder = c.holder()
 		}
 		if err := c.openStream(control.Stream, bytes.Clone(credential), holder, control.Shared); err != nil {

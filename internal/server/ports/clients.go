@@ -11,7 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
-	"github.com/quarrystone/steadyhand/internal/server/unread"
+	"github.com/quarrystone/steadyhand/internal/server/netio/unread"
 )
 
 const http2Preface = "PRI * HT"

@@ -13,7 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
+	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
 // A tellingListener also hands its connections to the test.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/secure"
-	"github.com/quarrystone/steadyhand/internal/server/rawtcp"
+	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
 // GreetingTimeout is how long a new connection has for its handshake, and again to show which protocol it speaks.

@@ -46,7 +46,7 @@ func (q *quota) admit(conn net.Conn) bool {
 	defer q.mu.Unlock()
 	q.forget(descriptor)
 	q.admitted++
-	holder := share.Holder{Party: share.Address(conn.RemoteAddr()), Client: q.admitted}
+	holder := share.Holder{Tenant: share.Address(conn.RemoteAddr()), Client: q.admitted}
 	if !q.ledger.Admits(holder, 1) {
 		q.sweep()
 	}

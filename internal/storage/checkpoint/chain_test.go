@@ -34,7 +34,7 @@ func load(t testing.TB, fs vfs.FS) (*Chain, string, []string) {
 	var state text
 	c, report, err := Load(fs, &state)
 	must(t, err)
-	must(t, c.Tidy())
+	must(t, c.CollectGarbage())
 	return c, state.String(), report
 }
 

@@ -83,7 +83,7 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 
 // Tidy sets aside a file that Load found damaged, and removes all others that are
 // not part of the chain. It destroys evidence, so record any damage first.
-func (c *Chain) Tidy() error {
+func (c *Chain) CollectGarbage() error {
 	if c.evidence != "" {
 		if err := c.fs.Rename(c.evidence, DamagedName); err != nil {
 			return err

@@ -111,7 +111,7 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 		if _, err := log.Resume(how); err != nil {
 			return err
 		}
-		if err := chain.Tidy(); err != nil || label == labelIntact {
+		if err := chain.CollectGarbage(); err != nil || label == labelIntact {
 			return err
 		}
 		return writeIdentity(fs, id)

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/harness/sim"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
@@ -123,7 +123,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 func limits(scale int, linkMbit int64) replica.Limits {
 	l := replica.DefaultLimits()
 	for _, bytes := range []*int{
-		&l.DoorBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes,
+		&l.FrontendBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes,
 		&l.CopyBytesASecond,
 	} {
 		*bytes /= scale

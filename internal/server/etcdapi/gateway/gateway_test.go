@@ -45,11 +45,11 @@ type fixture struct {
 func (f *fixture) Status() (*service.Status, <-chan struct{}) { return f.status.Load(), nil }
 
 // Party takes every credential but alice's for a stranger's.
-func (f *fixture) Party(credential []byte, _ share.Party) share.Party {
+func (f *fixture) Tenant(credential []byte, _ share.Tenant) share.Tenant {
 	if string(credential) == "alice" {
 		return share.User(1)
 	}
-	return share.Strangers
+	return share.Unauthenticated
 }
 
 func (f *fixture) Submit(c *service.Call) {

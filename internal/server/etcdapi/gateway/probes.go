@@ -184,7 +184,7 @@ func (p prober) read(ctx context.Context, serializable bool) error {
 	answer := make(chan error, 1)
 	p.Submit(&service.Call{
 		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body},
-		Party:   etcdapi.AddressOf(ctx),
+		Tenant:  etcdapi.AddressOf(ctx),
 		Timeout: probeTimeout,
 		Done:    func(a service.Answer) { answer <- a.Err },
 	})

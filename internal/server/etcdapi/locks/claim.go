@@ -55,9 +55,9 @@ func (s *Service) undoEviction(ctx context.Context, p *place) (_ *pb.ResponseHea
 		p.created, p.seenAt, p.deletion = own.CreateRevision, resp.Header.Revision, nil
 		return resp.Header, false, nil
 	}
-	p.ticket, p.creates = p.newTicket(), true
+	p.gatedCall, p.creates = p.newTicket(), true
 	resp, first, err = s.write(ctx, p, &pb.TxnRequest{
-		Compare: []*pb.Compare{notEvicted, hasProperty(p.key, api.Contending, p.ticket)},
+		Compare: []*pb.Compare{notEvicted, hasProperty(p.key, api.Contending, p.gatedCall)},
 		Success: read, // The call then looks again.
 		Failure: p.writeAndLook(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}),
 	})

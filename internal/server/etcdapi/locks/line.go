@@ -127,8 +127,8 @@ type place struct {
 	// A lock's key is evictable until its turn is claimed. A candidate's never is, since it may learn that it leads by a read.
 	evictable, claimed bool
 	// ticket goes with the write by which it joins, and creates says that this can succeed only if there is no key.
-	ticket  int64
-	creates bool
+	gatedCall int64
+	creates   bool
 	// The key was there at the revision seenAt. Deletion is the event of its end, if that has been seen.
 	seenAt   int64
 	deletion *mvccpb.Event
@@ -281,7 +281,7 @@ func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.Respon
 		return nil, false, err
 	}
 	atFirst := found(resp, 0)
-	p.ticket = p.newTicket()
+	p.gatedCall = p.newTicket()
 	for tries := 0; ; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
 		if err := p.checkCaller(ctx, !resp.Succeeded); err != nil {
@@ -295,16 +295,16 @@ func (s *Service) join(ctx context.Context, p *place, since int64) (_ *pb.Respon
 			conditions = append(conditions, hasProperty(p.key, api.UnchangedSince, resp.Header.Revision)) // A retry may lock, and unlock.
 		}
 		p.creates = own == nil
-		if resp, first, err = s.writeIf(ctx, p, write, p.ticket, conditions...); err != nil || resp.Succeeded {
+		if resp, first, err = s.writeIf(ctx, p, write, p.gatedCall, conditions...); err != nil || resp.Succeeded {
 			return resp.GetHeader(), first, err
 		}
 	}
 }
 
 // writeIf writes the key and reports whether it is first, or else reads it.
-func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, ticket int64, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
+func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, gatedCall int64, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
 	return s.write(ctx, p, &pb.TxnRequest{
-		Compare: append(conditions, hasProperty(p.key, api.Contending, ticket)),
+		Compare: append(conditions, hasProperty(p.key, api.Contending, gatedCall)),
 		Success: p.writeAndLook(write),
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
 	})

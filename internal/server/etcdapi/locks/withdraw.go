@@ -26,16 +26,16 @@ const (
 func (p *place) newTicket() int64 {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
-	ticket := int64(binary.LittleEndian.Uint64(random[:]) | 1)
+	gatedCall := int64(binary.LittleEndian.Uint64(random[:]) | 1)
 	if p.evictable {
-		return ticket << 1
+		return gatedCall << 1
 	}
-	return ticket
+	return gatedCall
 }
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
 func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
-	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, ticket: p.ticket, ownLease: p.ownLease, doubted: p.doubted}
+	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, gatedCall: p.gatedCall, ownLease: p.ownLease, doubted: p.doubted}
 	s.withdrawing.Add(1)
 	defer s.withdrawing.Add(-1)
 	for began := time.Now(); time.Since(began) < outcomeWait || s.withdrawing.Load() <= maxWithdrawing; {
@@ -75,7 +75,7 @@ func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 
 func (s *Service) showTicket(ctx context.Context, p *place) (settled bool) {
 	_, err := s.kv.Txn(s.AsNobody(ctx), &pb.TxnRequest{
-		Compare: []*pb.Compare{hasProperty(p.key, api.LacksTicket, p.ticket)},
+		Compare: []*pb.Compare{hasProperty(p.key, api.LacksTicket, p.gatedCall)},
 		Failure: []*pb.RequestOp{remove(p.key)},
 	})
 	return !worthRepeating(err)

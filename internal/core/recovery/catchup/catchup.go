@@ -1,0 +1,120 @@
+// Package catchup brings a replica that has fallen behind up to date, from a follower if it can, so that the
+// leader does no extra work. A Fetcher asks for committed entries; if the Donor has them neither in memory nor in its Archive, for the
+// records that changed since its last checkpoint; failing that, for all.
+//
+// Invariants:
+//   - While a copy is under way the store belongs to it: no entry is applied, and no read is run.
+//   - Copied state is vouched for only once all of it has been checked, and is on the disk.
+//   - All the chunks of one copy are of one era.
+//   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
+//     slow or gone costs it next to nothing.
+//   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more.
+//
+// The package does no I/O and reads no clock. Any message may be lost, repeated or overtaken.
+package catchup
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// Limits are those of replica.Limits that a catch-up needs.
+type Limits struct {
+	PieceBytes, FetchBytes int
+	CopyBytesASecond       int
+	MaxLogBytes            int64
+}
+
+// A Peer is another replica. The owner keeps one for each, and brings its exported fields up to date for each View.
+type Peer struct {
+	ID      uint64
+	Report  *wire.Report // its latest
+	Lineage lineage.Lineage
+	Present bool
+	Slow    bool
+	Path    *netpath.Estimate
+	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
+	SlowUntil time.Duration
+
+	unableUntil time.Duration // it has lately been unable to serve a fetch
+
+	yield   yield
+	served  *outStream // the answer to its latest fetch
+	reading bool       // the disk has been asked for entries for it
+}
+
+// A View is what a Fetcher may know of its replica, for the length of one call.
+type View struct {
+	Now     time.Duration
+	Summary *state.Summary
+	Commit  uint64
+	Peers   []*Peer
+	Leader  *Peer // by its own report, or nil
+	Rank    int   // of this replica among the members
+
+	Leading  bool
+	Admitted bool // its acknowledgements count, so a leader sends it entries
+	Diverged bool
+	Starved  bool // there is a verdict against its processor
+	Applying bool // entries are with the state loop
+	// MayAppend says that the log has room for entries, and that they would hide no restore.
+	MayAppend bool
+}
+
+// A Host is what a Fetcher asks of its replica.
+type Host interface {
+	SendFetch(to uint64, f *wire.Fetch)
+	// Append hands Raft a piece's entries, and reports whether it could.
+	Append(*wire.Piece) bool
+	// StartJob has the state loop do a job, which then goes to TakeJob.
+	StartJob(state.Job)
+	// CopyBegan says that the replica must stop serving, and CopyEnded that its store has jumped ahead.
+	CopyBegan()
+	CopyEnded()
+	// Lineage identifies the replica's own state and log.
+	Lineage() lineage.Lineage
+	// Install moves the log up to the copied state, whose donor was in the given term, and reports whether it could.
+	Install(donorTerm uint64) bool
+	// Outdated reports whether the leader has begun an era since a state of that lineage.
+	Outdated(lineage.Lineage) bool
+	// Announce has the peers told at once of a change.
+	Announce()
+	// Due reports whether the time has come, and otherwise asks for a Step when it does. Again asks for one at once.
+	Due(at time.Duration) bool
+	Again()
+}
+
+// A Disk is the replica's chain of checkpoints, to which a copy adds one file.
+type Disk interface {
+	// StuckForRoom reports whether only a copy, which may replace the chain, can free the disk.
+	StuckForRoom() bool
+	// ShortOfRoom reports whether a base would no longer fit beside the chain.
+	ShortOfRoom() bool
+	// WorthAwaiting reports whether a copy should let one of the replica's own checkpoints end first.
+	WorthAwaiting() bool
+	// Idle reports whether a file may begin.
+	Idle() bool
+	// Begin starts a file, and returns the cursor that its chunks must start from.
+	Begin(base bool) store.Cursor
+	Write(store.Chunk)
+	File() File
+}
+
+// A File is the checkpoint that is being written.
+type File struct {
+	Base   bool // it needs no earlier one
+	Failed bool
+	Bytes  int64
+	Queued int // chunks that the disk has yet to write
+}
+
+// leaderCanSend reports whether the leader's log in memory follows on from what is committed here.
+// Copying state would then put this replica's own at risk for nothing.
+func (v *View) leaderCanSend() bool {
+	return v.Leader != nil && v.Leader.Report.FirstIndex <= v.Commit+1
+}

@@ -1,0 +1,165 @@
+package catchup
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+)
+
+// A Fetcher is the receiving end of a replica's catch-ups.
+type Fetcher struct {
+	limits Limits
+	host   Host
+	disk   Disk
+	log    *slog.Logger
+
+	copy  stateCopy
+	inbox inbox
+
+	donor    *Peer
+	probe    probe
+	refusals refusals
+	stream   inStream
+	askAt    time.Duration // when the next stream may be opened
+	// patience is how long a donor may be silent, if that is longer than its path calls for. It follows the
+	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
+	patience, tiedPatience time.Duration
+	grace                  grace
+}
+
+// An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the
+// leader's reports wait behind the very pieces, so to drop those would be to fetch them for ever.
+type inbox struct {
+	pieces []heldPiece
+	bytes  int
+	// They were fetched under this leader, and are never appended under another, whose history could differ.
+	leader, term uint64
+}
+
+type heldPiece struct {
+	*wire.Piece
+	// lineage is its donor's. With no leader heard, nobody could check it on arrival.
+	lineage lineage.Lineage
+}
+
+// NewFetcher returns one that has nothing under way.
+func NewFetcher(limits Limits, host Host, disk Disk, log *slog.Logger) Fetcher {
+	return Fetcher{limits: limits, host: host, disk: disk, log: log}
+}
+
+// Step does the work that is due.
+func (f *Fetcher) Step(v *View) {
+	f.reviewCopy(v)
+	switch {
+	case f.copy.phase == Receiving:
+		f.stepStream(v)
+		f.followCourse(v)
+	case f.copy.jobs > 0:
+	case f.Copying():
+		f.stepCopy(v)
+	default:
+		f.stepEntries(v)
+	}
+}
+
+func (f *Fetcher) stepEntries(v *View) {
+	follows := v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind
+	if v.Leading || (follows && v.Commit >= v.Leader.Report.Applied) {
+		f.copy.installed = false
+		f.patience = 0
+		f.grace = grace{}
+	}
+	switch {
+	case v.Leading || v.Diverged || follows:
+		f.dropEntries(v)
+	case len(f.inbox.pieces) > 0:
+		f.appendEntries(v)
+	case v.Leader != nil && v.MayAppend:
+		f.followLeader(v)
+		f.stepStream(v)
+	}
+}
+
+// dropEntries gives up those that have been asked for, or have come.
+func (f *Fetcher) dropEntries(v *View) {
+	f.inbox = inbox{}
+	if f.stream.open {
+		f.closeStream(v.Now)
+	}
+}
+
+// followLeader starts afresh if the leader has changed.
+func (f *Fetcher) followLeader(v *View) {
+	if f.inbox.leader != v.Leader.ID || f.inbox.term != v.Leader.Report.Term {
+		f.dropEntries(v)
+		f.inbox = inbox{leader: v.Leader.ID, term: v.Leader.Report.Term}
+	}
+}
+
+// appendEntries passes on the oldest piece, if it can. The view is then out of date.
+func (f *Fetcher) appendEntries(v *View) {
+	if v.Leader == nil || !v.MayAppend {
+		return
+	}
+	f.followLeader(v)
+	f.host.Again()
+	in := &f.inbox
+	if len(in.pieces) == 0 {
+		return
+	}
+	piece := in.pieces[0]
+	in.pieces[0] = heldPiece{}
+	in.pieces = in.pieces[1:]
+	in.bytes -= piece.SizeVT()
+	foreign := lineage.Compare(v.Leader.Lineage, piece.lineage) != lineage.None
+	if foreign || !f.host.Append(piece.Piece) {
+		f.dropEntries(v)
+		f.askAt = v.Now + fetchBackoff
+	}
+}
+
+// Receive takes a piece from a peer.
+func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
+	switch {
+	case !f.accept(v, from, piece):
+	case piece.End == wire.Piece_END_UNABLE || piece.End == wire.Piece_END_TOO_OLD:
+		f.takeRefusal(v, piece.End)
+	case f.Copying():
+		f.takeChunk(v, from, piece)
+	default:
+		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from.Lineage})
+		f.inbox.bytes += piece.SizeVT()
+		f.appendEntries(v)
+	}
+}
+
+// takeRefusal goes on from a fetch that the donor could not serve.
+func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
+	unable := why == wire.Piece_END_UNABLE
+	if unable {
+		f.donor.unableUntil = v.Now + refusalStands
+	}
+	switch {
+	case unable && f.orphaned(v, f.donor):
+		f.restartCopy(v, true)
+	case unable || f.Copying() || v.Leader == nil || v.leaderCanSend(): // Only entries can be too old.
+		f.donor = f.nextDonor(v)
+	default:
+		f.askAnotherOrCopy(v)
+	}
+}
+
+// askAnotherOrCopy goes on from a donor that would not read its log. That may be the fault of its disk alone.
+func (f *Fetcher) askAnotherOrCopy(v *View) {
+	f.refusals.note(f.donor, v.Commit)
+	untried := slices.IndexFunc(v.Peers, func(p *Peer) bool { return f.suitable(v, p) && !f.refusals.include(p) })
+	switch {
+	case untried >= 0:
+		f.donor = v.Peers[untried]
+	case !v.Applying: // A copy begins from a store that stands still.
+		f.beginCopy(v)
+	}
+}

@@ -1,0 +1,165 @@
+// Package proposer holds the batches that a leader has taken, until it packs them into entries.
+//
+//   - Batches are logged in the order that they were taken.
+//   - A batch is logged in the bytes that its frontend made, less any commands that were left out, and the bodies of refused puts.
+//   - Anything may be left out, since a frontend sends again what it does not see applied.
+//   - Beyond a full window only renewals are taken, and few of those.
+//
+// The package does no I/O and reads no clock.
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+const (
+	// BatchesAnEntry is how many full batches one entry may hold.
+	BatchesAnEntry = 4
+	// An entry waits for the last one's sync for at most spacingsASync times Config.Spacing.
+	spacingsASync = 5
+	// Beyond a full window, renewals have room of one part in renewalPart of it.
+	renewalPart = 8
+	// One write of longWriteBytes fills a modest link by itself, however light the load.
+	longWriteBytes = 64 << 10
+	// batchOverhead is about what a batch costs in memory beyond its data, if it is an entry's only one.
+	batchOverhead = 128
+)
+
+// Config is fixed for a proposer's life. The limits are those of replica.Limits.
+type Config struct {
+	WindowBytes, BatchBytes int
+	Spacing                 time.Duration
+	Seed                    uint64
+	// IsChange picks the commands that the leader decides itself, each in an entry of its own.
+	IsChange func(*api.Command) bool
+	// Elider is told who has copies of each batch.
+	Elider *fanout.Elider
+}
+
+// A Proposer lasts for one term.
+type Proposer struct {
+	cfg        Config
+	duplicates *duplicateFilter // nil until the first batch
+
+	batches     []wire.EncodedBatch
+	bytes       int  // taken since there were last none
+	longWrite   bool // is among those
+	beyondBytes int  // taken since the window last had room
+
+	dueAt  time.Duration // of the next entry, if no sync is under way
+	buffer []byte
+}
+
+// A Forwarded is a batch as its frontend sent it.
+type Forwarded struct {
+	Batch   wire.EncodedBatch
+	Applied uint64   // there, by then
+	Holders []uint64 // of its copies
+}
+
+// New returns a proposer that holds nothing.
+func New(cfg Config) *Proposer { return &Proposer{cfg: cfg, dueAt: -spacingsASync * cfg.Spacing} }
+
+// Take queues what there is room for of a batch, given the log's next index and how much of it has yet to be applied.
+// It returns the changes, which it leaves out.
+func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes []*api.Command) {
+	full := p.bytes+unappliedBytes >= p.cfg.WindowBytes
+	if full && p.beyondBytes >= p.cfg.WindowBytes/renewalPart {
+		return nil
+	}
+	if p.duplicates == nil {
+		p.duplicates = newDuplicateFilter(p.cfg.WindowBytes/windowBytesAWrite, p.cfg.Seed)
+	}
+	id := f.Batch.ID()
+	hasLongWrite := false
+	omitted, err := f.Batch.Refused(func(c *api.Command) bool {
+		switch {
+		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
+			return false
+		case p.cfg.IsChange(c):
+			changes = append(changes, proto.CloneOf(c))
+			return false
+		case !p.duplicates.take(c, id.Boot, f.Applied, next):
+			return false
+		}
+		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
+		return true
+	})
+	if err != nil {
+		return nil
+	}
+	rest := f.Batch.Without(omitted)
+	if full {
+		p.beyondBytes += len(rest) + batchOverhead
+	} else {
+		p.beyondBytes = 0
+	}
+	p.cfg.Elider.Note(id, len(rest), omitted, f.Holders)
+	p.batches = append(p.batches, rest) // Even an empty batch shows its frontend what was lost.
+	p.bytes += len(rest) + batchOverhead
+	p.longWrite = p.longWrite || hasLongWrite
+	return changes
+}
+
+// Waiting reports whether there are batches to propose.
+func (p *Proposer) Waiting() bool { return len(p.batches) > 0 }
+
+// HasLongWrite reports whether one has been taken since no batch was last waiting.
+func (p *Proposer) HasLongWrite() bool { return p.longWrite }
+
+// TakenBytes is the size of all that has been taken since then.
+func (p *Proposer) TakenBytes() int { return p.bytes }
+
+// DueAt returns when the next entry may be proposed. That is later while the last is being synced,
+// since the next would only wait at every disk, having cost messages and wake-ups of its own.
+func (p *Proposer) DueAt(syncing bool) time.Duration {
+	if syncing {
+		return p.dueAt + (spacingsASync-1)*p.cfg.Spacing
+	}
+	return p.dueAt
+}
+
+// Pop removes the oldest batches, as many as one entry holds.
+func (p *Proposer) Pop(now time.Duration) []wire.EncodedBatch {
+	n := 0
+	for size := 0; n < len(p.batches) && size < BatchesAnEntry*p.cfg.BatchBytes; n++ {
+		size += len(p.batches[n])
+	}
+	oldest := slices.Clone(p.batches[:n])
+	p.batches = slices.Delete(p.batches, 0, n)
+	if len(p.batches) == 0 {
+		p.bytes = 0
+		p.longWrite = false
+	}
+	p.dueAt = now + p.cfg.Spacing
+	return oldest
+}
+
+// Encode returns e with the given batches, in bytes that last until the next call.
+func (p *Proposer) Encode(e *wire.Entry, batches []wire.EncodedBatch) []byte {
+	if e.NoPuts {
+		batches = shortened(batches)
+	}
+	p.buffer = wire.AppendEntry(p.buffer[:0], batches, e)
+	return p.buffer
+}
+
+func shortened(batches []wire.EncodedBatch) (short []wire.EncodedBatch) {
+	for _, encoded := range batches {
+		batch := encoded.Decode()
+		for _, c := range batch.GetCommands() {
+			store.ShortenRefused(c)
+		}
+		short = append(short, batch.Encode())
+	}
+	return short
+}
