@@ -11,6 +11,8 @@ const (
 	LeaseHolders = 2
 	// Third mends several rules, which docs/upgrades.md lists.
 	Third = 3
+	// Fourth is not released yet, so it may still gain rules. docs/upgrades.md lists them.
+	Fourth = 4
 
 	// Oldest is the oldest at which this program can take part in a cluster. It replays the logs of any.
 	Oldest = First
@@ -21,11 +23,14 @@ const (
 	firstState   = 10
 	HoldersState = 11
 	ThirdState   = 12
+	FourthState  = 13
 )
 
 // StateOf returns the format of the state that a cluster version writes.
 func StateOf(cluster uint32) uint8 {
 	switch {
+	case cluster >= Fourth:
+		return FourthState
 	case cluster >= Third:
 		return ThirdState
 	case cluster >= LeaseHolders:

@@ -3,6 +3,6 @@
 package version
 
 // Newest is the newest cluster version that this program can run.
-const Newest = Third
+const Newest = Fourth
 
-const newestState = ThirdState
+const newestState = FourthState

@@ -4,6 +4,6 @@ package version
 
 // Newest is one behind in a build with this tag, which is the older program in the tests of upgrades.
 // Gates test this constant, so the compiler leaves out the code of the newest version.
-const Newest = LeaseHolders
+const Newest = Third
 
-const newestState = HoldersState
+const newestState = ThirdState

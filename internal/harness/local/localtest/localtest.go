@@ -41,7 +41,7 @@ func Main(m *testing.M) {
 }
 
 // LastRelease is the commit from which an upgrade must roll, and to which it must roll back.
-const LastRelease = "cae2f07e"
+const LastRelease = "dd9a6d4a"
 
 var (
 	current  = sync.OnceValues(func() (string, error) { return buildOwn("assertions") })
