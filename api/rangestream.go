@@ -27,11 +27,20 @@ func CheckRangeStream(r *pb.RangeRequest) error {
 	return nil
 }
 
-// OmitCountField is a field of RangeRequest that etcd does not have. See OmitCount.
-const OmitCountField = 50_000
+// These are fields of RangeRequest that etcd does not have, so no client of etcd's sets them. See MarkFirstPage and MarkLaterPage.
+const (
+	LaterPageField = 50_000
+	FirstPageField = 50_001
+)
 
-// OmitCount marks a request for a later page of a range, whose response need not have the right
-// count. At a past revision, counting means visiting every key that is left, for each page.
-func OmitCount(r *pb.RangeRequest) {
-	r.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, OmitCountField, protowire.VarintType), 1))
+// MarkFirstPage marks a range with a limit as the first page of a stream. Its caller promises to go by "more", and so may be
+// given fewer keys than the limit if their values are large. An unmarked range gets all that it asks for, or an error.
+func MarkFirstPage(r *pb.RangeRequest) { mark(r, FirstPageField) }
+
+// MarkLaterPage is like MarkFirstPage, and the response need not have the right count either.
+// At a past revision, counting means visiting every key that is left, for each page.
+func MarkLaterPage(r *pb.RangeRequest) { mark(r, LaterPageField) }
+
+func mark(r *pb.RangeRequest, field protowire.Number) {
+	r.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.VarintType), 1))
 }

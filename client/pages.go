@@ -28,7 +28,7 @@ func readPastPage(ctx context.Context, r *router, in *pb.RangeRequest) (*pb.Rang
 	keys := proto.CloneOf(in)
 	keys.Serializable = true
 	check := &pb.RangeRequest{Key: in.Key, RangeEnd: in.RangeEnd, Revision: in.Revision, Limit: 1, KeysOnly: true}
-	api.OmitCount(check)
+	api.MarkLaterPage(check)
 
 	history := r.usedHistory()
 	var page, present *pb.RangeResponse

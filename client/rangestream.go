@@ -73,6 +73,9 @@ func (s *rangeStream) readPart() (*pb.RangeResponse, error) {
 	if req.SortTarget != pb.RangeRequest_KEY { // Only a range in the order of its keys can be read in pages.
 		return s.kv.Range(s.ctx, req)
 	}
+	if s.sent == 0 {
+		api.MarkFirstPage(req)
+	}
 	page, err := s.readPage(req)
 	if err != nil {
 		return nil, err
@@ -91,7 +94,7 @@ func (s *rangeStream) readPart() (*pb.RangeResponse, error) {
 		s.outlastToken(req.Revision)
 	}
 	req.Serializable, req.Key = true, slices.Concat(page.Kvs[n-1].Key, []byte{0})
-	api.OmitCount(req)
+	api.MarkLaterPage(req)
 	s.next, s.chunkKeys = req, max(1, min(8*n, n*chunkBytes/int64(proto.Size(page))))
 	return chunk, nil
 }

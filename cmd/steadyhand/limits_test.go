@@ -148,21 +148,19 @@ func TestALargeReadIsServed(t *testing.T) {
 		if len(whole.Kvs) != keys || whole.More {
 			t.Fatalf("a range without a limit gave %d keys", len(whole.Kvs))
 		}
-		listed := 0
-		for from, more := "a/", true; more; {
-			page, err := cli.Get(patient(t), from, clientv3.WithRange("a0"), clientv3.WithLimit(10_000))
-			must(t, err)
-			if page.Count != int64(keys-listed) || string(page.Kvs[0].Key) != string(whole.Kvs[listed].Key) {
-				t.Fatalf("after %d keys a page begins at %s, and counts %d", listed, page.Kvs[0].Key, page.Count)
+		// B1500: a page is as long as its limit, though that is more than long reads have.
+		const limit = keys - 100
+		page, err := cli.Get(patient(t), "a/", clientv3.WithPrefix(), clientv3.WithLimit(limit))
+		must(t, err)
+		txn, err := cli.Txn(patient(t)).Then(clientv3.OpGet("a/", clientv3.WithPrefix(), clientv3.WithLimit(limit))).Commit()
+		must(t, err)
+		for _, got := range []*clientv3.GetResponse{page, (*clientv3.GetResponse)(txn.Responses[0].GetResponseRange())} {
+			if len(got.Kvs) != limit || !got.More || got.Count != keys || string(got.Kvs[limit-1].Key) != string(whole.Kvs[limit-1].Key) {
+				t.Fatalf("a page has %d keys of %d, and more is %v", len(got.Kvs), got.Count, got.More)
 			}
-			listed += len(page.Kvs)
-			from, more = string(page.Kvs[len(page.Kvs)-1].Key)+"\x00", page.More
-		}
-		if listed != keys {
-			t.Errorf("the pages had %d keys", listed)
 		}
 	}
-	_, answer := overHTTP(t, http.MethodPost, address+"/v3/kv/range", `{"key": "YS8=", "range_end": "YTA="}`)
+	_, answer := overHTTP(t, http.MethodPost, address+"/v3/kv/range", `{"key": "YS8=", "range_end": "YTA=", "limit": 10000}`)
 	if strings.Count(answer, `"key"`) != keys {
 		t.Errorf("in JSON the range got %.200s", answer)
 	}

@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // crampedStore holds 4 MB in 400 keys, and has 1.5 MB for responses.
@@ -19,15 +21,40 @@ func crampedStore(t *testing.T) *Store {
 	return s
 }
 
-func TestRangesWithALimitShareOnePage(t *testing.T) {
+// B1500: clients take a page that is not full for the last.
+func TestARangeWithALimitIsWholeOrRefused(t *testing.T) {
 	s := crampedStore(t)
-	request := everything()
-	request.Limit, request.SortOrder = 1000, pb.RangeRequest_DESCEND
-	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
-	for i, response := range must[*pb.TxnResponse](t, s, &pb.TxnRequest{Success: []*pb.RequestOp{read, read}}).Responses {
-		page := response.GetResponseRange()
-		if len(page.Kvs) == 0 || string(page.Kvs[0].Key) != string(keyName(399)) || !page.More || page.Count != 400 {
-			t.Errorf("range %d has %d keys of %d, and more is %v", i, len(page.Kvs), page.Count, page.More)
+	page := everything()
+	page.Limit = 300
+	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: page}}
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read, read}}
+	for _, c := range []*api.Command{command(page), command(txn)} {
+		if err := finish(s.Read(c.Op, c.Body), 100).Err; !errors.Is(err, errResponseTooLarge) {
+			t.Errorf("%v with no room for its keys ended with %v", c.Op, err)
+		}
+	}
+
+	s.AllowOversized(7_000_000)
+	pages := []*pb.RangeResponse{must[*pb.RangeResponse](t, s, page)}
+	for _, response := range must[*pb.TxnResponse](t, s, txn).Responses {
+		pages = append(pages, response.GetResponseRange())
+	}
+	for i, got := range pages {
+		if len(got.Kvs) != 300 || !got.More || got.Count != 400 {
+			t.Errorf("range %d has %d keys of %d, and more is %v", i, len(got.Kvs), got.Count, got.More)
+		}
+	}
+}
+
+func TestAPageOfAStreamIsMadeToFit(t *testing.T) {
+	s := crampedStore(t)
+	for _, mark := range []func(*pb.RangeRequest){api.MarkFirstPage, api.MarkLaterPage} {
+		page := everything()
+		page.Limit = 1000
+		mark(page)
+		got := must[*pb.RangeResponse](t, s, page)
+		if n := len(got.Kvs); n == 0 || n > 150 || !got.More || string(got.Kvs[n-1].Key) != string(keyName(n-1)) {
+			t.Errorf("the page has %d keys, and more is %v", n, got.More)
 		}
 	}
 }

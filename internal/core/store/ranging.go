@@ -40,7 +40,7 @@ type ranging struct {
 	rev       int64 // to read at
 	headerRev int64
 	detail    detail
-	pageBytes int  // with a limit, it returns fewer keys rather than more bytes than this
+	pageBytes int  // a page of a stream has fewer keys rather than more bytes than this; any other range is whole
 	uncounted bool // it may stop at its limit; never so in a transaction, whose result may be logged
 	sliced    bool // it is a Reading's, and no part of a write
 

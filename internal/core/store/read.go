@@ -16,7 +16,7 @@ import (
 var (
 	errNotARead         = status.Error(codes.InvalidArgument, "steadyhand: the command is not a read")
 	errReadClosed       = status.Error(codes.Canceled, "steadyhand: the read was abandoned")
-	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed what --memory-budget allows; read the range in pages")
+	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed what --memory-budget allows; read the range in pages, with a lower limit")
 )
 
 // A Reading is a read command under way. It sees the state as of its first Step, whatever
@@ -45,7 +45,6 @@ type longRead struct {
 	present  bool  // that was the newest, and the request names none
 	added    int64 // the store's, when it began
 	prepared int   // ranges
-	kvBytes  int   // in those
 	begun    int   // ranges whose head is in out
 	encoded  int   // ranges
 	size     int   // of the response, once they are prepared
@@ -226,6 +225,9 @@ func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {
 	if op == api.Op_OP_RANGE {
 		l.ranges = append(l.ranges, s.newRanging(&l.request.Op))
 		l.ranges[0].uncounted = req.Op.OmitCount && !req.Op.CountOnly
+		if req.Op.MayBeShort {
+			l.ranges[0].pageBytes = s.responses.pageBytes()
+		}
 	} else {
 		l.out = appendInt(appendHeader(nil, s.rev), 2, boolInt(req.Txn.Succeeded))
 		ops := l.request.Txn.Chosen()
@@ -248,12 +250,9 @@ func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {
 func (r *Reading) advance(budget int) {
 	l := r.long
 	for ; l.prepared < len(l.ranges); l.prepared++ {
-		current := &l.ranges[l.prepared]
-		current.pageBytes = r.s.responses.pageBytes() - l.kvBytes
-		if !current.prepare(&budget) {
+		if !l.ranges[l.prepared].prepare(&budget) {
 			return
 		}
-		l.kvBytes += current.kvBytes
 	}
 	if !r.findBuffer() {
 		return

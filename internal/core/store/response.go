@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -15,7 +14,7 @@ import (
 // A response smaller than this never waits.
 const largeResponseBytes = 1 << 20
 
-// fewKeys is the largest limit on a range, and the most reads in a transaction, that keeps a response from being huge.
+// fewKeys is the most keys that a read may ask for, in all its ranges, without its response counting as huge.
 const fewKeys = 16
 
 // ReadsMany reports whether a command is a read whose response may hold any number of keys.
@@ -28,11 +27,25 @@ func ReadsMany(op api.Op, body []byte) bool {
 	if kind, err := r.Parse(op, body, request.Limits(DefaultRequestLimits)); err != nil || kind == Write {
 		return false
 	}
-	many := func(o request.Operation) bool {
-		return len(o.End) > 0 && !o.CountOnly && (o.Limit <= 0 || o.Limit > fewKeys)
+	if op == api.Op_OP_RANGE {
+		return asksForMany(r.Op)
 	}
-	return many(r.Op) || max(len(r.Txn.Success), len(r.Txn.Failure)) > fewKeys ||
-		slices.ContainsFunc(r.Txn.Success, many) || slices.ContainsFunc(r.Txn.Failure, many)
+	return asksForMany(r.Txn.Success...) || asksForMany(r.Txn.Failure...)
+}
+
+func asksForMany(ranges ...request.Operation) bool {
+	var keys int64
+	for i := range ranges {
+		switch o := &ranges[i]; {
+		case len(o.End) == 0 || o.CountOnly:
+			keys++
+		case o.Limit <= 0 || o.Limit > fewKeys:
+			return true
+		default:
+			keys += o.Limit
+		}
+	}
+	return keys > fewKeys
 }
 
 // responses outlives a Reset, as an order may.
@@ -44,7 +57,7 @@ type responses struct {
 	oversized    bool // such a response is on order, and is not in orderedBytes
 }
 
-// pageBytes is the most that ranges with a limit return, less room for the headers.
+// pageBytes is the most that a page of a stream returns, less room for the headers.
 func (all *responses) pageBytes() int { return all.limitBytes - all.limitBytes/64 }
 
 // note counts an order as outstanding, or no longer so.
@@ -60,7 +73,7 @@ func (all *responses) note(o *Order, outstanding bool) {
 }
 
 // LimitResponses bounds the responses that readings are building. One that would not fit beside
-// the others waits for them. One that never would is cut short if its range has a limit, and is otherwise oversized.
+// the others waits for them. One that never would is oversized, unless it is a page of a stream, which is made to fit.
 func (s *Store) LimitResponses(bytes int) { s.responses.limitBytes = min(bytes, math.MaxInt32) }
 
 // AllowOversized lets one oversized response at a time be built beside the others, up to so many bytes. A larger one fails.

@@ -78,6 +78,7 @@ func TestAnAbandonedOrderCountsUntilItIsDelivered(t *testing.T) {
 func TestReadsMany(t *testing.T) {
 	from, to := []byte("a"), []byte("b")
 	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: everything()}}
+	ten := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: from, RangeEnd: to, Limit: 10}}}
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(from, 1)}}
 	for request, want := range map[proto.Message]bool{
 		everything():                true,
@@ -87,6 +88,8 @@ func TestReadsMany(t *testing.T) {
 		&pb.RangeRequest{Key: from, RangeEnd: to, CountOnly: true}: false,
 		&pb.TxnRequest{Failure: []*pb.RequestOp{get}}:              true,
 		&pb.TxnRequest{Success: []*pb.RequestOp{get, put}}:         false,
+		&pb.TxnRequest{Success: []*pb.RequestOp{ten}}:              false,
+		&pb.TxnRequest{Success: []*pb.RequestOp{ten, ten}}:         true,
 		&pb.DeleteRangeRequest{Key: from, RangeEnd: to}:            false,
 	} {
 		if c := command(request); ReadsMany(c.Op, c.Body) != want {

@@ -210,7 +210,7 @@ func TestAPageWithoutACountStopsAtItsLimit(t *testing.T) {
 	page.Limit, page.Revision = 10, s.Revision()
 	must[proto.Message](t, s, putOf([]byte("other"), 1))
 	want := must[*pb.RangeResponse](t, s, page)
-	api.OmitCount(page)
+	api.MarkLaterPage(page)
 	before := s.scanned
 	got := must[*pb.RangeResponse](t, s, page)
 	if got.Count = want.Count; !proto.Equal(got, want) || s.scanned-before > 20 {

@@ -32,6 +32,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	if req.SortTarget != pb.RangeRequest_KEY {
 		return g.sendWhole(stream, req)
 	}
+	api.MarkFirstPage(req)
 	var first *pb.RangeResponse
 	ctx, limit, sent := stream.Context(), req.Limit, int64(0)
 	for chunkKeys := int64(firstChunkKeys); ; {
@@ -72,7 +73,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			return err
 		}
 		req.Serializable = true // This replica has the revision now.
-		api.OmitCount(req)
+		api.MarkLaterPage(req)
 		req.Key = append(page.Kvs[n-1].Key, 0)
 		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
 	}

@@ -83,7 +83,7 @@ type RangeOptions struct {
 	Order                                pb.RangeRequest_SortOrder
 	Target                               pb.RangeRequest_SortTarget
 	serializable, KeysOnly, CountOnly    bool
-	OmitCount                            bool // see api.OmitCount
+	MayBeShort, OmitCount                bool // see api.MarkFirstPage and api.MarkLaterPage
 }
 
 // A Txn is a TxnRequest.
@@ -253,8 +253,10 @@ func (o *Operation) parseRange(body []byte) error {
 			o.MinCreate = f.value
 		case 13:
 			o.MaxCreate = f.value
-		case api.OmitCountField:
-			o.OmitCount = f.value != 0
+		case api.FirstPageField:
+			o.MayBeShort = f.value != 0
+		case api.LaterPageField:
+			o.MayBeShort, o.OmitCount = f.value != 0, f.value != 0
 		}
 	}
 	return f.err()
