@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,12 +17,14 @@ import (
 const etcdDefaultQuota = 2 << 30
 
 func exportCommand() *cobra.Command {
-	var asJSON bool
+	var asJSON, keepRevisions bool
 	cmd := &cobra.Command{
 		Use:   "export BACKUP FILE",
 		Short: "Turn a backup into a snapshot of etcd",
-		Long: "Check a backup, and write from it a FILE for `etcdutl snapshot restore`: the keys with their history\n" +
-			"and revisions, leases, users and roles. This takes as much memory as a replica's data.",
+		Long: "Check a backup, and write from it a FILE for `etcdutl snapshot restore`: the keys with their revisions,\n" +
+			"leases, users and roles. This takes as much memory as a replica's data.\n\n" +
+			"Clients may have seen revisions that the backup lacks, if only because leases expired after it. So without\n" +
+			"--keep-revisions the revision jumps over them, and the history is compacted. See docs/backup.md.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			from, to := args[0], args[1]
@@ -31,6 +34,9 @@ func exportCommand() *cobra.Command {
 			st, closeStore := node.NewOfflineStore()
 			defer closeStore()
 			loaded, err := loadBackup(cmd, from, st, func(snapshot.Origin) error { return nil })
+			if err == nil && !keepRevisions {
+				err = st.MakeShortJump(time.Now().UnixMicro())
+			}
 			if err != nil {
 				return err
 			}
@@ -47,6 +53,7 @@ func exportCommand() *cobra.Command {
 			return loaded.print(cmd, asJSON, "Wrote "+to+", for `etcdutl snapshot restore`")
 		},
 	}
+	cmd.Flags().BoolVar(&keepRevisions, "keep-revisions", false, keepRevisionsHelp)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd
 }

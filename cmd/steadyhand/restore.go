@@ -21,14 +21,17 @@ Run it for every member, with the same file and flags but for --name and --data-
 them with the same --initial-cluster and --initial-cluster-token. The data folder must be empty.
 
 Clients that outlive the old cluster may have seen revisions that the file does not have. So without
---keep-revisions the new cluster jumps to one that stands for the time, and compacts its history: their
+--keep-revisions the new cluster's revision jumps over them, and it compacts its history: their
 watches end, and their fencing tokens are not given out again. See docs/backup.md.`
+
+const keepRevisionsHelp = "go on from the file's revision, with its history; safe only if no client has seen a later one"
 
 // foundingFlags describe a member of a new cluster. They are those of `etcdutl snapshot restore`.
 type foundingFlags struct {
 	cfg           node.Config
 	bump          int64
 	keepRevisions bool
+	fromEtcd      bool
 	markCompacted bool
 	asJSON        bool
 }
@@ -41,8 +44,7 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", node.DefaultToken, "tells the new cluster from the old one")
 	flags.StringSliceVar(&f.cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
 	flags.Int64Var(&f.bump, "bump-revision", 0, "jump by at least this many revisions; with --keep-revisions, by exactly as many")
-	flags.BoolVar(&f.keepRevisions, "keep-revisions", f.keepRevisions,
-		"go on from the file's revision, with its history; safe only if no client has seen a later one")
+	flags.BoolVar(&f.keepRevisions, "keep-revisions", false, keepRevisionsHelp)
 	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history even with --keep-revisions")
 	flags.BoolVar(&f.asJSON, "json", false, "print one line of JSON")
 	f.cfg.ListenPeerURLs = []string{"http://localhost:2380"} // as for serve
@@ -52,9 +54,6 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clusterID uint64) (snapshot.Origin, error)) error {
 	if f.bump < 0 {
 		return errors.New("--bump-revision must not be negative")
-	}
-	if f.bump > 0 && !cmd.Flags().Changed("keep-revisions") {
-		f.keepRevisions = false
 	}
 	f.cfg.DataDir = cmp.Or(f.cfg.DataDir, f.cfg.Name+".steadyhand")
 	founding, err := node.NewFounding(f.cfg)
@@ -94,6 +93,10 @@ func (f *foundingFlags) planRevisions(st *store.Store) error {
 		}
 		return nil
 	}
+	if f.fromEtcd && f.bump == 0 {
+		st.PlanShortJump()
+		return nil
+	}
 	if length := st.JumpLength(time.Now().UnixMicro()); f.bump > length {
 		return fmt.Errorf("--bump-revision would take the revision ahead of the clock, so that a later restore could begin below it. "+
 			"Leave it out: the revision then jumps by over %d, beyond all that the cluster has given out. "+
@@ -128,14 +131,14 @@ func restoreCommand() *cobra.Command {
 }
 
 func importCommand() *cobra.Command {
-	f := foundingFlags{keepRevisions: true} // A move from etcd loses nothing, and its clients resume their watches.
+	f := foundingFlags{fromEtcd: true}
 	var skipSum bool
 	historyBytes := budget.Bytes(store.DefaultHistoryBytes)
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Make the data folder of a new cluster's member from a snapshot of etcd",
 		Long: "Make the data folder of one member of a new cluster from what `etcdctl snapshot save` took of etcd:\n" +
-			"its keys with their latest history and revisions, leases, users and roles.\n" + foundingHelp,
+			"its keys with their revisions, leases, users and roles.\n" + foundingHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if historyBytes <= 0 {
@@ -148,7 +151,7 @@ func importCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
-	cmd.Flags().Var(&historyBytes, "history-bytes", "how much of the latest history to keep; give what the replicas will keep")
+	cmd.Flags().Var(&historyBytes, "history-bytes", "how much history --keep-revisions keeps; give what the replicas will keep")
 	cmd.Flags().BoolVar(&skipSum, "skip-hash-check", false, "accept a file without a checksum, such as member/snap/db of a stopped etcd")
 	return cmd
 }

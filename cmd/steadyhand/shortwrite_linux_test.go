@@ -44,8 +44,8 @@ func TestNoToolSaysThatItIsDoneAfterAShortWrite(t *testing.T) {
 		}
 	}
 	saved := firstMade("save", endpointsFlag(c))
-	want := snapshotJSON(t, "verify", saved)
-	for _, folder := range []string{firstMade("restore", saved, "--keep-revisions", "--data-dir"), firstMade("import", firstMade("export", saved), "--data-dir")} {
+	want, exported := snapshotJSON(t, "verify", saved), firstMade("export", "--keep-revisions", saved)
+	for _, folder := range []string{firstMade("restore", saved, "--keep-revisions", "--data-dir"), firstMade("import", exported, "--keep-revisions", "--data-dir")} {
 		if got := snapshotJSON(t, "verify", firstMade("salvage", "--allow-stale", "--data-dir", folder)); got.Revision != want.Revision || got.Bytes != want.Bytes {
 			t.Errorf("%+v has become %+v", want, got)
 		}

@@ -34,7 +34,7 @@ func TestAnExportKeepsTheVersionOfAKeyThatWasMadeAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	etcd := target.Stock.Connect(t, exportToEtcd(t, cli))
+	etcd := target.Stock.Connect(t, exportToEtcd(t, cli, keepRevisions))
 	do(t, etcd, put)
 	resp, err := etcd.Get(t.Context(), "", clientv3.WithPrefix())
 	if err != nil || len(resp.Kvs) != 1 {
@@ -48,7 +48,7 @@ func TestAnExportKeepsTheVersionOfAKeyThatWasMadeAgain(t *testing.T) {
 func TestAnExportKeepsARevisionThatHasJumped(t *testing.T) {
 	t.Parallel()
 	cli := target.Stock.Connect(t, localtest.Start(t, 1).Endpoints())
-	if first := do(t, target.Stock.Connect(t, exportToEtcd(t, cli)), clientv3.OpPut("key", "")); first != 2 {
+	if first := do(t, target.Stock.Connect(t, exportToEtcd(t, cli, keepRevisions)), clientv3.OpPut("key", "")); first != 2 {
 		t.Errorf("an empty cluster's export went on with revision %d", first)
 	}
 	do(t, cli, clientv3.OpPut("key", ""))
@@ -57,7 +57,7 @@ func TestAnExportKeepsARevisionThatHasJumped(t *testing.T) {
 	cli = target.Stock.Connect(t, restored.Endpoints())
 	jumped := do(t, cli, clientv3.OpGet("key"))
 
-	etcd := target.Stock.Connect(t, exportToEtcd(t, cli))
+	etcd := target.Stock.Connect(t, exportToEtcd(t, cli, keepRevisions))
 	if next := do(t, etcd, clientv3.OpPut("key", "")); jumped < 1e9 || next != jumped+1 {
 		t.Errorf("etcd went on from revision %d with %d", jumped, next)
 	}

@@ -36,20 +36,23 @@ func saveEtcd(t *testing.T, cli *clientv3.Client) (path string) {
 	return path
 }
 
-func importEtcd(t *testing.T, path string) []string {
-	return localtest.Found(t, 3, func(int) []string { return []string{"snapshot", "import", path} }).Endpoints()
+func importEtcd(t *testing.T, path string, flags ...string) []string {
+	return localtest.Found(t, 3, func(int) []string { return append([]string{"snapshot", "import", path}, flags...) }).Endpoints()
 }
 
 // exportToEtcd starts an etcd from a backup of a Steadyhand cluster.
-func exportToEtcd(t *testing.T, cli *clientv3.Client) []string {
+func exportToEtcd(t *testing.T, cli *clientv3.Client, flags ...string) []string {
 	path := filepath.Join(t.TempDir(), "exported.db")
-	if out, err := exec.Command(localtest.Binary(t), "snapshot", "export", saveEtcd(t, cli), path).CombinedOutput(); err != nil {
+	args := append([]string{"snapshot", "export", saveEtcd(t, cli), path}, flags...)
+	if out, err := exec.Command(localtest.Binary(t), args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return target.Etcd(t, target.Options{Snapshot: path})
 }
 
-// An etcd is given a random history. The cluster imported from it must then pass for it: at every revision,
+const keepRevisions = "--keep-revisions"
+
+// An etcd is given a random history. The cluster imported from it, with its revisions kept, must then pass for it: at every revision,
 // in a watch's replay, and through further requests. Then an etcd that is exported from that cluster must pass for the cluster.
 func TestAnImportedClusterPassesForItsEtcd(t *testing.T) {
 	t.Parallel()
@@ -83,9 +86,9 @@ func TestAnImportedClusterPassesForItsEtcd(t *testing.T) {
 	p.do(&pb.LeaseGrantRequest{ID: 4242, TTL: 5000})
 	p.do(&pb.PutRequest{Key: []byte("leased"), Lease: 4242})
 
-	imported := importEtcd(t, saveEtcd(t, target.Stock.Connect(t, etcd)))
+	imported := importEtcd(t, saveEtcd(t, target.Stock.Connect(t, etcd)), keepRevisions)
 	goOnWith(imported, etcd)
-	goOnWith(imported, exportToEtcd(t, target.Stock.Connect(t, imported)))
+	goOnWith(imported, exportToEtcd(t, target.Stock.Connect(t, imported), keepRevisions))
 }
 
 func TestAnImportKeepsUsersAndRefusesDamage(t *testing.T) {

@@ -21,5 +21,8 @@ func (r *Replica) clockForJump() (micros int64) {
 		r.log.Warn("the clock is wrong, or behind the revision: the new history begins far above this state's revision, "+
 			"but perhaps below that of a history which began since", "clock_micros", now, "revision", r.summary.Revision)
 	}
+	if r.summary.ShortJumpDue && lineage.Era(r.term) == 0 { // In a later era, the summary may be from before that jump.
+		return store.ShortJumpClock(now)
+	}
 	return max(now, 1)
 }

@@ -24,12 +24,13 @@ type Summary struct {
 	Expired     uint64
 	MissedTurns []*wire.MissedTurn
 
-	Lineage  lineage.Lineage
-	JumpDue  bool
-	HasSkips bool
-	Roster   *wire.Roster
-	Auth     *auth.State
-	Alarms   []service.Alarm
+	Lineage      lineage.Lineage
+	JumpDue      bool
+	ShortJumpDue bool
+	HasSkips     bool
+	Roster       *wire.Roster
+	Auth         *auth.State
+	Alarms       []service.Alarm
 
 	ClusterVersion uint32
 
@@ -82,7 +83,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 	return Summary{
 		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.Expired(),
 
-		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
+		Lineage: s.Lineage(), JumpDue: s.JumpDue(), ShortJumpDue: s.ShortJumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis), MissedTurns: s.MissedTurns(),

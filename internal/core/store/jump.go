@@ -14,6 +14,10 @@ import (
 //     comes before the rest of that entry. Every replica therefore reaches the same revision.
 //   - While clocks are right, a jump ends at the time in microseconds, which writes never catch up with.
 //     Each history is then above every earlier one, whichever state it began from. So no bump may reach beyond the clock.
+//
+// A move from or to etcd makes a short jump instead, which ends at 13 or 14 digits and not at 16, since Lua's clients
+// can hand back no more. It adds 2^40 and a sixteenth of the microseconds since 2026. That is above whatever the file's
+// source did after it was saved, and above every earlier move of the file. See journal/bugs/b1501-move-reuses-revisions.md.
 
 const (
 	// jumpFormat is the first format of the state that can have a jump due.
@@ -32,8 +36,17 @@ const (
 )
 
 // A jump is the least that a new history has yet to add to its revision, or zero if none is due.
-// It is over 1 only in a folder that an earlier release restored with a bump.
+// It is over shortJump only in a folder that an earlier release restored with a bump.
 type jump int64
+
+const (
+	clockJump jump = 1
+	shortJump jump = 2
+)
+
+// ShortJumpClock returns what a leader logs for a short jump, in place of the time of day. Counted from 2026, the time is not credible,
+// so the jump is the blind one. Replicas of every release therefore agree on where it ends.
+func ShortJumpClock(clockMicros int64) int64 { return max(clockMicros-earliestClock, 1) }
 
 // from returns where a jump from a revision ends. For one state, a later clock gives a later end.
 func (j jump) from(revision, clockMicros int64) int64 {
@@ -55,10 +68,32 @@ func ClockIsAhead(clockMicros, revision int64) bool {
 }
 
 // PlanJump has the cluster that is founded on this state begin with a jump.
-func (s *Store) PlanJump() { s.jump = 1 }
+func (s *Store) PlanJump() { s.jump = clockJump }
+
+// PlanShortJump is PlanJump for a move from etcd. A state whose revision has jumped to the clock before does so again.
+func (s *Store) PlanShortJump() {
+	if s.jump = shortJump; s.rev >= earliestClock {
+		s.jump = clockJump
+	}
+}
+
+// ShortJumpDue reports whether the jump that is due is a short one.
+func (s *Store) ShortJumpDue() bool { return s.jump == shortJump }
+
+// MakeShortJump is for a move to etcd, whose leader will make no jump. Only a store that no replica runs may be given to it.
+func (s *Store) MakeShortJump(clockMicros int64) error {
+	if s.PlanShortJump(); s.ShortJumpDue() {
+		clockMicros = ShortJumpClock(clockMicros)
+	}
+	end := s.jump.from(s.rev, clockMicros)
+	s.jump = 0
+	return s.CompactAt(end)
+}
 
 // JumpLength returns how many revisions a jump would add at a time of day.
-func (s *Store) JumpLength(clockMicros int64) int64 { return jump(1).from(s.rev, clockMicros) - s.rev }
+func (s *Store) JumpLength(clockMicros int64) int64 {
+	return clockJump.from(s.rev, clockMicros) - s.rev
+}
 
 // JumpDue reports whether the history has yet to make its jump. Until then the state must not be served.
 func (s *Store) JumpDue() bool { return s.jump != 0 }
@@ -66,7 +101,7 @@ func (s *Store) JumpDue() bool { return s.jump != 0 }
 // jumpIfDue comes before all else that an entry does.
 func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
 	if lineage.Era(term) != lineage.Era(s.term) {
-		s.jump = max(s.jump, 1)
+		s.jump = max(s.jump, clockJump)
 	}
 	if !s.JumpDue() || e == nil {
 		return

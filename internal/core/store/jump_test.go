@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -31,6 +32,23 @@ func TestALaterJumpFromOneStateEndsBeyondTheWritesSinceAnEarlier(t *testing.T) {
 				t.Errorf("%s: after %d s it ends at %d, below %d", name, i, end, reached)
 			}
 			reached = end + writesASecond
+		}
+	}
+}
+
+func TestAShortJumpPassesTheSourceAndEveryEarlierMove(t *testing.T) {
+	const second, writesASecond, luaHolds = 1_000_000, 60_000, 1e14
+	for _, saved := range []int64{1, 1e9, someClock - second} {
+		reached := saved + writesASecond
+		for i := range int64(3) {
+			s := newStore(t)
+			if err := errors.Join(s.CompactAt(saved), s.MakeShortJump(someClock+i*second)); err != nil {
+				t.Fatal(err)
+			}
+			if end := s.Revision(); end <= reached || s.Compacted() != end || saved < luaHolds && end >= luaHolds || end > someClock+i*second {
+				t.Errorf("from %d, after %d s it ends at %d, with %d compacted; %d had been reached", saved, i, end, s.Compacted(), reached)
+			}
+			reached = s.Revision() + writesASecond
 		}
 	}
 }
