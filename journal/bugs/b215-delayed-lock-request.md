@@ -44,3 +44,5 @@ One was built: a failed call offered its key to the other waiters for 0.5 s befo
 So a call now joins again only after an answered PING, and over HTTP/1.1 gets `Aborted`. `TestAWaiterThatCannotHearItsCallerDoesNotJoinAgain` fails without that.
 A proxy's answer shows no more, so by reading the same could happen behind one. A connection that may be a proxy's, which is any but that of gRPC for Go, therefore gets `Aborted` too.
 So does a waiter whose JWT has expired behind a relay, which the same attempt saw fail with "invalid auth token".
+
+The table's guess could undo an Unlock. [B1365](b1365-waiters-end-wrongly.md#the-fix) replaced it by a record in the store.

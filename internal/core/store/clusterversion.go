@@ -51,17 +51,23 @@ func (s *Store) versionedStages() codec.Stages {
 	}
 	head := codec.AppendNumbers(nil, int64(s.clusterVersion))
 	if s.runs(version.Third) {
-		head = s.evictions.export(head)
+		head = s.departures.evicted.export(head)
+	}
+	if s.runs(version.Fourth) {
+		head = s.departures.withdrawn.export(head)
 	}
 	return append(codec.Stages{codec.BytesStage(&head)}, s.holdersStages()...)
 }
 
 func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
-	s.clusterVersion, s.evictions = version.First, evictions{}
+	s.clusterVersion, s.departures = version.First, departures{}
 	if version.Newest >= version.LeaseHolders && format >= version.HoldersState {
 		s.clusterVersion = uint32(d.Uint())
 		if format >= version.ThirdState {
-			s.evictions = restoreEvictions(d)
+			s.departures.evicted = restoreEvictions(d)
+		}
+		if format >= version.FourthState {
+			s.departures.withdrawn = restoreEvictions(d)
 		}
 		s.importHolders(d)
 	}

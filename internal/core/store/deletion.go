@@ -166,7 +166,7 @@ func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
 	w.byKey.ClearLive(o.Key, o.End)
 	w.withdrawable.removeRange(o.Key, o.End)
-	w.evictions.noteDelete(o.Key, o.End)
+	w.departures.noteDelete(o.Key, o.End)
 	w.liveKeys -= count
 	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
 	w.written += count * (usualRecordPrefix + int64(len(o.Key)))

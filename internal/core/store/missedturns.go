@@ -51,7 +51,7 @@ func (s *Store) timeTurns(t *wire.Tick) {
 	m := &s.turns
 	m.clock += min(t.ElapsedMs, turnTickMillis)
 	m.missed = nil
-	if s.noSpace || s.noPuts || s.liveBytes > s.quotaLimit || len(s.Alarms()) > 0 || s.evictions.full() {
+	if s.noSpace || s.noPuts || s.liveBytes > s.quotaLimit || len(s.Alarms()) > 0 || s.departures.evicted.full() {
 		return // A waiter that was only held up could not put its key back.
 	}
 	s.findHeads()

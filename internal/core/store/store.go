@@ -62,7 +62,7 @@ type Store struct {
 	skipped  skips
 
 	withdrawable   withdrawableSet
-	evictions      evictions
+	departures     departures
 	clusterVersion uint32
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
@@ -325,7 +325,7 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
 	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.deletionsHash()
-	parts += uint64(s.jump) + s.withdrawable.hash + s.evictions.hash
+	parts += uint64(s.jump) + s.withdrawable.hash + s.departures.hash()
 	return parts + mix(s.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),

@@ -29,9 +29,9 @@ func (s *Store) unclaimed(key []byte) (_ contender, found bool) {
 func (s *Store) evict(turns []*wire.MissedTurn) {
 	s.writeRev = s.rev + 1
 	for _, turn := range turns {
-		if c, found := s.unclaimed(turn.Key); found && c.written == turn.Written && !s.evictions.full() {
+		if c, found := s.unclaimed(turn.Key); found && c.written == turn.Written && !s.departures.evicted.full() {
 			e := s.find(turn.Key)
-			s.evictions.add(eviction{string(turn.Key), s.live(e).Lease, c.create})
+			s.departures.evicted.add(eviction{string(turn.Key), s.live(e).Lease, c.create})
 			s.change(e, record{}, nil)
 		}
 	}

@@ -54,7 +54,7 @@ func TestOnlyAKeyThatMissesItsTurnIsEvicted(t *testing.T) {
 			}
 			last, created := []byte(name+"/a"), int64(12)
 			for _, want := range []bool{true, false} {
-				if known := transferred(t, s).evictions.has(last, created); known != want {
+				if known := transferred(t, s).departures.evicted.has(last, created); known != want {
 					t.Errorf("a copy knows of the last eviction: %t, want %t", known, want)
 				}
 				must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: last})
@@ -128,7 +128,7 @@ func TestWhateverWouldHaveDeletedAKeyCancelsItsEviction(t *testing.T) {
 			must[proto.Message](t, s, each.later)
 			copied := newStore(t)
 			transfer(t, s, copied, nil, 1<<20)
-			if counts := copied.evictions.has(key, 3); counts == each.cancels || copied.Hash() != s.Hash() {
+			if counts := copied.departures.evicted.has(key, 3); counts == each.cancels || copied.Hash() != s.Hash() {
 				t.Errorf("%d bytes, after %s: the eviction counts: %t, with hashes %x and %x", len(key), name, counts, copied.Hash(), s.Hash())
 			}
 		}
@@ -150,7 +150,7 @@ func TestASecondEvictionSpeaksForTheFirstUnlessADeleteCameBetween(t *testing.T) 
 			must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
 			leadFor(s, 60, 100)
 		}
-		if first, second := s.evictions.has(key, created[0]), s.evictions.has(key, created[1]); first == deleted || !second {
+		if first, second := s.departures.evicted.has(key, created[0]), s.departures.evicted.has(key, created[1]); first == deleted || !second {
 			t.Errorf("deleted: %t. The first counts: %t, and the second: %t", deleted, first, second)
 		}
 	}
@@ -178,16 +178,16 @@ func TestNoEvictionIsForgottenToMakeRoomForAnother(t *testing.T) {
 			apply(follower, tick)
 		}
 		for line := deleted; line < lines; line++ {
-			if stays := s.isWithdrawable(key(line, 1)); stays == s.evictions.has(key(line, 1), s.Revision()) {
+			if stays := s.isWithdrawable(key(line, 1)); stays == s.departures.evicted.has(key(line, 1), s.Revision()) {
 				t.Fatalf("key %d stays, and is known to be evicted: both %t", line, stays)
 			}
 		}
-		if kept := s.evictions.byName.Len(); kept != room || s.Hash() != follower.Hash() {
+		if kept := s.departures.evicted.byName.Len(); kept != room || s.Hash() != follower.Hash() {
 			t.Fatalf("%d evictions are kept, want %d; the hashes are %x and %x", kept, room, s.Hash(), follower.Hash())
 		}
 	}
 	must[proto.Message](t, follower, &pb.LeaseRevokeRequest{ID: 1})
-	if left := &follower.evictions; left.bytes != 0 || left.hash != 0 || left.byLease.Len() > 0 {
+	if left := &follower.departures.evicted; left.bytes != 0 || left.hash != 0 || left.byLease.Len() > 0 {
 		t.Errorf("%d bytes of evictions outlast their lease", left.bytes)
 	}
 }
@@ -201,8 +201,8 @@ func TestEvictionsExceedTheirLimitByOneKeyAtMost(t *testing.T) {
 	}
 	copied := newStore(t)
 	transfer(t, s, copied, nil, 1<<20)
-	if !copied.evictions.full() || copied.Hash() != s.Hash() {
-		t.Errorf("a copy has %d bytes of evictions, of %d", copied.evictions.bytes, s.evictions.bytes)
+	if !copied.departures.evicted.full() || copied.Hash() != s.Hash() {
+		t.Errorf("a copy has %d bytes of evictions, of %d", copied.departures.evicted.bytes, s.departures.evicted.bytes)
 	}
 }
 

@@ -28,6 +28,8 @@ type writer struct {
 	out      []byte
 	overflow bool
 	nesting  nesting
+	// withdraws says that the command's only delete is the Lock or Election service's, and not a client's.
+	withdraws bool
 }
 
 // write runs a valid command. A command that fails changes nothing.
@@ -226,7 +228,9 @@ func (w *writer) deleteRange(o *request.Operation) {
 		return true
 	})
 	s.deleteEntries(s.batch)
-	s.evictions.noteDelete(o.Key, o.End)
+	if !w.withdraws {
+		s.departures.noteDelete(o.Key, o.End)
+	}
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
 	if len(victims) > 0 && w.fits(victimBytes) {
 		for _, old := range victims {
@@ -265,6 +269,12 @@ func (w *writer) checkedTxn(t *request.Txn) error {
 	}
 	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
 		return err
+	}
+	if c := withdrawalIn(t); c != nil && w.runs(version.Fourth) && w.isWithdrawable(c.Key) {
+		r := w.live(w.find(c.Key))
+		w.withdraws = true
+		w.departures.noteWithdrawal(eviction{string(c.Key), r.Lease, r.Create}, r.Version > 1,
+			c.Result == api.Withdrawable && c.Number == api.AfterPutBack)
 	}
 	w.txn(t)
 	w.updateWithdrawable(t)
@@ -315,10 +325,13 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 		return !s.hasTicket(c.Key, c.Number)
 	}
 	if c.Result == api.NotEvicted && s.runs(version.Third) {
-		return !s.evictions.has(c.Key, c.Number) || s.live(s.find(c.Key)) != nil
+		return !s.departures.mayUndo(c) || s.live(s.find(c.Key)) != nil
 	}
 	if c.Result == api.NotPutBack && s.runs(version.Third) {
-		return !s.evictions.has(c.Key, c.Number) || s.live(s.find(c.Key)) == nil
+		return !s.departures.mayUndo(c) || s.live(s.find(c.Key)) == nil
+	}
+	if c.Result == api.MayBeWithdrawn && s.runs(version.Fourth) {
+		return s.departures.withdrawn.has(c.Key, c.Number) || s.departures.withdrawn.full()
 	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {

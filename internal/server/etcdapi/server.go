@@ -16,9 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -34,9 +31,7 @@ const (
 	withdrawGrace     = 2 * time.Second
 )
 
-// errTryElsewhere has the one text on which etcd's Go client repeats a write. It may answer
-// only a call that certainly has not been applied, or that is harmless to repeat.
-var errTryElsewhere = status.Error(codes.Unavailable, "there is no connection available")
+var errTryElsewhere = service.ErrTryElsewhere
 
 // A Server answers etcd clients. Its methods are safe for concurrent use.
 type Server struct {

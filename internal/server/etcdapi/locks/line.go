@@ -129,6 +129,8 @@ type place struct {
 	// ticket goes with the write by which it joins, and creates says that this can succeed only if there is no key.
 	gatedCall int64
 	creates   bool
+	// putsBack says that the call has written its key again after an eviction or a withdrawal.
+	putsBack bool
 	// The key was there at the revision seenAt. Deletion is the event of its end, if that has been seen.
 	seenAt   int64
 	deletion *mvccpb.Event
@@ -318,7 +320,16 @@ func (p *place) writeAndLook(write *pb.PutRequest) []*pb.RequestOp {
 }
 
 // write runs such a transaction, and reports whether the key that it wrote is first.
-func (s *Service) write(ctx context.Context, p *place, req *pb.TxnRequest) (_ *pb.TxnResponse, first bool, _ error) {
+func (s *Service) write(ctx context.Context, p *place, req *pb.TxnRequest) (resp *pb.TxnResponse, first bool, err error) {
+	joined := p.created != 0
+	err = repeat(ctx, func() (again bool, err error) {
+		resp, first, err = s.writeOnce(ctx, p, req)
+		return joined && refused(err), err
+	})
+	return resp, first, err
+}
+
+func (s *Service) writeOnce(ctx context.Context, p *place, req *pb.TxnRequest) (_ *pb.TxnResponse, first bool, _ error) {
 	answered := make(chan outcome, 1)
 	go func() {
 		// A write abandoned half-way could leave a key that nobody knows to withdraw.
@@ -357,9 +368,7 @@ func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	before := service.HeadOfLine(p.name)
 	before.SortOrder, before.MaxCreateRevision, before.KeysOnly = pb.RangeRequest_DESCEND, p.created-1, true
-	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
-		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before),
-	}})
+	resp, err := s.step(ctx, &pb.TxnRequest{Success: append(readKey(p.key), get(before))})
 	if err != nil {
 		return nil, false, err
 	}
@@ -398,60 +407,6 @@ func (s *Service) awaitDeletion(ctx context.Context, p *place, keys ...[]byte) e
 		return nil
 	}
 	return err
-}
-
-// rejoin is for a call whose key has gone. Another call with its lease may have withdrawn that, since neither can know which
-// of them its caller still waits for. It joins again only if it can hear from that caller, and the key never had
-// its turn. Otherwise it might undo an Unlock.
-func (s *Service) rejoin(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
-	p.yields = false
-	if header, first, err := s.undoEviction(ctx, p); header != nil || err != nil {
-		return header, first, err
-	}
-	if p.deletion == nil {
-		if err := s.awaitDeletion(ctx, p, p.key); err != nil {
-			return nil, false, err
-		}
-	}
-	last := p.deletion.GetPrevKv()
-	if last.GetModRevision() == p.written {
-		if err := s.explainLoss(ctx, p); !errors.Is(err, errKeyGone) {
-			return nil, false, err
-		}
-		last = nil // It must not join again, but the lease may have ended since.
-	}
-	switch lease, err := s.leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: p.lease}); {
-	case service.IsDenial(err): // A new join cannot outlast the token, as the wait did.
-		return nil, false, errKeyGone
-	case err != nil:
-		return nil, false, err
-	case lease.GrantedTTL == 0:
-		return nil, false, errPlaceLost
-	case last == nil || !hearsCaller(ctx):
-		return nil, false, errKeyGone
-	}
-	head := service.HeadOfLine(p.name)
-	head.Revision = p.deletion.Kv.ModRevision - 1
-	line, err := s.kv.Range(ctx, head)
-	switch {
-	case err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted):
-		return nil, false, err
-	case len(line.GetKvs()) == 0 || line.Kvs[0].CreateRevision == p.created:
-		return nil, false, errKeyGone
-	}
-	return s.join(ctx, p, p.deletion.Kv.ModRevision)
-}
-
-// explainLoss returns etcd's error, unless the key has been created again since its deletion, which shows that it did not go with its lease.
-func (s *Service) explainLoss(ctx context.Context, p *place) error {
-	resp, err := s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{hasProperty(p.key, api.UnchangedSince, p.deletion.Kv.ModRevision)},
-		Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true})},
-	})
-	if err == nil && !resp.Succeeded {
-		return errKeyGone
-	}
-	return errPlaceLost
 }
 
 // unsettled reports whether an error is for want of an answer from the store.
@@ -511,6 +466,11 @@ func hasProperty(key []byte, property pb.Compare_CompareResult, number int64) *p
 
 func get(r *pb.RangeRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: r}}
+}
+
+// readKey is a branch that reads a key without its value.
+func readKey(key []byte) []*pb.RequestOp {
+	return []*pb.RequestOp{get(&pb.RangeRequest{Key: key, KeysOnly: true})}
 }
 
 func put(r *pb.PutRequest) *pb.RequestOp {

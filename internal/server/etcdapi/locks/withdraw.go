@@ -35,7 +35,7 @@ func (p *place) newTicket() int64 {
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
 func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
-	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, gatedCall: p.gatedCall, ownLease: p.ownLease, doubted: p.doubted}
+	p = &place{key: p.key, lease: p.lease, written: p.written, yields: p.yields, putsBack: p.putsBack, gatedCall: p.gatedCall, ownLease: p.ownLease, doubted: p.doubted}
 	s.withdrawing.Add(1)
 	defer s.withdrawing.Add(-1)
 	for began := time.Now(); time.Since(began) < outcomeWait || s.withdrawing.Load() <= maxWithdrawing; {
@@ -60,8 +60,12 @@ func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 	case p.revokes():
 		_, err = s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: p.lease})
 	case p.yields:
+		withdrawable := hasProperty(p.key, api.Withdrawable, 0)
+		if p.putsBack {
+			withdrawable = hasProperty(p.key, api.Withdrawable, api.AfterPutBack)
+		}
 		_, err = s.kv.Txn(ctx, &pb.TxnRequest{
-			Compare: []*pb.Compare{modifiedAt(p.key, p.written), hasProperty(p.key, api.Withdrawable, 0)},
+			Compare: []*pb.Compare{modifiedAt(p.key, p.written), withdrawable},
 			Success: []*pb.RequestOp{remove(p.key)},
 		})
 	default:

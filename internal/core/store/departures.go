@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
+)
+
+// departures records the keys that left their lines although no client deleted them and their leases live.
+// A waiting call may put its key back only while there is such a record. A client's delete cancels the records that it
+// covers, even if it finds no key, so no call can undo an Unlock. It is replicated state.
+type departures struct {
+	// evicted keys missed their turns. Withdrawn keys were given up by one call, while another may have been waiting.
+	// Each set has its own limit, so that withdrawals cannot stop evictions.
+	evicted, withdrawn evictions
+}
+
+// noteWithdrawal is told of a key that a failed call is about to delete. Rewritten says that it has been written more than
+// once, and afterPutBack is api.AfterPutBack. The usual withdrawal, of a key that only one call has had, leaves no record.
+func (d *departures) noteWithdrawal(key eviction, rewritten, afterPutBack bool) {
+	earlier, wasEvicted := d.evicted.byName.Get(key.name)
+	if wasEvicted && afterPutBack {
+		return
+	}
+	if wasEvicted {
+		key = earlier
+		d.evicted.cancel(key.name)
+	}
+	if (rewritten || wasEvicted) && !d.withdrawn.full() {
+		d.withdrawn.add(key)
+	}
+}
+
+// noteDelete is told of a client's delete, whether or not that finds any key.
+func (d *departures) noteDelete(key, end []byte) {
+	d.evicted.noteDelete(key, end)
+	d.withdrawn.noteDelete(key, end)
+}
+
+func (d *departures) noteEndOf(lease int64) {
+	d.evicted.noteEndOf(lease)
+	d.withdrawn.noteEndOf(lease)
+}
+
+// mayUndo reports whether there is a record of the kind that an api.NotEvicted or api.NotPutBack comparison asks about.
+func (d *departures) mayUndo(c *request.Comparison) bool {
+	return d.evicted.has(c.Key, c.Number) || c.Target == pb.Compare_CREATE && d.withdrawn.has(c.Key, c.Number)
+}
+
+// hash changes when a record moves from one set to the other.
+func (d *departures) hash() uint64 { return d.evicted.hash - d.withdrawn.hash }
+
+// withdrawalIn returns the comparison that makes a decided transaction a withdrawal, or nil. See api.Withdrawable.
+func withdrawalIn(t *request.Txn) *request.Comparison {
+	if len(t.Compares) == 0 {
+		return nil
+	}
+	c, ops := &t.Compares[len(t.Compares)-1], t.Chosen()
+	marked := t.Succeeded && c.Result == api.Withdrawable || !t.Succeeded && c.Result == api.LacksTicket && len(t.Compares) == 1
+	if marked && len(ops) == 1 && ops[0].Kind == request.OpDelete && len(ops[0].End) == 0 && bytes.Equal(ops[0].Key, c.Key) {
+		return c
+	}
+	return nil
+}
