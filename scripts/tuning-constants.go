@@ -1,8 +1,8 @@
 //go:build ignore
 
-// Tuning-constants counts the named numeric constants of the product at a commit.
+// Tuning-constants counts the named numeric constants of the product, in the working tree or at a commit.
 //
-// Usage: go run scripts/tuning-constants.go [-list] [commit]
+// Usage, from the repository's root: go run scripts/tuning-constants.go [-list] [commit]
 //
 // It counts every constant outside tests and generated code, local ones included, except strings,
 // booleans, enumerations and the abbreviation ms. Sizes and limits count. So that moving a constant
@@ -21,6 +21,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -39,7 +40,7 @@ func git(args ...string) string {
 	return string(out)
 }
 
-// A tree reads the packages of one commit.
+// A tree reads the packages of one commit, or of the working tree if commit is empty.
 type tree struct {
 	commit   string
 	files    *token.FileSet
@@ -64,17 +65,37 @@ func (t *tree) Import(path string) (*types.Package, error) {
 	return t.standard.Import(path)
 }
 
+// names lists the paths in a folder.
+func (t *tree) names(folder string) []string {
+	if t.commit != "" {
+		return strings.Fields(git("ls-tree", "--full-tree", "--name-only", t.commit, folder+"/"))
+	}
+	names, err := filepath.Glob(folder + "/*")
+	if len(names) == 0 {
+		log.Fatalf("%s has no files, so this is not the repository's root: %v", folder, err)
+	}
+	return names
+}
+
+// source returns a file's text, or nil to have the parser read it from the disk.
+func (t *tree) source(name string) any {
+	if t.commit == "" {
+		return nil
+	}
+	return git("show", t.commit+":"+name)
+}
+
 func (t *tree) load(folder string) *parsed {
 	if p := t.packages[folder]; p != nil {
 		return p
 	}
 	p := &parsed{info: types.Info{Defs: map[*ast.Ident]types.Object{}}}
 	t.packages[folder] = p
-	for _, name := range strings.Fields(git("ls-tree", "--full-tree", "--name-only", t.commit, folder+"/")) {
+	for _, name := range t.names(folder) {
 		if !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 			continue
 		}
-		file, err := parser.ParseFile(t.files, name, git("show", t.commit+":"+name), parser.ParseComments)
+		file, err := parser.ParseFile(t.files, name, t.source(name), parser.ParseComments)
 		if err != nil {
 			log.Fatal(err)
 		}
@@ -120,7 +141,7 @@ func (p *parsed) constants() (counted []*types.Const) {
 func main() {
 	list := flag.Bool("list", false, "print each constant too")
 	flag.Parse()
-	t := &tree{commit: append(flag.Args(), "HEAD")[0], files: token.NewFileSet(), standard: importer.Default()}
+	t := &tree{commit: flag.Arg(0), files: token.NewFileSet(), standard: importer.Default()}
 	t.packages = map[string]*parsed{}
 
 	const row = "%-36s %9v %9v\n"

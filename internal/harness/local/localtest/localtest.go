@@ -43,11 +43,61 @@ func Main(m *testing.M) {
 // LastRelease is the commit from which an upgrade must roll, and to which it must roll back.
 const LastRelease = "dd9a6d4a"
 
-var (
-	current  = sync.OnceValues(func() (string, error) { return buildOwn("assertions") })
-	previous = sync.OnceValues(func() (string, error) { return buildOwn("assertions,previous") })
-	released = sync.OnceValues(buildRelease)
+// A Program is one of the builds of steadyhand that tests run.
+type Program string
+
+const (
+	Current  Program = "current"  // the working tree, with assertions
+	Previous Program = "previous" // the same, without the newest cluster version
+	Released Program = "released" // LastRelease
 )
+
+// PrebuiltVariable is the environment variable that may name a folder which Build has filled. Test
+// processes then share its programs, and build only those that it lacks. scripts/test sets it.
+const PrebuiltVariable = "STEADYHAND_TEST_PROGRAMS"
+
+var (
+	current  = sync.OnceValues(Current.obtain)
+	previous = sync.OnceValues(Previous.obtain)
+	released = sync.OnceValues(Released.obtain)
+)
+
+// obtain returns the program's path. It has the race detector if this process does, since beside
+// peers without the detector, a replica with it would be judged slow.
+func (p Program) obtain() (string, error) {
+	if shared := os.Getenv(PrebuiltVariable); shared != "" {
+		path := p.path(shared, racing())
+		if _, err := os.Stat(path); err == nil {
+			return path, nil
+		}
+	}
+	return p.path(buildDir, racing()), p.Build(buildDir, racing())
+}
+
+func (p Program) path(dir string, race bool) string {
+	return filepath.Join(dir, fmt.Sprintf("%s-race-%t", p, race), "steadyhand")
+}
+
+// Build compiles the program to its own place under dir, which must be an absolute path.
+func (p Program) Build(dir string, race bool) error {
+	source, err := mainModule()
+	if err != nil {
+		return err
+	}
+	binary, option := p.path(dir, race), "-tags=assertions"
+	switch p {
+	case Previous:
+		option = "-tags=assertions,previous"
+	case Released:
+		repository := source
+		// The folder is new each time, and -trimpath keeps its name out of the keys of Go's cache.
+		source, option = filepath.Join(filepath.Dir(binary), "source"), "-trimpath"
+		if err := exportRelease(repository, source); err != nil {
+			return err
+		}
+	}
+	return run(source, "go", "build", fmt.Sprintf("-race=%t", race), option, "-o", binary, "./cmd/steadyhand")
+}
 
 // mainModule is where to build, even for another module's tests, to get the program's own dependencies.
 func mainModule() (dir string, err error) {
@@ -58,32 +108,19 @@ func mainModule() (dir string, err error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-func buildOwn(tags string) (string, error) {
-	root, err := mainModule()
-	if err != nil {
-		return "", err
+// exportRelease writes the files of LastRelease to dir.
+func exportRelease(repository, dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
 	}
-	binary := filepath.Join(buildDir, tags, "steadyhand")
-	return binary, run(root, "go", "build", fmt.Sprintf("-race=%t", racing()), "-tags", tags, "-o", binary, "./cmd/steadyhand")
+	if err := run(repository, "git", "archive", "-o", dir+".tar", LastRelease); err != nil {
+		return fmt.Errorf("%w: %w", ErrNoHistory, err)
+	}
+	return run(dir, "tar", "-xf", dir+".tar")
 }
 
-func buildRelease() (string, error) {
-	root, err := mainModule()
-	if err != nil {
-		return "", err
-	}
-	source := filepath.Join(buildDir, LastRelease)
-	if err := run(root, "git", "archive", "--prefix", LastRelease+"/", "-o", source+".tar", LastRelease); err != nil {
-		return "", fmt.Errorf("%w: %w", errNoHistory, err)
-	}
-	if err := run(buildDir, "tar", "-xf", source+".tar"); err != nil {
-		return "", err
-	}
-	// Beside peers without the detector, a replica with it would be judged slow.
-	return filepath.Join(source, "steadyhand"), run(source, "go", "build", fmt.Sprintf("-race=%t", racing()), "-trimpath", "./cmd/steadyhand")
-}
-
-var errNoHistory = errors.New("the last release is built from the repository's history")
+// ErrNoHistory is why Released cannot be built in a copy of the source without that commit.
+var ErrNoHistory = errors.New("the last release is built from the repository's history")
 
 func run(dir, program string, args ...string) error {
 	cmd := exec.Command(program, args...)
@@ -123,7 +160,7 @@ func built(t testing.TB, build func() (string, error)) string {
 		t.Fatal("this package's TestMain must call localtest.Main")
 	}
 	binary, err := build()
-	if errors.Is(err, errNoHistory) {
+	if errors.Is(err, ErrNoHistory) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
