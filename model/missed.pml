@@ -1,5 +1,5 @@
 /*
- * Which records may resume after an accepted risk: internal/core/replica's eras.go. Each member has two machines, and runs on
+ * Which records may resume after an accepted risk: internal/core/recovery/rejoin's epochs.go. Each member has two machines, and runs on
  * one at a time. A clock stands for the log. An old history that goes on unaware of the risk is beyond any rule, and is left out.
  */
 

@@ -1,5 +1,5 @@
 /*
- * Two processes of one member, both alive: internal/core/replica's ousting.go. Processes 0 and N are that member, which
+ * Two processes of one member, both alive: internal/core/recovery/rejoin's superseded.go. Processes 0 and N are that member, which
  * alone has floors. The second starts on an empty disk, or on a copy of the first's. The others may reboot, and so forget the floor.
  * A restart with a record changes nothing here. Any message may be lost, and an append may arrive at any later time.
  */

@@ -8,9 +8,9 @@ import (
 
 // Named sorts the members that a voter's flags name by what its roster knows of them.
 type Named struct {
-	// Strangers are the names that the roster cannot account for.
-	Unauthenticated []string
-	Learners        []uint64
+	// Unknown are the names that the roster cannot account for.
+	Unknown  []string
+	Learners []uint64
 	// Voters counts the one whose flags these are too.
 	Voters int
 }
@@ -18,7 +18,7 @@ type Named struct {
 // SortNamed is given the other members that the flags of the voter self name. The roster first may be any before r, or nil.
 //
 // Flags that the member has run with in r tell nothing new, so they count as naming nobody. And r remembers only the IDs
-// of former members, so each of those that is not in first may be any one of the strangers.
+// of former members, so each of those that is not in first may be any one of the unknown.
 func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) Named {
 	sorted, nameless := Named{Voters: 1}, 0
 	for _, n := range named {
@@ -33,7 +33,7 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 		case i >= 0:
 			sorted.Voters++
 		case !slices.ContainsFunc(first.GetMembers(), same):
-			sorted.Unauthenticated = append(sorted.Unauthenticated, n.Name)
+			sorted.Unknown = append(sorted.Unknown, n.Name)
 		}
 	}
 	for _, id := range r.Removed {
@@ -41,11 +41,11 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 			nameless++
 		}
 	}
-	if len(sorted.Unauthenticated) <= nameless {
-		sorted.Unauthenticated = nil
+	if len(sorted.Unknown) <= nameless {
+		sorted.Unknown = nil
 	}
 	return sorted
 }
 
 // Outnumbered reports whether the voters need not be a majority of the cluster that the flags show.
-func (n Named) Outnumbered() bool { return len(n.Unauthenticated) >= n.Voters }
+func (n Named) Outnumbered() bool { return len(n.Unknown) >= n.Voters }

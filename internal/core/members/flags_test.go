@@ -41,7 +41,7 @@ func TestFlagsShowALargerCluster(t *testing.T) {
 		}
 		var got []string
 		if named := SortNamed(list(c.named, flags), roster, &wire.Roster{Members: list(c.founders, 0)}, roster.Members[0]); named.Outnumbered() {
-			got = named.Unauthenticated
+			got = named.Unknown
 		}
 		if strings.Join(got, "") != c.want {
 			t.Errorf("%s: the strangers are %q, want %q", c.name, got, c.want)

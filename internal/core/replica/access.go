@@ -12,6 +12,8 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -51,12 +53,12 @@ func (r *Replica) LatestAuth() *auth.State {
 }
 
 func (r *Replica) needsForecast() bool {
-	logIsAhead := r.memLog.last().Index > r.applied() && r.applied() >= r.memLog.base.Index
+	logIsAhead := r.memLog.Last().Index > r.applied() && r.applied() >= r.memLog.Base().Index
 	return r.clusterStopped() && !r.fetcher.importing() && logIsAhead
 }
 
 func (r *Replica) hasForecast() bool {
-	return r.loggedAuth.known && r.loggedAuth.basis == forecastBasis{r.Auth(), r.memLog.last()}
+	return r.loggedAuth.known && r.loggedAuth.basis == forecastBasis{r.Auth(), r.memLog.Last()}
 }
 
 // awaitsForecast reports whether LatestAuth has had to make do with the applied users.
@@ -67,11 +69,11 @@ func (r *Replica) stepForecast() {
 	if !r.awaitsForecast() || r.loggedAuth.pending || r.applier.pending > 0 {
 		return
 	}
-	last := r.memLog.last()
+	last := r.memLog.Last()
 	forecast := &state.Forecast{After: r.applied()}
 	for i := r.applied() + 1; i <= last.Index; i++ {
-		forecast.Entries = append(forecast.Entries, decodeEntry(r.memLog.at(i)))
-		forecast.Terms = append(forecast.Terms, r.memLog.at(i).GetTerm())
+		forecast.Entries = append(forecast.Entries, memlog.Decode(r.memLog.At(i)))
+		forecast.Terms = append(forecast.Terms, r.memLog.At(i).GetTerm())
 	}
 	r.loggedAuth = loggedAuth{basis: forecastBasis{r.Auth(), last}, pending: true}
 	r.handoff.start(forecast)
@@ -79,19 +81,19 @@ func (r *Replica) stepForecast() {
 
 // clusterStopped reports whether a majority is present, but has no leader, and too few confirmed voters to elect one.
 func (r *Replica) clusterStopped() bool {
-	if r.leader != raft.None || r.reportedLeader() != nil || !r.hearsQuorum() {
+	if r.leader != raft.None || r.view().ReportedLeader() != nil || !r.view().HearsQuorum() {
 		return false
 	}
 	confirmed := 0
-	if r.votes() && r.recovery.confirmed() {
+	if r.group.Votes() && r.rejoin.Confirmed() {
 		confirmed++
 	}
-	for _, p := range r.peers {
-		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) && p.Confirmed() {
 			confirmed++
 		}
 	}
-	return confirmed < r.quorum
+	return confirmed < r.group.Quorum()
 }
 
 // LacksAuth reports whether authentication may be off here only because the state is old or empty: a
@@ -104,27 +106,27 @@ func (r *Replica) LacksAuth() bool {
 	if r.LatestAuth().Enabled() {
 		return false
 	}
-	return !r.recovery.current() && !r.hearsQuorum() || slices.ContainsFunc(r.peers, r.hasNewerUsers)
+	return !r.rejoin.Current() && !r.view().HearsQuorum() || slices.ContainsFunc(r.group.Peers(), r.hasNewerUsers)
 }
 
 // hasNewerUsers reports whether p last said that it has authentication on, with later users than this replica's.
-func (r *Replica) hasNewerUsers(p *peer) bool {
-	return p.report.AuthEnabled && p.report.AuthHash != r.LatestAuth().Hash() && (r.compareProgress(p) > 0 || r.fetcher.importing())
+func (r *Replica) hasNewerUsers(p *group.Peer) bool {
+	return p.Report.AuthEnabled && p.Report.AuthHash != r.LatestAuth().Hash() && (r.compareProgress(p) > 0 || r.fetcher.importing())
 }
 
 // hasOlderUsers is the converse.
-func (r *Replica) hasOlderUsers(p *peer) bool {
+func (r *Replica) hasOlderUsers(p *group.Peer) bool {
 	users := r.LatestAuth()
-	return users.Enabled() && p.report.AuthHash != users.Hash() && r.compareProgress(p) < 0
+	return users.Enabled() && p.Report.AuthHash != users.Hash() && r.compareProgress(p) < 0
 }
 
 // compareProgress is positive if p's LatestAuth is from further on than this replica's.
-func (r *Replica) compareProgress(p *peer) int {
+func (r *Replica) compareProgress(p *group.Peer) int {
 	byLog := 0
-	if last := r.memLog.last(); r.clusterStopped() {
-		byLog = compareLogs(p.report, &wire.Report{LastTerm: last.Term, LastIndex: last.Index})
+	if last := r.memLog.Last(); r.clusterStopped() {
+		byLog = compareLogs(p.Report, &wire.Report{LastTerm: last.Term, LastIndex: last.Index})
 	}
-	return cmp.Or(byLog, cmp.Compare(p.report.Applied, r.applied()))
+	return cmp.Or(byLog, cmp.Compare(p.Report.Applied, r.applied()))
 }
 
 // RequireRoot is the check for what an operator asks of this replica itself, and not of the store.
@@ -141,9 +143,9 @@ func (r *Replica) RequireRoot(credential []byte) error {
 }
 
 // betterJudge returns a member that is present and knows the users better, if there is one. It may be a learner.
-func (r *Replica) betterJudge() *peer {
-	for _, p := range r.peers {
-		if p.present(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
+func (r *Replica) betterJudge() *group.Peer {
+	for _, p := range r.group.Peers() {
+		if p.Present(r.now) && !p.Report.Importing && r.hasNewerUsers(p) {
 			return p
 		}
 	}
@@ -155,9 +157,9 @@ func (r *Replica) refuseRisk(credential []byte) error {
 	if p := r.betterJudge(); p != nil {
 		return fmt.Errorf("this replica is not serving, and its users are out of date: ask %s", p.Name)
 	}
-	if i := slices.IndexFunc(r.peers, r.hasNewerUsers); i >= 0 && r.LacksAuth() {
+	if i := slices.IndexFunc(r.group.Peers(), r.hasNewerUsers); i >= 0 && r.LacksAuth() {
 		return fmt.Errorf("this replica is not serving, and lacks the users that %s has: bring that one back and ask it, "+
-			"or else stop it and restart this one, which then asks for no user", r.peers[i].Name)
+			"or else stop it and restart this one, which then asks for no user", r.group.Peers()[i].Name)
 	}
 	return r.RequireRoot(credential)
 }
@@ -166,11 +168,12 @@ func (r *Replica) refuseRisk(credential []byte) error {
 // Its door may have refused a token on the strength of the only copy that it sent, and a second would
 // run if authentication were off by then. Without users a duplicate does no harm. A door sends again
 // whatever is dropped in error.
-func (r *Replica) mayHaveHad(p *peer, m *wire.Message) bool {
+func (r *Replica) mayHaveHad(p *group.Peer, m *wire.Message) bool {
 	id := wire.BatchID{Boot: m.Boot, Number: wire.EncodedBatch(m.Forward).ID().Number}
-	if m.Boot != p.incarnation || m.ToBoot != r.incarnation || id.Boot == p.batch.Boot && id.Number <= p.batch.Number {
+	last := r.lastForwarded.Of(p)
+	if m.Boot != p.Incarnation || m.ToBoot != r.incarnation || id.Boot == last.Boot && id.Number <= last.Number {
 		return r.Auth() != nil
 	}
-	p.batch = id
+	*last = id
 	return false
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -36,16 +37,6 @@ type mark struct {
 
 func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
 
-// decodeEntry returns nil for an entry that holds nothing, or nothing readable. Every
-// replica then skips it alike.
-func decodeEntry(e *raftpb.Entry) *wire.Entry {
-	decoded := new(wire.Entry)
-	if len(e.Data) == 0 || decoded.Decode(e.Data) != nil {
-		return nil
-	}
-	return decoded
-}
-
 // stepApply keeps the state loop supplied for two of its steps.
 func (r *Replica) stepApply() {
 	a := &r.applier
@@ -53,12 +44,12 @@ func (r *Replica) stepApply() {
 		return
 	}
 	for handed := r.applied() + uint64(a.pending); handed < r.commit; handed++ {
-		pendingBytes := r.memLog.total(handed) - r.memLog.total(r.applied())
+		pendingBytes := r.memLog.Total(handed) - r.memLog.Total(r.applied())
 		if a.pending >= 2 && pendingBytes >= 2*r.limits.BatchBytes {
 			return
 		}
 		a.pending++
-		r.handoff.apply(r.requestFor(r.memLog.at(handed + 1)))
+		r.handoff.apply(r.requestFor(r.memLog.At(handed + 1)))
 	}
 }
 
@@ -66,8 +57,8 @@ func (r *Replica) requestFor(e *raftpb.Entry) *state.Apply {
 	request := r.applier.newRequest()
 	request.Index = e.GetIndex()
 	request.Term = e.GetTerm()
-	request.Entry = decodeEntry(e)
-	request.Bytes = entryBytes(e)
+	request.Entry = memlog.Decode(e)
+	request.Bytes = memlog.EntryBytes(e)
 	noteAwaited := func(b *wire.Batch) {
 		for _, command := range b.GetCommands() {
 			if r.frontend.Awaits(command) {
@@ -131,7 +122,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	r.replacement.Applied(commands, r.now)
 	r.tally.applied += commands
 	r.markProgress()
-	r.memLog.trim(r.applied(), r.tailBytes())
+	r.memLog.Trim(r.applied(), r.tailBytes())
 	if r.applied() < r.commit {
 		r.again()
 	}
@@ -143,14 +134,14 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 func (r *Replica) tailBytes() int {
 	keep := r.limits.TailBytes
 	onDisk := r.checkpoints.RoomBesideBase() > r.summary.WholeExportBytes // With less, its room comes and goes with each base.
-	for _, p := range r.peers {
-		after := p.report.KeepAfter
-		lacks := r.memLog.total(r.applied()) - r.memLog.total(p.report.Applied)
+	for _, p := range r.group.Peers() {
+		after := p.Report.KeepAfter
+		lacks := r.memLog.Total(r.applied()) - r.memLog.Total(p.Report.Applied)
 		if after == 0 && !onDisk && int64(lacks) <= r.archive.CheaperThanACopy() {
-			after = p.report.Applied
+			after = p.Report.Applied
 		}
-		if after != 0 && after >= r.memLog.base.Index && r.now-p.heardAt < copyAwaited {
-			keep = max(keep, min(r.memLog.total(r.applied())-r.memLog.total(after), r.limits.CatchUpTailBytes))
+		if after != 0 && after >= r.memLog.Base().Index && r.now-p.HeardAt < copyAwaited {
+			keep = max(keep, min(r.memLog.Total(r.applied())-r.memLog.Total(after), r.limits.CatchUpTailBytes))
 		}
 	}
 	return keep
@@ -179,13 +170,16 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		r.noteChangeApplied()
 	}
 	if tick := e.Entry.GetTick(); tick != nil {
-		if e.Index > r.memLog.recovered { // or else it ended before this run began
+		if !r.memLog.Recovered(e.Index) { // or else it ended before this run began
 			r.noteTickApplied(e.Term, e.Index, tick)
 		}
 		r.noteHash(e.Index, e.Hash)
 		r.again() // the leader may owe the next
 	}
-	r.noteApplied(e.Term, e.Index, e.Entry)
+	if r.rejoin.EntersAt(r.view(), e.Term, e.Index, e.Entry) {
+		r.markWhole(false)
+		r.rejoin.CaughtUp(e.Term, e.Index, r.walQueue.Written())
+	}
 	return commands
 }
 

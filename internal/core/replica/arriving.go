@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // Heartbeats, reports and their answers share a connection with entries, and one entry can take seconds
@@ -25,7 +25,7 @@ func (r *Replica) noteLongWrite() {
 	r.drainRaft()
 	o := &r.leaderState
 	news := r.now >= o.longWriteUntil
-	o.longWriteIndex, o.longWriteUntil = r.memLog.last().Index+1, r.now+longWriteLingers
+	o.longWriteIndex, o.longWriteUntil = r.memLog.Last().Index+1, r.now+longWriteLingers
 	if news {
 		r.broadcast(wire.Control)
 	}
@@ -37,42 +37,41 @@ func (r *Replica) inheritLongWrite() {
 	if r.role != raft.StateLeader || r.now >= r.gossip.longWriteUntil {
 		return
 	}
-	r.leaderState.longWriteIndex = r.memLog.last().Index
+	r.leaderState.longWriteIndex = r.memLog.Last().Index
 	r.leaderState.longWriteUntil = r.now + longWriteLingers
 }
 
 // noteLongMessages acts on what p's latest report says of them.
-func (r *Replica) noteLongMessages(p *peer) {
-	if p.report.LongWrite {
+func (r *Replica) noteLongMessages(p *group.Peer) {
+	if p.Report.LongWrite {
 		r.gossip.longWriteUntil = r.now + longWriteLingers
 	}
-	if p.report.AwaitsRest != r.term {
+	if p.Report.AwaitsRest != r.term {
 		return
 	}
 	r.countActive(p)
-	p.link.entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.
-	if o := &r.leaderState; p.report.LastIndex < o.longWriteIndex {
+	r.links.Of(p).entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.
+	if o := &r.leaderState; p.Report.LastIndex < o.longWriteIndex {
 		o.longWriteUntil = r.now + longWriteLingers // It still fills the link, though a quorum may have it.
 	}
 }
 
 // noteArriving is told that more of a long message has come from that run of p, which may be nil.
-func (r *Replica) noteArriving(p *peer, incarnation uint64) {
-	if p == nil || p.incarnation != incarnation || !p.knowsMe {
+func (r *Replica) noteArriving(p *group.Peer, incarnation uint64) {
+	if p == nil || !p.Arriving(incarnation, r.now) {
 		return
 	}
-	p.heardAt, p.arrivingUntil = r.now, r.now+health.Freshness
 	r.health.Arriving(p.ID, r.now)
 	if p.ID == r.leader {
 		r.election.heardLeaderAt = r.now
-	} else if p.report.Term == r.term {
+	} else if p.Report.Term == r.term {
 		r.countActive(p)
 	}
 }
 
 // countActive counts p towards the quorum without which a leader steps down. Raft takes a stale rejection
 // for that and nothing else. The answer to a heartbeat could make it send the long entry again.
-func (r *Replica) countActive(p *peer) {
+func (r *Replica) countActive(p *group.Peer) {
 	if r.role == raft.StateLeader {
 		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &p.ID, Term: new(r.term), Reject: new(true)})
 	}
@@ -80,8 +79,8 @@ func (r *Replica) countActive(p *peer) {
 
 // leaderSendsLongWrite reports whether another replica that leads says so.
 func (r *Replica) leaderSendsLongWrite() bool {
-	leader := r.peer(r.leader)
-	return leader != nil && leader.report.LongWrite
+	leader := r.group.Peer(r.leader)
+	return leader != nil && leader.Report.LongWrite
 }
 
 // longWriteMayExplain reports whether the verdict on it may be for that alone.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 const (
@@ -60,13 +60,13 @@ type rollCall struct {
 func (r *Replica) rollCallFor(command *api.Command) rollCall {
 	c, request := &r.leaderState.changes, identity{command.Session, command.Sequence}
 	c.rollCalls = slices.DeleteFunc(c.rollCalls, func(call rollCall) bool {
-		return call.roster != r.roster.Version || r.now-call.since > rollCallKept
+		return call.roster != r.group.Roster().Version || r.now-call.since > rollCallKept
 	})
 	if i := slices.IndexFunc(c.rollCalls, func(call rollCall) bool { return call.request == request }); i >= 0 {
 		return c.rollCalls[i]
 	}
 	r.drainRaft()
-	call := rollCall{request: request, roster: r.roster.Version, index: r.memLog.last().Index + 1, since: r.now}
+	call := rollCall{request: request, roster: r.group.Roster().Version, index: r.memLog.Last().Index + 1, since: r.now}
 	c.rollCalls = append(c.rollCalls[max(0, len(c.rollCalls)+1-maxRollCalls):], call)
 	return call
 }
@@ -101,7 +101,7 @@ func (r *Replica) isChange(c *api.Command) bool {
 
 // takeChanges deals with the membership commands of one frontend's batch.
 func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
-	if len(commands) > 0 && !r.committedInTerm() {
+	if len(commands) > 0 && !r.view().CommittedInTerm() {
 		r.leaderState.changes.early = &wire.Batch{Boot: frontend, Commands: commands}
 	}
 	for _, c := range commands {
@@ -112,14 +112,14 @@ func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
 }
 
 func (r *Replica) decide(c *api.Command, frontend uint64) {
-	view := r.view()
+	view := r.membersView()
 	// A promotion needs no roll call: those who commit it, with a learner that is in step, are a quorum.
 	// Nor does a removal where there are two voters, since both commit it.
-	proved := c.Op == api.Op_OP_MEMBER_PROMOTE || c.Op == api.Op_OP_MEMBER_REMOVE && len(r.voters) == 2
+	proved := c.Op == api.Op_OP_MEMBER_PROMOTE || c.Op == api.Op_OP_MEMBER_REMOVE && len(r.group.Voters()) == 2
 	if inTouch := view.Active; !proved {
 		view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
 	}
-	d, err := members.Decide(r.roster, c.Op, c.Body, view)
+	d, err := members.Decide(r.group.Roster(), c.Op, c.Body, view)
 	if members.AwaitsMembers(err) {
 		// A link that stays up will soon be trusted again, and the change may then be safe.
 		if since := r.rollCallFor(c).since; r.now-since < quorumPatience || r.routes.Mending(since, r.now) {
@@ -137,42 +137,39 @@ func (r *Replica) decide(c *api.Command, frontend uint64) {
 }
 
 func (r *Replica) proposeChange(c *wire.Change) {
-	if c.From = r.roster.Version; c.Roster != nil {
-		c.Roster.Version = max(c.Roster.Version, r.epoch())
+	if c.From = r.group.Roster().Version; c.Roster != nil {
+		// Rosters are numbered on from the epoch, so that they outrank whatever the members left behind may have made.
+		c.Roster.Version = max(c.Roster.Version, r.view().Epoch())
 		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
 		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, r.leastNextVersion())
 	}
 	r.propose(r.changeEntry(c))
 	r.drainRaft()
-	r.leaderState.changes.index = r.memLog.last().Index
+	r.leaderState.changes.index = r.memLog.Last().Index
 }
 
-// era is the first term since an operator last accepted a risk. Rosters are numbered on from
-// it, so that they outrank whatever the members left behind may have made.
-func (r *Replica) epoch() uint64 { return lineage.Era(r.term) }
-
-func (r *Replica) view() members.View {
+func (r *Replica) membersView() members.View {
 	active := func(id uint64) bool {
-		p := r.peer(id)
-		return id == r.cfg.ID || p != nil && p.present(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Importing
+		p := r.group.Peer(id)
+		return id == r.cfg.ID || p != nil && p.Present(r.now) && p.Confirmed() && !p.Report.Importing
 	}
 	inStep := func(id uint64) (ok bool) {
-		p := r.peer(id)
+		p := r.group.Peer(id)
 		if p == nil {
 			return false
 		}
-		limit := inStepWithin + 2*p.path.Distance()
+		limit := inStepWithin + 2*p.Path.Distance()
 		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
 			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < limit
 		})
-		ok = ok && r.acknowledged(id, p.movedAt)
+		ok = ok && r.acknowledged(id, p.MovedAt)
 		// Its report is up to a probe old.
-		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < limit+r.now-p.heardAt
+		return ok && active(id) && !p.Report.Unfit && r.lagOf(p.Report.Applied) < limit+r.now-p.HeardAt
 	}
 	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken for a while after.
 	unheard := map[uint64][]uint64{r.cfg.ID: append(r.routes.Unheard(r.now), r.routes.Unreliable(r.now)...)}
-	for _, p := range r.peers {
-		unheard[p.ID] = p.report.Unheard
+	for _, p := range r.group.Peers() {
+		unheard[p.ID] = p.Report.Unheard
 	}
 	return members.View{Active: active, InStep: inStep, Newest: r.newestVersionOf, Unheard: unheard, Rand: r.cfg.Rand}
 }
@@ -180,7 +177,7 @@ func (r *Replica) view() members.View {
 // hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked
 // is replaced like any unfit one, and its successor does the removing.
 func (r *Replica) hasLeft(id uint64) bool {
-	if id == r.cfg.ID && len(r.voters) == 2 {
+	if id == r.cfg.ID && len(r.group.Voters()) == 2 {
 		r.handOverToLastVoter()
 		return false
 	}
@@ -192,8 +189,8 @@ func (r *Replica) hasLeft(id uint64) bool {
 	}
 	c.leavers[i].askedAt = r.now
 	overdue := r.now-c.leavers[i].since >= drainTime
-	if p := r.peer(id); p != nil {
-		return overdue || !p.present(r.now) || p.report.Drained
+	if p := r.group.Peer(id); p != nil {
+		return overdue || !p.Present(r.now) || p.Report.Drained
 	}
 	r.leave()
 	return overdue
@@ -205,17 +202,17 @@ func (r *Replica) handOverToLastVoter() {
 	if m := &r.maintenance; m.handOverIn == r.term && r.now < m.handOverUntil+leavingLasts {
 		return // each attempt holds writes up
 	}
-	for _, id := range r.voters {
+	for _, id := range r.group.Voters() {
 		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
-		if p := r.peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
-			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.report.DiskDelay), leaderTimeout)
+		if p := r.group.Peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
+			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.Report.DiskDelay), group.LeaderTimeout)
 			r.maintenance.leaveAfter = true
 		}
 	}
 }
 
 // leaveForHeir begins the drain as soon as that heir asks for a vote, so that it need not ask for this too, and wait.
-func (r *Replica) leaveForHeir(candidate *peer) {
+func (r *Replica) leaveForHeir(candidate *group.Peer) {
 	if m := &r.maintenance; m.leaveAfter && candidate.ID == m.heir && r.now < m.handOverUntil {
 		r.leave()
 		r.leavingUntil, m.leaveAfter = m.handOverUntil+leavingLasts, false
@@ -238,12 +235,12 @@ func (r *Replica) tendRoster() {
 		return
 	}
 	c.tendAt = r.now + tendEvery
-	untraced := r.roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
-	due := untraced || r.summary.Roster.GetVersion() < max(r.roster.Version, r.epoch())
-	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
+	untraced := r.group.Roster().Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
+	due := untraced || r.summary.Roster.GetVersion() < max(r.group.Roster().Version, r.view().Epoch())
+	if !due && !slices.ContainsFunc(r.group.Roster().Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
 		return
 	}
-	next, view := members.Next(r.roster), r.view()
+	next, view := members.Next(r.group.Roster()), r.membersView()
 	for _, m := range next.Members {
 		if said := r.introductionOf(m); said != nil {
 			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
@@ -260,8 +257,8 @@ func (r *Replica) tendRoster() {
 // introductionOf returns what a member says of itself, if the roster says otherwise.
 func (r *Replica) introductionOf(m *wire.Member) *wire.Member {
 	said := r.introduction
-	if p := r.peer(m.Id); p != nil {
-		said = p.report.Introduction
+	if p := r.group.Peer(m.Id); p != nil {
+		said = p.Report.Introduction
 	}
 	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
 		return nil

@@ -21,7 +21,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		},
 		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
-			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: r.othersHaveItAll,
+			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: func() bool { return r.view().OthersHaveItAll() },
 			UnsyncedLogBytes: r.walQueue.BacklogBytes,
 		},
 	}, from, r.now)
@@ -30,7 +30,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 func (r *Replica) checkpointView() checkpointer.View {
 	return checkpointer.View{
 		Now: r.now, Applied: r.applied(), SyncedCommit: r.walQueue.SyncedCommit(),
-		Rank: r.rank(r.cfg.ID), Members: len(r.roster.Members),
+		Rank: r.group.Rank(r.cfg.ID), Members: len(r.group.Roster().Members),
 		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.Phase() == catchup.FinishingCheckpoint,
 		Diverged: r.gossip.diverged, FolderSpared: r.sparesFolder(),
 	}

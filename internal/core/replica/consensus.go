@@ -9,16 +9,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 const (
-	heartbeatEvery = 50 * time.Millisecond
-	// leaderTimeout is how long a follower believes in a silent leader, and a leader in a
-	// silent quorum. It is the fallback: a verdict normally acts thirty times sooner.
-	leaderTimeout = time.Second
-
 	// repeatAfter is how long an identical append or acknowledgement is not sent again.
 	// Raft repeats them for each heartbeat, and every round of reads is one.
 	repeatAfter = 80 * time.Millisecond
@@ -30,7 +27,8 @@ const (
 // consensus is the raft library, and what it last said of itself.
 type consensus struct {
 	raft   *raft.RawNode
-	memLog memLog
+	memLog memlog.Log
+	links  group.PerPeer[link]
 
 	role         raft.StateType
 	leader       uint64
@@ -49,12 +47,10 @@ type link struct {
 }
 
 func (r *Replica) startConsensus(from datadir.Recovered) error {
-	r.memLog = memLog{base: from.Base, voters: raftpb.EnsureConfState(nil)}
-	r.memLog.append(from.Entries)
+	r.memLog.Recover(from.Base, from.Entries)
 	r.dropUntracedEntries()
-	r.memLog.recovered = r.memLog.last().Index
 	if r.summary.HasSkips { // A peer that was sent such a command would run it, so it must copy the state.
-		r.memLog.trim(from.Checkpoint.Index, 0)
+		r.memLog.Trim(from.Checkpoint.Index, 0)
 	}
 	return r.startRaft()
 }
@@ -63,13 +59,13 @@ func (r *Replica) startConsensus(from datadir.Recovered) error {
 func (r *Replica) startRaft() (err error) {
 	state := r.walQueue.State()
 	r.term, r.commit = state.Term, state.Commit
-	r.memLog.initial = &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}
+	r.memLog.SetInitialState(state)
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		Storage:                   &r.memLog,
 		Applied:                   state.Commit,
 		HeartbeatTick:             1,
-		ElectionTick:              int(leaderTimeout / heartbeatEvery),
+		ElectionTick:              int(group.LeaderTimeout / group.HeartbeatInterval),
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		CheckQuorum:               true,
@@ -88,7 +84,7 @@ func (r *Replica) startRaft() (err error) {
 }
 
 // receiveRaft lets a peer's message through to raft, if it is sound and this replica may act on it.
-func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
+func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	m := envelope.Raft
 	kind := raftpb.MessageType(m.Type)
 	switch kind {
@@ -103,7 +99,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	default:
 		return
 	}
-	if !r.recovery.admitted() {
+	if !r.rejoin.Admitted() {
 		return
 	}
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
@@ -116,7 +112,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
 		m.Commit = 0 // Raft checks no entry against it, and that run's log may differ from this one's.
 	}
-	switch last := r.memLog.last().Index; {
+	switch last := r.memLog.Last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
 	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
@@ -144,7 +140,7 @@ func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
 // hasRoom reports whether the replica can take more entries into its log. Those not yet
 // committed are bounded by the leader. The rest share a window with what waits in the filler.
 func (r *Replica) hasRoom() bool {
-	unapplied := r.memLog.total(r.commit) - r.memLog.total(r.applied())
+	unapplied := r.memLog.Total(r.commit) - r.memLog.Total(r.applied())
 	return !r.diskOverwhelmed() && unapplied+r.filler.Bytes() < r.limits.WindowBytes
 }
 
@@ -222,15 +218,17 @@ func (r *Replica) drainRaft() {
 // that they are stored, so that applying them waits for a quorum's disks and not for this
 // one. Only the messages that vouch for this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
-	r.learnLoggedFloors(m.Entries)
+	for _, e := range m.Entries {
+		r.obey(r.rejoin.LearnEntryMarks(r.view(), e))
+	}
 	record, state := wal.Record{Entries: m.Entries}, r.walQueue.State()
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
-		r.memLog.reset(*record.Reset)
+		r.memLog.Reset(*record.Reset)
 	}
-	r.memLog.append(m.Entries)
+	r.memLog.Append(m.Entries)
 	for _, e := range m.Entries {
-		r.memLog.held(e.GetIndex()).cameAt = r.now
+		r.memLog.SetArrival(e.GetIndex(), r.now)
 	}
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
@@ -260,13 +258,13 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 		return
 	}
 	r.holdUntilSynced(m)
-	p := r.peer(m.GetTo())
+	p := r.group.Peer(m.GetTo())
 	if p == nil {
 		return
 	}
-	p.link.enter(m.GetTerm())
+	r.links.Of(p).enter(m.GetTerm())
 	durable := min(m.GetIndex(), r.walQueue.SyncedCommit())
-	if p.link.ackedAt == longAgo && durable > 0 {
+	if r.links.Of(p).ackedAt == group.LongAgo && durable > 0 {
 		r.sendRaft(&raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: &durable}, 0)
 	}
 }
@@ -281,14 +279,14 @@ func (r *Replica) leadershipChanged() {
 	r.again()
 	if r.leader != raft.None {
 		r.leaderChanges++
-		r.log.Info("leader known", "leader", r.name(r.leader), "term", r.term)
+		r.log.Info("leader known", "leader", r.group.Name(r.leader), "term", r.term)
 	}
 }
 
 // sendRaft delivers one of raft's messages, which may be to itself. An answer to a vote
 // request goes only to the run, toBoot, that asked.
 func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
-	p := r.peer(m.GetTo())
+	p := r.group.Peer(m.GetTo())
 	if p == nil {
 		if m.GetTo() == r.cfg.ID { // or else it has been removed since
 			r.stepRaft(m)
@@ -306,7 +304,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		if r.sparesHeartbeat(p) {
 			return
 		}
-		if !r.wantsEntries(p) || r.missedAdmission(p.ID, p.incarnation, p.progressMark) {
+		if !r.wantsEntries(p) || r.rejoin.MissedAdmission(r.view(), p.ID, p.Incarnation, p.Progress) {
 			m.Commit = nil // it rests on what another run acknowledged
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -316,18 +314,18 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() <= r.election.oustedIn {
+		if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() <= r.rejoin.SupersededIn() {
 			return
 		}
 		r.noteVoteLeaving(m)
-		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.rejoinMarks.known
+		lane, warning, known = wire.Control, r.warningForCandidates(), r.rejoin.Marks()
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)
-		if !r.wantsEntries(p) || p.link.laggard && p.link.term == r.term || p.link.repeatsAppend(m, r.now) {
+		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.term || r.links.Of(p).repeatsAppend(m, r.now) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if !r.recovery.admitted() || p.link.repeatsAck(m, r.now) {
+		if !r.rejoin.Admitted() || r.links.Of(p).repeatsAck(m, r.now) {
 			return
 		}
 	}
@@ -340,13 +338,13 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 
 // wantsEntries reports whether p would do anything but drop an append. One that is copying
 // state takes them too: its donor may be unable to commit what it needs without it.
-func (r *Replica) wantsEntries(p *peer) bool {
-	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED || r.electedBy(p)
+func (r *Replica) wantsEntries(p *group.Peer) bool {
+	return p.Admitted() || r.rejoin.MayAdmitElector(r.view(), p, r.electors())
 }
 
 func (l *link) enter(term uint64) {
 	if l.term != term {
-		*l = link{term: term, entriesAt: longAgo, appendsAt: longAgo, ackedAt: longAgo}
+		*l = link{term: term, entriesAt: group.LongAgo, appendsAt: group.LongAgo, ackedAt: group.LongAgo}
 	}
 }
 
@@ -367,7 +365,7 @@ func (l *link) repeatsAppend(m *raftpb.Message, now time.Duration) bool {
 func (l *link) repeatsAck(m *raftpb.Message, now time.Duration) bool {
 	l.enter(m.GetTerm())
 	if m.GetReject() {
-		l.ackedAt = longAgo // the leader will probe, and must hear the answer
+		l.ackedAt = group.LongAgo // the leader will probe, and must hear the answer
 		return false
 	}
 	if m.GetIndex() == l.acked && now-l.ackedAt < repeatAfter {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
@@ -11,10 +12,10 @@ import (
 // This file connects package detour, which chooses the routes, to the sending and receiving of messages.
 
 // send stamps a message, and sends it to p directly or by way of another peer.
-func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
-	m.Boot, m.Lineage, m.Footing = r.incarnation, r.lineage().Encode(), r.progressMark()
+func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
+	m.Boot, m.Lineage, m.Footing = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
 	if m.ToBoot == 0 {
-		m.ToBoot = p.incarnation
+		m.ToBoot = p.Incarnation
 	}
 	if lane == wire.Bulk && !r.routes.Down(p.ID) {
 		r.sendVia(0, p, lane, m) // A catch-up fills whatever link it is given, and can choose another donor.
@@ -28,7 +29,7 @@ func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
 }
 
 // sendVia sends a message by way of another peer, or directly if via is 0.
-func (r *Replica) sendVia(via uint64, p *peer, lane wire.Lane, m *wire.Message) {
+func (r *Replica) sendVia(via uint64, p *group.Peer, lane wire.Lane, m *wire.Message) {
 	if via == 0 {
 		r.cfg.Effects.Send(p.ID, lane, m)
 		return
@@ -38,7 +39,7 @@ func (r *Replica) sendVia(via uint64, p *peer, lane wire.Lane, m *wire.Message) 
 }
 
 // probeDirectLink goes with each report that is a probe. A link that is being bypassed gets one of its own, so that its repair is noticed.
-func (r *Replica) probeDirectLink(p *peer) {
+func (r *Replica) probeDirectLink(p *group.Peer) {
 	sentAt := r.gossip.reportedAt
 	r.routes.Probed(p.ID, sentAt)
 	if r.routes.Via(p.ID) != 0 {
@@ -56,7 +57,7 @@ func (r *Replica) noteDirectLink(from uint64, m *wire.Message) {
 	case !bypassed && m.Echo != nil:
 		echo = m.Echo
 	}
-	if probe != nil && r.peer(from) != nil {
+	if probe != nil && r.group.Peer(from) != nil {
 		r.cfg.Effects.Send(from, wire.Log, &wire.Message{Boot: r.incarnation, ToBoot: m.Boot, LinkEcho: probe})
 	}
 	if echo != nil && m.ToBoot == r.incarnation {
@@ -72,12 +73,12 @@ func (r *Replica) describeLinks(report *wire.Report) {
 }
 
 // noteLinks takes the same from p's latest report.
-func (r *Replica) noteLinks(p *peer) {
-	timings := detour.Timings{Slow: p.report.SlowLinks}
-	if p.report.RosterVersion == r.roster.Version {
-		timings.RoundTrips = p.report.RoundTrips
+func (r *Replica) noteLinks(p *group.Peer) {
+	timings := detour.Timings{Slow: p.Report.SlowLinks}
+	if p.Report.RosterVersion == r.group.Roster().Version {
+		timings.RoundTrips = p.Report.RoundTrips
 	}
-	r.routes.Reported(p.ID, p.report.Unheard, r.now)
+	r.routes.Reported(p.ID, p.Report.Unheard, r.now)
 	r.routes.Timed(p.ID, timings)
 }
 
@@ -88,7 +89,7 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 	case d.Lane >= uint32(wire.Lanes) || d.Message == nil:
 	case d.To == r.cfg.ID:
 		r.receive(d.From, d.Message)
-	case r.peer(d.To) != nil:
+	case r.group.Peer(d.To) != nil:
 		r.cfg.Effects.Send(d.To, wire.Lane(d.Lane), &wire.Message{Boot: r.incarnation, Detour: d})
 	}
 }
@@ -96,7 +97,7 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 // stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
 func (r *Replica) stepRoutes() {
 	avoid := func(id uint64) bool { return id == r.leader || r.health.Slow(id) }
-	for _, p := range r.peers {
+	for _, p := range r.group.Peers() {
 		r.routes.Losing(p.ID, r.health.Loss(p.ID, r.now))
 	}
 	changed := r.routes.Update(r.now, avoid, r.slowOnMostLinks)
@@ -104,11 +105,11 @@ func (r *Replica) stepRoutes() {
 		r.gossip.urgent = true
 		switch via := r.routes.Via(id); {
 		case r.routes.Down(id):
-			r.log.Warn("a link is down, and messages take a detour", "peer", r.name(id), "via", r.name(via))
+			r.log.Warn("a link is down, and messages take a detour", "peer", r.group.Name(id), "via", r.group.Name(via))
 		case via != 0:
-			r.log.Warn("a link is slow, and messages take a detour", "peer", r.name(id), "via", r.name(via))
+			r.log.Warn("a link is slow, and messages take a detour", "peer", r.group.Name(id), "via", r.group.Name(via))
 		default:
-			r.log.Info("messages go directly again", "peer", r.name(id))
+			r.log.Info("messages go directly again", "peer", r.group.Name(id))
 		}
 	}
 }
@@ -120,16 +121,16 @@ func (r *Replica) slowOnMostLinks(id uint64) bool {
 	if r.slowToReach(id) {
 		links++
 	}
-	for _, p := range r.peers {
-		if !p.present(r.now) && (id != r.cfg.ID || r.now-p.heardAt >= health.LastWordStands) {
+	for _, p := range r.group.Peers() {
+		if !p.Present(r.now) && (id != r.cfg.ID || r.now-p.HeardAt >= health.LastWordStands) {
 			continue // its last words would stand for ever
 		}
-		for _, a := range p.report.Accusations {
+		for _, a := range p.Report.Accusations {
 			resource := health.Resource(a.Resource)
 			if a.Member == id && resource != health.Disk && resource != health.Behind {
 				links++
 			}
 		}
 	}
-	return links >= r.quorum
+	return links >= r.group.Quorum()
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
@@ -16,9 +17,9 @@ import (
 // busyDiskDelay is the time of a sync from which the log is read only for a peer that has no other way.
 const busyDiskDelay = 25 * time.Millisecond
 
-func (r *Replica) receiveFetch(from *peer, incarnation uint64, f *wire.Fetch) {
-	r.donor.Receive(&from.catchUp, incarnation, f, func(piece *wire.Piece) {
-		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Floors: r.floorsForCatchUp(f.State), Piece: piece})
+func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
+	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
+		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Floors: r.rejoin.MarksForCatchUp(r.view(), f.State), Piece: piece})
 	})
 }
 
@@ -40,7 +41,7 @@ func (s donorSource) Again()                 { s.r.again() }
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
 
 func (s donorSource) Applied() (index uint64, sound bool) {
-	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged && !s.r.awaitsEra()
+	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged && !s.r.rejoin.AwaitsEpoch(s.r.view())
 }
 
 func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, afterTerm uint64, held bool) {
@@ -56,7 +57,7 @@ func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, after
 func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done func([]*wire.LogEntry, uint64)) bool {
 	r := s.r
 	want := catchup.Want{After: after, EndsCopy: to.Report.GetKeepAfter() != 0}
-	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.base.Index))
+	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.Base().Index))
 	traced := after >= r.summary.Lineage.Horizon() // as in dropUntracedEntries
 	affordable := want.EndsCopy || r.diskDelay() < busyDiskDelay
 	if r.cfg.ReadLog == nil || !offered || !traced || !affordable {
@@ -80,9 +81,9 @@ func (s donorSource) releaseLog() {
 	}
 	var wants []catchup.Want
 	if r.cfg.ReadLog != nil && r.checkpoints.RoomBesideBase() > s.StateBytes()/2 {
-		for _, p := range r.peers {
-			copying := p.report.KeepAfter != 0 && r.now-p.heardAt < copyAwaited
-			wants = append(wants, catchup.Want{After: cmp.Or(p.report.KeepAfter, p.report.Applied), EndsCopy: copying})
+		for _, p := range r.group.Peers() {
+			copying := p.Report.KeepAfter != 0 && r.now-p.HeardAt < copyAwaited
+			wants = append(wants, catchup.Want{After: cmp.Or(p.Report.KeepAfter, p.Report.Applied), EndsCopy: copying})
 		}
 	}
 	if index := r.archive.Release(wants); index != 0 {

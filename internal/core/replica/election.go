@@ -12,8 +12,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -39,13 +41,19 @@ type election struct {
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
 	roster        uint64   // the version whose voters the latest campaign asked
-	oustedIn      uint64   // the term in which this run last gave way to another, which voids its campaign and unsent votes
-	leftIn        uint64   // the term that this run last left for a later era, whose election no longer admits it
-	vouched       []uint64 // the runs that did at a campaign on an operator's word, since there was last a leader
+	vouched       []uint64 // the processes that could attest at a campaign at risk, since there was last a leader
+
+	peers group.PerPeer[electionPeer]
 
 	unanimous          unanimousVote
 	askedUnanimouslyIn uint64 // the term of the latest such election that asked for this replica's vote
 	unanimousRequests  uint64 // how many have
+}
+
+// An electionPeer is what a peer has said as a voter, and as a candidate.
+type electionPeer struct {
+	warning   voterWarning
+	newcomers *wire.Floors // that its latest unanimous campaign would let in
 }
 
 // A unanimousVote is an election for when fewer than a quorum are confirmed, as after a
@@ -61,7 +69,7 @@ type unanimousVote struct {
 
 	// If it rests on an operator's word: when that lapses, and who was present.
 	riskUntil time.Duration
-	present   []*peer
+	present   []*group.Peer
 }
 
 func (r *Replica) stepElection() {
@@ -70,26 +78,26 @@ func (r *Replica) stepElection() {
 		return
 	}
 	if r.leader != raft.None {
-		if r.due(e.heardLeaderAt + leaderTimeout) {
+		if r.due(e.heardLeaderAt + group.LeaderTimeout) {
 			r.forgetLeader()
 		}
 		return
 	}
-	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
+	if !r.group.Votes() || r.forks.Outgrown() || r.group.Quorum() == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
 		return
 	}
 	r.retimeDisk()
 	if !r.due(e.retryAt) || !r.due(e.retryAt+r.patienceForVotes()) {
 		return
 	}
-	if r.walQueue.Idle() && r.rosterIsRecent() { // a campaign cannot start before the disk is free
+	if r.walQueue.Idle() && r.view().RosterIsRecent() { // a campaign cannot start before the disk is free
 		if voters, obstacle := r.unanimousVoters(); voters != nil && obstacle == "" {
 			r.campaignUnanimously(voters)
-		} else if r.recovery.confirmed() && !r.stopping && !r.gossip.diverged {
+		} else if r.rejoin.Confirmed() && !r.stopping && !r.gossip.diverged {
 			e.failures++
 			_ = r.raft.Campaign()
-		} else if voters != nil && !r.recovery.admitted() && !r.recovery.caughtUp && r.recordProvesDiskOld(voters) {
-			r.markOld()
+		} else if voters != nil {
+			r.obey(r.rejoin.CheckDiskAge(r.view(), voters))
 		}
 	}
 	r.postponeCampaign()
@@ -105,7 +113,7 @@ func (r *Replica) postponeCampaign() {
 	var disks time.Duration
 	if usual := r.health.UsualDisk(r.now); usual < time.Minute {
 		// The latest sync may have been one long hang. Disks that stay slow get patienceForVotes.
-		disks = 4 * (min(usual, heartbeatEvery) + min(r.health.UsualReply(r.now), heartbeatEvery))
+		disks = 4 * (min(usual, group.HeartbeatInterval) + min(r.health.UsualReply(r.now), group.HeartbeatInterval))
 	}
 	wait := campaignRetry<<min(r.election.failures, maxRetryDoublings) + disks
 	if r.unfit() || r.health.Slow(r.cfg.ID) {
@@ -131,15 +139,15 @@ func (r *Replica) patienceForVotes() time.Duration {
 			confirmed = append(confirmed, delay)
 		}
 	}
-	count(r.recovery.level, r.diskDelay())
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			count(p.report.Standing, time.Duration(p.report.DiskDelay)+r.health.Reply(p.ID, r.now))
+	count(r.rejoin.Standing(), r.diskDelay())
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) {
+			count(p.Report.Standing, time.Duration(p.Report.DiskDelay)+r.health.Reply(p.ID, r.now))
 		}
 	}
-	if len(confirmed) >= r.quorum {
+	if len(confirmed) >= r.group.Quorum() {
 		slices.Sort(confirmed)
-		needed = confirmed[r.quorum-1]
+		needed = confirmed[r.group.Quorum()-1]
 		if r.campaignsFirst() {
 			needed = max(needed/3, needed-r.distance())
 		}
@@ -149,16 +157,16 @@ func (r *Replica) patienceForVotes() time.Duration {
 
 // distance is the part of a quorum's round trip that postponeCampaign does not allow for.
 func (r *Replica) distance() time.Duration {
-	return min(max(0, r.health.UsualReply(r.now)-heartbeatEvery), leaderTimeout)
+	return min(max(0, r.health.UsualReply(r.now)-group.HeartbeatInterval), group.LeaderTimeout)
 }
 
 // campaignsFirst reports whether this replica has the best log of the voters present. It then retries
 // before the others: between distant members, the jitter is too small to keep the vote from splitting.
 func (r *Replica) campaignsFirst() bool {
-	last := r.memLog.last()
-	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED &&
-			cmp.Or(cmp.Compare(p.report.LastTerm, last.Term), cmp.Compare(p.report.LastIndex, last.Index), cmp.Compare(r.cfg.ID, p.ID)) > 0
+	last := r.memLog.Last()
+	return !slices.ContainsFunc(r.group.Peers(), func(p *group.Peer) bool {
+		return p.PresentVoter(r.now) && p.Confirmed() &&
+			cmp.Or(cmp.Compare(p.Report.LastTerm, last.Term), cmp.Compare(p.Report.LastIndex, last.Index), cmp.Compare(r.cfg.ID, p.ID)) > 0
 	})
 }
 
@@ -169,11 +177,11 @@ func (r *Replica) resetElection() {
 		e.vouched = nil
 	}
 	if r.role == raft.StateCandidate {
-		e.roster = r.roster.Version
+		e.roster = r.group.Roster().Version
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
-		r.learnFloors(e.unanimous.newcomers)
-		r.noteElectors(r.term, e.unanimous.electors)
+		r.obey(r.rejoin.LearnMarks(r.view(), e.unanimous.newcomers))
+		r.obey(r.rejoin.NoteElectors(r.view(), r.term, e.unanimous.electors))
 	}
 	r.postponeCampaign()
 }
@@ -186,13 +194,13 @@ func (r *Replica) campaignNow() {
 
 // unanimousVoters returns the peers present, if only a unanimous election can give the
 // cluster a leader, and what stands in the way of one.
-func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
-	if r.reportedLeader() != nil || r.self == nil {
+func (r *Replica) unanimousVoters() (voters []*group.Peer, obstacle string) {
+	if r.view().ReportedLeader() != nil || r.group.Self() == nil {
 		return nil, ""
 	}
-	voters = []*peer{}
+	voters = []*group.Peer{}
 	var missing, emptied, existing []string
-	confirmed, vouching, founding := 0, 0, r.roster.Version == members.Founders
+	confirmed, vouching, founding := 0, 0, r.group.Roster().Version == members.Founders
 	count := func(name string, report *wire.Report) {
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
@@ -208,45 +216,45 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		}
 		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
 	}
-	if r.votes() {
-		count(r.name(r.cfg.ID), r.report())
+	if r.group.Votes() {
+		count(r.group.Name(r.cfg.ID), r.report())
 	}
-	census := r.takeRestoreCensus()
-	for _, p := range r.peers {
-		if p.attends(r.now) {
+	census := r.forks.TakeCensus(r.view())
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) {
 			voters = append(voters, p)
-			count(p.Name, p.report)
-		} else if !p.Learner && p.conflictsNow(r.now) && census.founding() {
+			count(p.Name, p.Report)
+		} else if !p.Learner && r.forks.ConflictsNow(p, r.now) && census.Founding() {
 			emptied = append(emptied, p.Name)
 		} else if !p.Learner {
 			missing = append(missing, p.Name)
 		}
 	}
-	needless := confirmed >= r.quorum || vouching >= r.quorum && r.quorum > 1 // The latter are about to resume.
+	needless := confirmed >= r.group.Quorum() || vouching >= r.group.Quorum() && r.group.Quorum() > 1 // The latter are about to resume.
 	switch {
 	case needless && !r.copyBlocksQuorum():
 		return nil, ""
 	case founding && len(existing) > 0:
 		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",
 			strings.Join(existing, ", "))
-	case !r.hearsQuorum():
+	case !r.view().HearsQuorum():
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
 	case r.riskDeadline() != 0:
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s%s",
-			strings.Join(missing, ", "), confirmed, len(r.voters), r.knownLoss(voters), riskAdvice)
-	case r.firstDoubt(voters) != "":
-		obstacle = "waiting for an operator, or to be called by a member that has the data: " + r.firstDoubt(voters) + riskAdvice
-	case !founding && len(emptied) > len(r.voters)-r.quorum:
+			strings.Join(missing, ", "), confirmed, len(r.group.Voters()), r.rejoin.KnownLoss(r.view(), voters), riskAdvice)
+	case r.rejoin.FirstDoubt(r.view(), voters) != "":
+		obstacle = "waiting for an operator, or to be called by a member that has the data: " + r.rejoin.FirstDoubt(r.view(), voters) + riskAdvice
+	case !founding && len(emptied) > len(r.group.Voters())-r.group.Quorum():
 		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged or were found to be old, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
-	case r.allPredateRoster(voters):
+	case r.forks.AllPredateRoster(r.view(), voters):
 		obstacle = "waiting to be called by a member that has the data: the voters' disks are older than the membership that they have heard of" + riskAdvice
-	case len(census.started) > 0 && len(emptied)+len(census.restored) > len(r.voters)-r.quorum:
+	case len(census.Started) > 0 && len(emptied)+len(census.Restored) > len(r.group.Voters())-r.group.Quorum():
 		obstacle = fmt.Sprintf("waiting for an operator: %s have just been restored, but the longer history "+
 			"of %s would replace theirs; to prevent that, move the latter's data folders aside%s",
-			strings.Join(census.restored, ", "), strings.Join(census.started, ", "), riskAdvice)
+			strings.Join(census.Restored, ", "), strings.Join(census.Started, ", "), riskAdvice)
 	}
 	return voters, obstacle
 }
@@ -286,15 +294,15 @@ func (r *Replica) stuckVoter() string {
 			working++
 		}
 	}
-	if r.votes() {
-		count(r.name(r.cfg.ID), r.recovery.level, r.diskDelay())
+	if r.group.Votes() {
+		count(r.group.Name(r.cfg.ID), r.rejoin.Standing(), r.diskDelay())
 	}
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			count(p.Name, p.report.Standing, time.Duration(p.report.DiskDelay))
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) {
+			count(p.Name, p.Report.Standing, time.Duration(p.Report.DiskDelay))
 		}
 	}
-	if len(stuck) == 0 || working >= r.quorum || working+unconfirmed < r.quorum {
+	if len(stuck) == 0 || working >= r.group.Quorum() || working+unconfirmed < r.group.Quorum() {
 		return ""
 	}
 	return fmt.Sprintf("waiting for the disk of %s, which is full or hung, since too few others are confirmed: mend it, "+
@@ -313,11 +321,11 @@ func (r *Replica) riskLeft() time.Duration {
 // A learner's counts, since it may be the only one that knows the users. That of a member with older users does not.
 func (r *Replica) riskDeadline() time.Duration {
 	until := r.now + r.riskLeft()
-	for _, p := range r.peers {
-		if p.report.RiskUntil == 0 || !p.present(r.now) || r.hasOlderUsers(p) {
+	for _, p := range r.group.Peers() {
+		if p.Report.RiskUntil == 0 || !p.Present(r.now) || r.hasOlderUsers(p) {
 			continue
 		}
-		until = max(until, time.Duration(p.report.RiskUntil))
+		until = max(until, time.Duration(p.Report.RiskUntil))
 	}
 	if until == r.now {
 		return 0
@@ -329,30 +337,30 @@ func (r *Replica) riskDeadline() time.Duration {
 // without a voter that has since returned.
 func (r *Replica) riskIsOver() bool {
 	u := &r.election.unanimous
-	returned := func(p *peer) bool { return p.attends(r.now) && !slices.Contains(u.present, p) }
-	return u.riskUntil != 0 && (r.now >= u.riskUntil || slices.ContainsFunc(r.peers, returned))
+	returned := func(p *group.Peer) bool { return p.PresentVoter(r.now) && !slices.Contains(u.present, p) }
+	return u.riskUntil != 0 && (r.now >= u.riskUntil || slices.ContainsFunc(r.group.Peers(), returned))
 }
 
 // campaignUnanimously stands for election if no voter has a better log.
-func (r *Replica) campaignUnanimously(voters []*peer) {
+func (r *Replica) campaignUnanimously(voters []*group.Peer) {
 	mine := r.report()
 	term, riskUntil := r.term, r.riskDeadline()
 	for _, p := range voters {
-		if p.report.RosterVersion > r.roster.Version {
+		if p.Report.RosterVersion > r.group.Roster().Version {
 			return // these are no longer the voters, and it is about to say who are
 		}
-		if cmp.Or(compareLogs(p.report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
+		if cmp.Or(compareLogs(p.Report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
 			return
 		}
-		term = max(term, p.report.Term)
+		term = max(term, p.Report.Term)
 	}
 	if riskUntil != 0 {
 		term = lineage.NextEra(term, r.cfg.Rand) // the missing members may have used the next few terms
-	} else if r.lineage().JustRestored() {
+	} else if r.forks.Lineage(r.view()).JustRestored() {
 		term = lineage.FoundingTerm(term, r.cfg.Rand)
 	}
 	sparesMissing := riskUntil != 0 && r.floorsOutlastRisk(voters)
-	r.noteTerm(term)
+	r.obey(r.rejoin.NoteTerm(r.view(), term))
 	r.election.failures++
 	if mine.LastIndex == 0 {
 		r.markWhole(true) // founding: there is nothing to have lost
@@ -363,18 +371,12 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.incarnation}}
 	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
-	r.election.unanimous.newcomers = r.nameNewcomers(&r.election.unanimous, sparesMissing)
+	r.election.unanimous.newcomers = r.rejoin.Newcomers(r.view(), rejoin.Campaign{Term: r.term + 1, Voters: voters, AtRisk: riskUntil != 0, SparesMissing: sparesMissing})
 	r.campaignNow()
 }
 
 func compareLogs(a, b *wire.Report) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
-}
-
-// electedBy reports whether p's present run elected this replica unanimously in this term, and may yet be admitted for that.
-// One that holds an entry of the term has had its chance.
-func (r *Replica) electedBy(p *peer) bool {
-	return slices.Contains(r.electors(), p.incarnation) && p.report.LastTerm < r.term && !r.missedAdmission(p.ID, p.incarnation, &wire.Mark{Term: r.term})
 }
 
 func (r *Replica) electors() []uint64 {
@@ -403,30 +405,30 @@ func (w *voterWarning) note(number, term uint64) {
 // warningForCandidates returns the number of this voter's warning, or 0. Once the log has an entry of
 // the unanimous election's term, Raft itself refuses a campaign from before it.
 func (r *Replica) warningForCandidates() uint64 {
-	if r.election.askedUnanimouslyIn > r.memLog.last().Term {
+	if r.election.askedUnanimouslyIn > r.memLog.Last().Term {
 		return r.incarnation + r.election.unanimousRequests
 	}
 	return 0
 }
 
-func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
+func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 	m := envelope.Raft
 	unanimous := m.Unanimous && envelope.ToBoot == r.incarnation && raftpb.MessageType(m.Type) == raftpb.MsgVote
-	if !r.recovery.confirmed() && !unanimous {
+	if !r.rejoin.Confirmed() && !unanimous {
 		return
 	}
 	r.drainRaft()
 	if !r.mayVoteIn(m.Term) {
 		return
 	}
-	if m.Unanimous && r.doubt() != "" && r.riskDeadline() == 0 {
+	if m.Unanimous && r.rejoin.Doubt(r.view()) != "" && r.riskDeadline() == 0 {
 		return // The candidate has yet to hear of the doubt, or cannot read it.
 	}
 	if m.Unanimous && m.Term == r.term && r.walQueue.State().Vote == p.ID {
 		return // Raft would repeat that vote, which another run of the candidate's may have won by.
 	}
-	r.noteTerm(m.Term)
-	if unanimous && m.Index == 0 && r.memLog.last() == (wal.Position{}) {
+	r.obey(r.rejoin.NoteTerm(r.view(), m.Term))
+	if unanimous && m.Index == 0 && r.memLog.Last() == (wal.Position{}) {
 		r.markWhole(true)
 	}
 	if m.Unanimous { // A confirmed voter's grant counts even if the request was meant for an earlier run.
@@ -434,7 +436,7 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 		r.election.unanimousRequests++
 	}
 	if m.Unanimous && m.Term >= r.term {
-		p.newcomers = m.Newcomers
+		r.election.peers.Of(p).newcomers = m.Newcomers
 	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))
@@ -446,31 +448,28 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 func (r *Replica) noteVoteLeaving(m *raftpb.Message) {
 	e := &r.election
 	if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && e.unanimousRequests > 0 && m.GetTerm() <= e.askedUnanimouslyIn {
-		if newcomers := r.peer(m.GetTo()).newcomers; newcomers != nil {
-			r.learnFloors(newcomers)
-		} else { // The candidate is of the last release.
-			r.raiseFloor(everyone, &wire.Mark{Term: m.GetTerm()})
-		}
+		r.obey(r.rejoin.GrantingVote(r.view(), m.GetTerm(), e.peers.Of(r.group.Peer(m.GetTo())).newcomers))
 	}
 }
 
-func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
+func (r *Replica) receiveVote(p *group.Peer, envelope *wire.Message) {
 	if envelope.ToBoot != r.incarnation {
 		return // it was earned by an earlier run's log
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
-	if r.term == r.election.oustedIn && !r.recovery.confirmed() {
+	if r.term == r.rejoin.SupersededIn() && !r.rejoin.Confirmed() {
 		return
 	}
-	if r.inLaterEra(m.GetTerm()) {
+	if r.view().InLaterEpoch(m.GetTerm()) {
 		return // this replica has abandoned that era
 	}
-	if m.GetType() == raftpb.MsgVoteResp && r.election.roster != r.roster.Version {
+	if m.GetType() == raftpb.MsgVoteResp && r.election.roster != r.group.Roster().Version {
 		return // a quorum of the new voters need not meet one that has elected another in this term
 	}
 	if m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != u.term || m.GetReject() {
-		p.warning.note(envelope.Raft.Warning, r.term)
-		if m.GetReject() || m.GetTerm() > p.warning.heardIn && r.recovery.confirmed() { // Raft counts this run's own vote too.
+		warning := &r.election.peers.Of(p).warning
+		warning.note(envelope.Raft.Warning, r.term)
+		if m.GetReject() || m.GetTerm() > warning.heardIn && r.rejoin.Confirmed() { // Raft counts this run's own vote too.
 			r.stepRaft(m)
 		}
 		return
@@ -489,4 +488,50 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 			r.stepRaft(grant)
 		}
 	}
+}
+
+// floorsOutlastRisk reports whether the voters in an election on an operator's word know of every floor that a missing member has.
+// It took a quorum of the others to set one. A run stops vouching when it votes, but forgets nothing, so it counts for a retry too.
+func (r *Replica) floorsOutlastRisk(voters []*group.Peer) bool {
+	remembering := 0
+	count := func(run uint64, canAttest bool) {
+		if canAttest && !slices.Contains(r.election.vouched, run) {
+			r.election.vouched = append(r.election.vouched, run)
+		}
+		if slices.Contains(r.election.vouched, run) {
+			remembering++
+		}
+	}
+	count(r.incarnation, r.rejoin.CanAttest(r.view()))
+	for _, p := range voters {
+		count(p.Incarnation, p.Report.Vouches)
+	}
+	return remembering >= len(r.group.Voters())-r.group.Quorum() && len(voters)+1 < len(r.group.Voters())
+}
+
+// mayVoteIn reports whether this replica may be asked for its vote in a term. For a new era it must see for itself
+// that the election is needed and allowed, since the request may have been held up while the cluster mended.
+func (r *Replica) mayVoteIn(term uint64) bool {
+	if !r.view().InLaterEpoch(term) {
+		return true
+	}
+	voters, obstacle := r.unanimousVoters()
+	return voters != nil && obstacle == ""
+}
+
+// markElectors gives a rejoin mark to each process that has elected this leader unanimously. It returns the marks for
+// the term's first entry, or nil after any other election, or a founding, before which no process was confirmed.
+func (r *Replica) markElectors() *wire.Floors {
+	if r.electors() == nil || r.memLog.Last().Index == 0 {
+		return nil
+	}
+	for i, run := range r.electors() {
+		member := r.cfg.ID
+		if i > 0 {
+			member = r.election.unanimous.grants[i-1].GetFrom()
+		}
+		r.rejoin.MarkElector(r.view(), member, run)
+	}
+	r.obey(r.rejoin.LearnMarks(r.view(), r.election.unanimous.newcomers))
+	return r.rejoin.Marks()
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
@@ -24,8 +25,8 @@ const narrowLasts = 30 * time.Second
 // spreadBatch sends copies of a batch that is about to go to the leader. It returns who has one.
 func (r *Replica) spreadBatch(c *wire.Copy) (holders []uint64) {
 	r.filler.Keep(c)
-	holders = append(make([]uint64, 0, len(r.peers)), r.cfg.ID)
-	for _, p := range r.peers {
+	holders = append(make([]uint64, 0, len(r.group.Peers())), r.cfg.ID)
+	for _, p := range r.group.Peers() {
 		if r.wouldUseCopy(p) {
 			r.send(p, wire.Log, &wire.Message{Copy: c})
 			holders = append(holders, p.ID)
@@ -36,9 +37,9 @@ func (r *Replica) spreadBatch(c *wire.Copy) (holders []uint64) {
 
 // worthCopying reports whether a batch would burden the leader's link, and its copies would be in time.
 func (r *Replica) worthCopying(bytes int) bool {
-	carried := max(r.gossip.capacity.Link.Best, r.peer(r.leader).report.LinkBest)
-	least := fanout.LeastBytes(r.limits.LinkBytesASecond, r.limits.BatchSpacing, len(r.peers))
-	return bytes >= least && bytes <= fanout.MostBytes(carried, len(r.peers)) && r.linkCanSpareCopies()
+	carried := max(r.gossip.capacity.Link.Best, r.group.Peer(r.leader).Report.LinkBest)
+	least := fanout.LeastBytes(r.limits.LinkBytesASecond, r.limits.BatchSpacing, len(r.group.Peers()))
+	return bytes >= least && bytes <= fanout.MostBytes(carried, len(r.group.Peers())) && r.linkCanSpareCopies()
 }
 
 // linkCanSpareCopies reports whether this follower's link should take the burden off the leader's. Copies multiply
@@ -48,17 +49,17 @@ func (r *Replica) linkCanSpareCopies() bool {
 	if r.gossip.capacity.Link.Full > 0 && r.health.Slow(r.cfg.ID) {
 		r.gossip.narrowUntil = r.now + narrowLasts
 	}
-	return r.now >= r.gossip.narrowUntil || !r.health.Slow(r.cfg.ID) && r.peer(r.leader).report.LinkQueues
+	return r.now >= r.gossip.narrowUntil || !r.health.Slow(r.cfg.ID) && r.group.Peer(r.leader).Report.LinkQueues
 }
 
 // wouldUseCopy reports whether p takes the leader's appends, and would have a copy before the one that needs it.
-func (r *Replica) wouldUseCopy(p *peer) bool {
-	follows := p.ID != r.leader && p.report.WantsCopies && p.present(r.now)
-	return follows && r.lagOf(p.report.LastIndex) < laggardAfter+2*p.path.Distance() && !r.slowToReach(p.ID)
+func (r *Replica) wouldUseCopy(p *group.Peer) bool {
+	follows := p.ID != r.leader && p.Report.WantsCopies && p.Present(r.now)
+	return follows && r.lagOf(p.Report.LastIndex) < laggardAfter+2*p.Path.Distance() && !r.slowToReach(p.ID)
 }
 
 func (r *Replica) wantsCopies() bool {
-	return r.recovery.admitted() && !r.fetcher.importing() && r.hasRoom()
+	return r.rejoin.Admitted() && !r.fetcher.importing() && r.hasRoom()
 }
 
 // slowToReach reports whether this replica accuses id of anything that would delay a message.
@@ -69,7 +70,7 @@ func (r *Replica) slowToReach(id uint64) bool {
 }
 
 // entriesFor returns an append's entries for the wire, without the batches that p has copies of.
-func (r *Replica) entriesFor(p *peer, m *raftpb.Message) []*wire.LogEntry {
+func (r *Replica) entriesFor(p *group.Peer, m *raftpb.Message) []*wire.LogEntry {
 	entries := entriesToWire(m.Entries)
 	for _, e := range entries {
 		r.leaderState.elider.Elide(e, p.ID, r.now)
@@ -78,17 +79,17 @@ func (r *Replica) entriesFor(p *peer, m *raftpb.Message) []*wire.LogEntry {
 }
 
 // receiveWant sends a follower the batches that it lacks.
-func (r *Replica) receiveWant(p *peer, w *wire.Want) {
-	if r.role != raft.StateLeader || w.Index <= r.memLog.base.Index || w.Index > r.memLog.last().Index {
+func (r *Replica) receiveWant(p *group.Peer, w *wire.Want) {
+	if r.role != raft.StateLeader || w.Index <= r.memLog.Base().Index || w.Index > r.memLog.Last().Index {
 		return
 	}
-	for _, c := range r.leaderState.elider.Supply(r.memLog.at(w.Index).Data, w.Gaps, p.ID, r.now) {
+	for _, c := range r.leaderState.elider.Supply(r.memLog.At(w.Index).Data, w.Gaps, p.ID, r.now) {
 		r.send(p, wire.Log, &wire.Message{Copy: c})
 	}
 }
 
 // receiveInOrder passes a message on to raft, by way of the filler if it is an append.
-func (r *Replica) receiveInOrder(p *peer, m *wire.Message) {
+func (r *Replica) receiveInOrder(p *group.Peer, m *wire.Message) {
 	r.filler.DropBefore(m.Raft.Term)
 	_, waiting := r.filler.WaitingSince()
 	mayWait := waiting || slices.ContainsFunc(m.Raft.Entries, fanout.HasGaps)
@@ -111,7 +112,7 @@ func (r *Replica) releaseAppends() {
 		whole, err := r.filler.Pop()
 		if err != nil {
 			r.log.Warn(err.Error())
-		} else if p := r.peer(whole.From); p != nil {
+		} else if p := r.group.Peer(whole.From); p != nil {
 			r.receiveRaft(p, whole.Message)
 		}
 	}
@@ -124,15 +125,15 @@ func (r *Replica) stepFiller() {
 		return
 	}
 	giveUpAt := since + gapTimeout
-	if leader := r.peer(r.leader); leader != nil {
-		giveUpAt = max(giveUpAt, leader.arrivingUntil) // that may be the batch
+	if leader := r.group.Peer(r.leader); leader != nil {
+		giveUpAt = max(giveUpAt, leader.ArrivingUntil) // that may be the batch
 	}
 	if r.due(giveUpAt) {
 		r.log.Info("a batch that the leader left out never came; it will send the entry whole")
 		r.filler.DropAll()
 	}
 	r.filler.AskForMissing(func(leader uint64, w *wire.Want) {
-		if p := r.peer(leader); p != nil {
+		if p := r.group.Peer(leader); p != nil {
 			r.send(p, wire.Log, &wire.Message{Want: w})
 		}
 	})

@@ -7,7 +7,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -37,23 +39,23 @@ func (r *Replica) startCatchUp() {
 func (r *Replica) fetcherView() *catchup.View {
 	v := &r.fetcher.view
 	*v = catchup.View{
-		Now: r.now, Summary: &r.summary, Commit: r.commit, Peers: v.Peers[:0], Rank: r.rank(r.cfg.ID),
-		Leading: r.role == raft.StateLeader, Admitted: r.recovery.admitted(), Diverged: r.gossip.diverged,
-		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && !r.keepsRestoredState(),
+		Now: r.now, Summary: &r.summary, Commit: r.commit, Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
+		Leading: r.role == raft.StateLeader, Admitted: r.rejoin.Admitted(), Diverged: r.gossip.diverged,
+		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
-	for _, p := range r.peers {
-		d := &p.catchUp
+	for _, p := range r.group.Peers() {
+		d := &p.CatchUp
 		d.ID = p.ID
-		d.Report = p.report
-		d.Lineage = p.history.lineage
-		d.Present = p.present(r.now)
+		d.Report = p.Report
+		d.Lineage = p.Lineage
+		d.Present = p.Present(r.now)
 		d.Slow = r.health.Slow(p.ID)
-		d.Path = &p.path
+		d.Path = &p.Path
 		v.Peers = append(v.Peers, d)
 	}
-	if leader := r.reportedLeader(); leader != nil {
-		v.Leader = &leader.catchUp
+	if leader := r.view().ReportedLeader(); leader != nil {
+		v.Leader = &leader.CatchUp
 	}
 	return v
 }
@@ -62,21 +64,18 @@ func (r *Replica) fetcherView() *catchup.View {
 // is then only on its disk, so its owner must end this run and start another. That one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
-	return r.fetcher.Stranded(r.now) && !r.stopping && !r.checkpoints.Discarded(), r.recovery.confirmed()
+	return r.fetcher.Stranded(r.now) && !r.stopping && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
 }
 
-func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
-	if term := from.history.lineage.Encode().CommittedTerm; r.fetcher.importing() && term > r.record.copiedTerm {
-		r.record.copiedTerm = term
-		r.keepRecord()
-	}
-	r.fetcher.Receive(r.fetcherView(), &from.catchUp, piece)
+func (r *Replica) receivePiece(from *group.Peer, piece *wire.Piece) {
+	r.rejoin.PieceArriving(r.view(), from)
+	r.fetcher.Receive(r.fetcherView(), &from.CatchUp, piece)
 }
 
 // noteBulkArriving is told that more of a long message has come from p, which may be nil.
-func (r *Replica) noteBulkArriving(p *peer) {
+func (r *Replica) noteBulkArriving(p *group.Peer) {
 	if p != nil {
-		r.fetcher.Arriving(&p.catchUp, r.now)
+		r.fetcher.Arriving(&p.CatchUp, r.now)
 	}
 }
 
@@ -97,9 +96,9 @@ func (r *Replica) repeatAck() {
 // correctLeader answers a report that this replica is beyond the leader's log in memory, if it is not. The
 // leader may have missed an acknowledgement, or have taken Raft's empty answer to a message of an
 // earlier term for one. It sends nothing until it hears better, and no donor need have anything to give.
-func (r *Replica) correctLeader(p *peer) {
-	followsOn := p.report.FirstIndex <= r.commit+1
-	if p.ID == r.leader && p == r.reportedLeader() && followsOn && !r.gossip.diverged {
+func (r *Replica) correctLeader(p *group.Peer) {
+	followsOn := p.Report.FirstIndex <= r.commit+1
+	if p.ID == r.leader && p == r.view().ReportedLeader() && followsOn && !r.gossip.diverged {
 		r.repeatAck()
 	}
 }
@@ -109,8 +108,8 @@ type fetcherHost struct{ r *Replica }
 
 func (h fetcherHost) StartJob(job state.Job)          { h.r.handoff.start(job) }
 func (h fetcherHost) CopyEnded()                      { h.r.noteStateReplaced() }
-func (h fetcherHost) Lineage() lineage.Lineage        { return h.r.lineage() }
-func (h fetcherHost) Outdated(l lineage.Lineage) bool { return h.r.outdated(l) }
+func (h fetcherHost) Lineage() lineage.Lineage        { return h.r.forks.Lineage(h.r.view()) }
+func (h fetcherHost) Outdated(l lineage.Lineage) bool { return forks.Outdated(h.r.view(), l) }
 func (h fetcherHost) Announce()                       { h.r.gossip.urgent = true }
 func (h fetcherHost) Due(at time.Duration) bool       { return h.r.due(at) }
 func (h fetcherHost) Again()                          { h.r.again() }
@@ -122,7 +121,7 @@ func (h fetcherHost) CopyBegan() {
 }
 
 func (h fetcherHost) SendFetch(to uint64, f *wire.Fetch) {
-	if p := h.r.peer(to); p != nil { // or else it has been removed amid its stream
+	if p := h.r.group.Peer(to); p != nil { // or else it has been removed amid its stream
 		h.r.send(p, wire.Control, &wire.Message{Fetch: f})
 	}
 }
@@ -135,14 +134,14 @@ func (h fetcherHost) Append(piece *wire.Piece) bool {
 		r.diverge() // the others went on without this replica, on an operator's word
 		return false
 	}
-	leader := r.reportedLeader()
-	usable := leader != nil && leader.report.Term >= piece.Term && r.hasRoom()
+	leader := r.view().ReportedLeader()
+	usable := leader != nil && leader.Report.Term >= piece.Term && r.hasRoom()
 	if !usable {
 		return false
 	}
 	r.election.heardLeaderAt = r.now
 	r.stepRaft(r.fromWire(leader.ID, &wire.Raft{
-		Type: int32(raftpb.MsgApp), Term: leader.report.Term, Index: piece.After, LogTerm: piece.AfterTerm,
+		Type: int32(raftpb.MsgApp), Term: leader.Report.Term, Index: piece.After, LogTerm: piece.AfterTerm,
 		Entries: piece.Entries, Commit: piece.After + uint64(len(piece.Entries)),
 	}))
 	r.drainRaft()
@@ -159,16 +158,16 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 	// Only a leader elected since the state's last entry was committed is sure to have it.
 	// The donor's term bounds that, but may be from a campaign that it has since forgotten in
 	// a crash. Taking the term up makes an older leader step down, so that such a leader comes.
-	r.noteTerm(donorTerm)
+	r.obey(r.rejoin.NoteTerm(r.view(), donorTerm))
 	r.adoptTerm(donorTerm)
-	leader := r.reportedLeader()
-	if leader == nil || leader.report.LastIndex < index { // A later report comes with the floors that the copy skips.
+	leader := r.view().ReportedLeader()
+	if leader == nil || leader.Report.LastIndex < index { // A later report comes with the floors that the copy skips.
 		return false
 	}
 	r.election.heardLeaderAt = r.now
 	r.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: &leader.ID, To: &r.cfg.ID, Term: new(leader.report.Term),
-		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: r.memLog.voters}},
+		Type: raftpb.MsgSnap.Enum(), From: &leader.ID, To: &r.cfg.ID, Term: new(leader.Report.Term),
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: r.memLog.ConfState()}},
 	})
 	r.drainRaft()
 	return r.commit >= index

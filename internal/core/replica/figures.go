@@ -30,8 +30,8 @@ func (r *Replica) Figures() *service.Figures {
 	if r.fetcher.Phase() >= catchup.Receiving {
 		f.CopiedBytes = r.checkpoints.FileBytes()
 	}
-	for _, p := range r.peers {
-		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: p.roundTrips})
+	for _, p := range r.group.Peers() {
+		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: r.gossip.peers.Of(p).roundTrips})
 	}
 	return f
 }
@@ -45,11 +45,11 @@ func (r *Replica) queues() []service.Queue {
 	queues := []service.Queue{
 		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.FrontendBytes),
 		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
-		service.Bytes("proposals", r.leaderState.proposer.TakenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
-		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
+		service.Bytes("proposals", r.leaderState.proposer.TakenBytes()+r.memLog.BytesAfter(applied), l.WindowBytes),
+		service.Bytes("unapplied", r.memLog.Total(r.commit)-r.memLog.Total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
-		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
+		service.Bytes("tail", r.memLog.Total(applied)-r.memLog.Total(0), l.TailBytes).Retaining(),
 		service.Bytes("held_appends", r.filler.Bytes(), l.WindowBytes/2),
 		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
 		service.Items("read_rounds", r.leaderState.readRounds.InProgress(), readindex.MaxRounds),
@@ -61,7 +61,7 @@ func (r *Replica) queues() []service.Queue {
 			if id != r.cfg.ID {
 				inFlight := 0
 				if p.State == tracker.StateReplicate {
-					inFlight = r.memLog.total(p.Next-1) - r.memLog.total(p.Match)
+					inFlight = r.memLog.Total(p.Next-1) - r.memLog.Total(p.Match)
 				}
 				queues = append(queues, service.Bytes("in_flight", inFlight, l.WindowBytes).For(id))
 			}
@@ -72,8 +72,8 @@ func (r *Replica) queues() []service.Queue {
 
 // observe adds what only operators need to know of a member.
 func (r *Replica) observe(m *service.Member) {
-	if p := r.peer(m.ID); p != nil {
-		m.Applied = p.report.Applied
+	if p := r.group.Peer(m.ID); p != nil {
+		m.Applied = p.Report.Applied
 		m.Via = r.routes.Via(m.ID)
 	} else {
 		m.Applied = r.applied()

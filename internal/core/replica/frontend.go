@@ -41,7 +41,7 @@ func (r *Replica) startFrontend() {
 func (r *Replica) frontendView() frontend.View {
 	return frontend.View{
 		Now: r.now, TickAt: r.applier.tickAt, Applied: r.applied(), LatestApplied: r.latestApplied(),
-		Auth: r.Auth(), Roster: r.roster,
+		Auth: r.Auth(), Roster: r.group.Roster(),
 		Serving: r.serving, Stopping: r.stopping, Importing: r.fetcher.importing(),
 		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.gossip.diverged, PutsWait: r.putsWait(),
 	}
@@ -74,7 +74,7 @@ func (r *Replica) stepFrontend() {
 
 func (r *Replica) forward(batch *wire.Batch) {
 	encoded := batch.Encode()
-	leader := r.peer(r.leader)
+	leader := r.group.Peer(r.leader)
 	if leader == nil {
 		r.takeBatch(proposer.Forwarded{Batch: encoded, Applied: r.applied()})
 		return
@@ -88,7 +88,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 
 func (r *Replica) noteBatchApplied(b *wire.Batch) {
 	if b.Boot == r.incarnation {
-		behind := r.memLog.bytesAfter(r.applied()) > r.memLog.bytesAfter(r.commit)+r.limits.BatchBytes
+		behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.commit)+r.limits.BatchBytes
 		r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
 	}
 }
@@ -112,8 +112,8 @@ func (r *Replica) swampedLikeItsPeers() bool {
 // latestApplied dates a write that was lent its identity. This replica's own state may be older than
 // sessions that the cluster has since forgotten, and the write would then pass for a late retry.
 func (r *Replica) latestApplied() uint64 {
-	if p := r.peer(r.leader); p != nil {
-		return max(r.applied(), p.report.Applied)
+	if p := r.group.Peer(r.leader); p != nil {
+		return max(r.applied(), p.Report.Applied)
 	}
 	return r.applied()
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
@@ -24,48 +24,18 @@ const (
 	maxHashes = 64
 )
 
-// A peer is what this replica knows of another.
-type peer struct {
-	ID      uint64
-	Name    string
-	Learner bool
-	address string // at which it is called
-	movedAt uint64 // the first entry since that changed
-
-	incarnation  uint64
-	report       *wire.Report // its latest; never nil
-	progressMark *wire.Mark   // that came with it
-	heardAt      time.Duration
-	knowsMe      bool // the report was made after this run began
-	differs      bool // its state's hash was not ours when last compared
-	history      peerHistory
-	former       []formerRun
-	ousted       formerRun // stands for every run that is not heeded, since a later one was let in
-
-	arrivingUntil time.Duration // a long message of its counts as on its way
-
-	warning    voterWarning
-	newcomers  *wire.Floors // that its latest unanimous campaign would let in
-	link       link
+// A gossipPeer is what gossip keeps for each peer.
+type gossipPeer struct {
+	differs    bool // its state's hash was not ours when last compared
 	roundTrips latency.Histogram
-	probeAt    time.Duration    // none is sent sooner
-	path       netpath.Estimate // to its present run
+	probeAt    time.Duration // none is sent sooner
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
-
-	batch   wire.BatchID // the latest that it has forwarded
-	catchUp catchup.Peer
 }
 
-// present reports whether p and this run have lately heard each other.
-func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heardAt < health.Freshness }
-
-// attends reports whether p is present and has a vote.
-func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(now) }
-
-func (r *Replica) noteRoundTrip(p *peer, took time.Duration) {
-	p.roundTrips.Add(took)
-	p.path.Timed(took, r.fetcher.LoadsLink(), r.now)
+func (r *Replica) noteRoundTrip(p *group.Peer, took time.Duration) {
+	r.gossip.peers.Of(p).roundTrips.Add(took)
+	p.Path.Timed(took, r.fetcher.LoadsLink(), r.now)
 }
 
 // gossip sends every peer a report many times a second. Reports double as probes, and go
@@ -86,43 +56,24 @@ type gossip struct {
 	longWriteUntil time.Duration // a leader has lately said that it was sending one
 	narrowUntil    time.Duration // this replica's link has lately been too narrow for copies
 
+	peers group.PerPeer[gossipPeer]
+
 	hashes   []stateHash
 	diverged bool
 }
 
 type stateHash struct{ index, hash uint64 }
 
-func (r *Replica) peer(id uint64) *peer {
-	for _, p := range r.peers {
-		if p.ID == id {
-			return p
-		}
-	}
-	return nil
-}
-
-// reportedLeader returns the peer that says it leads, in a term no older than ours. It is
-// how a replica that takes no part in consensus knows of a leader.
-func (r *Replica) reportedLeader() (leader *peer) {
-	for _, p := range r.peers {
-		if p.report.Leading && p.present(r.now) && p.report.Term >= r.term && (leader == nil || p.report.Term > leader.report.Term) {
-			leader = p
-		}
-	}
-	return leader
-}
-
 // report describes this replica, leaving out what depends on the recipient.
 func (r *Replica) report() *wire.Report {
-	last, capacity, users := r.memLog.last(), r.gossip.capacity, r.LatestAuth()
+	last, capacity, users := r.memLog.Last(), r.gossip.capacity, r.LatestAuth()
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
-		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
-		Standing: r.recovery.level, Whole: r.walQueue.State().Whole && !r.lostEntries(), Existing: r.cfg.Existing,
-		Claim: r.claim(), Doubt: r.doubt(), Resumed: r.recovery.resumed,
+		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
+		Existing:  r.cfg.Existing,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
-		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
+		RosterVersion: r.group.Roster().Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
 		WantsCopies: r.wantsCopies(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
@@ -134,7 +85,7 @@ func (r *Replica) report() *wire.Report {
 		RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)), LacksHistory: r.summary.LacksHistory,
 	}
-	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
+	if p := r.group.Peer(r.leader); p != nil && r.now < p.ArrivingUntil {
 		report.AwaitsRest = r.term
 	}
 	report.StateDelay = int64(r.handoff.delay(r.now))
@@ -142,7 +93,7 @@ func (r *Replica) report() *wire.Report {
 	r.describeLinks(report)
 	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
-	report.Vouches = r.canAttest()
+	r.rejoin.Describe(r.view(), report, r.walQueue.State().Whole)
 	report.NewestVersion = r.upgrade.newest
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	r.replacement.Describe(report, r.now)
@@ -167,7 +118,7 @@ func (r *Replica) stepGossip() {
 		g.urgent = false
 		r.broadcast(wire.Control)
 	}
-	if len(r.peers) > 0 && r.due(g.probedAt+min(every, g.interval)) {
+	if len(r.group.Peers()) > 0 && r.due(g.probedAt+min(every, g.interval)) {
 		g.probedAt, g.interval = r.now, every
 		r.due(r.now + every)
 		r.broadcast(wire.Log)
@@ -180,12 +131,12 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	var behind []uint64
 	if r.role == raft.StateLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if p := r.peer(id); progress.Next <= r.memLog.base.Index || p != nil && p.link.laggard {
+			if p := r.group.Peer(id); progress.Next <= r.memLog.Base().Index || p != nil && r.links.Of(p).laggard {
 				behind = append(behind, id)
 			}
 		})
 	}
-	for _, p := range r.peers {
+	for _, p := range r.group.Peers() {
 		interval, due := r.paceProbes(p, lane)
 		if !due {
 			continue
@@ -193,67 +144,70 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		report := r.report()
 		report.Interval = int64(interval)
 		report.SentAt, report.Probe, report.YouAreBehind = int64(g.reportedAt), lane == wire.Log, slices.Contains(behind, p.ID)
-		r.countPackets(p, &p.packetsOut, r.cfg.Effects.Packets(p.ID))
-		report.PacketsSent, report.PacketsLost = p.packetsOut.Sent, p.packetsOut.Lost
+		r.countPackets(p, &r.gossip.peers.Of(p).packetsOut, r.cfg.Effects.Packets(p.ID))
+		report.PacketsSent, report.PacketsLost = r.gossip.peers.Of(p).packetsOut.Sent, r.gossip.peers.Of(p).packetsOut.Lost
 		if report.Probe {
 			r.health.Probed(p.ID, g.reportedAt)
 			r.probeDirectLink(p)
 		}
-		report.Testimony = r.attestation(p)
+		report.Testimony = r.rejoin.Attestation(r.view(), p)
 		report.YouAreLeaving = r.asksToLeave(p.ID)
 		if left := r.riskLeft(); left > 0 {
-			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
+			report.RiskUntil = p.Report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
 		m := &wire.Message{Report: report}
 		if report.Testimony == nil { // That has them all, and the recipient reads only one of the two.
-			m.Floors = r.admissionsAheadOf(p)
+			m.Floors = r.rejoin.AdmissionsAheadOf(p)
 		}
-		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
-			m.Roster = r.roster
+		if p.Report.RosterVersion < r.group.Roster().Version || !p.Present(r.now) { // one that knows no roster is silent
+			m.Roster = r.group.Roster()
 		}
-		if r.histories.elder != nil { // its members call only those of the founders that they still have
-			m.Roster = r.histories.elder
+		if r.forks.Outgrown() { // its members call only those of the founders that they still have
+			m.Roster = r.forks.Original()
 		}
 		r.send(p, lane, m)
 	}
 }
 
 // countPackets tells the detector what has been added to one of p's counts.
-func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
+func (r *Replica) countPackets(p *group.Peer, known *Packets, latest Packets) {
 	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
 		sent, lost := latest.Sent-known.Sent, latest.Lost-known.Lost
 		r.health.Carried(p.ID, sent, lost, r.now)
-		if known == &p.packetsOut {
+		if known == &r.gossip.peers.Of(p).packetsOut {
 			r.health.SentTo(p.ID, sent, lost, r.now)
 		}
 	}
 	*known = latest
 }
 
-func (r *Replica) receiveReport(p *peer, m *wire.Message) {
-	report := m.Report
-	if report.Probe {
-		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
+func (r *Replica) answerProbe(p *group.Peer, m *wire.Message) {
+	if m.Report.GetProbe() {
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
 	}
+}
+
+func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
+	report := m.Report
+	r.answerProbe(p, m)
 	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
-	if m.Boot != p.incarnation {
-		if p.hearsFormerRun(m.Boot, r.now) {
+	if m.Boot != p.Incarnation {
+		if p.HeardFormer(m.Boot, r.now) {
 			return
 		}
-		p.supersede(r.now)
+		p.Restarted(m.Boot, r.now)
 		r.adoptReaders(p)
-		p.incarnation, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
-		p.path = netpath.Estimate{}
+		r.gossip.peers.Of(p).differs, r.gossip.peers.Of(p).packetsIn, r.gossip.urgent = false, packets, true
 		r.health.Restarted(p.ID, r.now)
-	} else if report.SentAt <= p.report.SentAt {
+	} else if report.SentAt <= p.Report.SentAt {
 		return
 	}
-	if report.Importing && !p.report.Importing {
+	if report.Importing && !p.Report.Importing {
 		r.adoptReaders(p)
 	}
-	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
-	p.report, p.progressMark, p.heardAt, p.knowsMe = report, m.Footing, r.now, m.ToBoot == r.incarnation
-	r.countPackets(p, &p.packetsIn, packets)
+	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.Report.Accusations)
+	p.TakeReport(m, r.incarnation, r.now)
+	r.countPackets(p, &r.gossip.peers.Of(p).packetsIn, packets)
 	r.noteLinks(p)
 	r.renewClaim(p)
 	r.noteTickAge(report)
@@ -283,11 +237,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	r.health.Heard(p.ID, attestation, lag, r.now)
 
-	spent := report.Term <= r.election.leftIn && m.Footing != nil // A leader of the last release has no other way to let an elector in.
-	// With an older roster, its electors may not have been all the voters.
-	if report.Leading && !spent && report.RosterVersion >= r.roster.Version {
-		r.noteElectors(report.Term, report.Electors)
-	}
+	r.obey(r.rejoin.NoteLeader(r.view(), m))
 	if report.YouAreBehind {
 		r.correctLeader(p)
 	}
@@ -295,7 +245,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.leave()
 	}
 	r.noteLongMessages(p)
-	if r.role == raft.StateLeader && (!r.inLaterEra(report.Term) || r.inLaterEra(electedTerm(m))) {
+	if r.role == raft.StateLeader && (!r.view().InLaterEpoch(report.Term) || r.view().InLaterEpoch(rejoin.ElectedTerm(m))) {
 		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
 	}
 	r.compareHash(p)
@@ -330,9 +280,9 @@ func (r *Replica) assessHealth() {
 	for _, id := range changed {
 		r.statusChanged = true
 		if v := r.health.Verdict(id); v.Resource == health.None {
-			r.log.Info("replica is healthy again", "replica", r.name(id))
+			r.log.Info("replica is healthy again", "replica", r.group.Name(id))
 		} else {
-			r.log.Warn("replica is slow", "replica", r.name(id), "resource", v.Resource.String(), "evidence", v.Evidence())
+			r.log.Warn("replica is slow", "replica", r.group.Name(id), "resource", v.Resource.String(), "evidence", v.Evidence())
 		}
 	}
 }
@@ -345,20 +295,20 @@ func (r *Replica) noteHash(index, hash uint64) {
 }
 
 // compareHash takes this replica out of service once a quorum's state differs from its own.
-func (r *Replica) compareHash(p *peer) {
+func (r *Replica) compareHash(p *group.Peer) {
 	for _, mine := range slices.Backward(r.gossip.hashes) {
-		if mine.index == p.report.HashIndex {
-			p.differs = mine.hash != p.report.Hash
+		if mine.index == p.Report.HashIndex {
+			r.gossip.peers.Of(p).differs = mine.hash != p.Report.Hash
 			break
 		}
 	}
 	differing := 0
-	for _, p := range r.peers {
-		if p.differs && !p.Learner {
+	for _, p := range r.group.Peers() {
+		if r.gossip.peers.Of(p).differs && !p.Learner {
 			differing++
 		}
 	}
-	if differing >= r.quorum {
+	if differing >= r.group.Quorum() {
 		r.diverge()
 	}
 }

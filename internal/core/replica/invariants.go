@@ -2,7 +2,6 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -12,9 +11,9 @@ import (
 
 // assertStepped checks what is true at the end of every Step.
 func (r *Replica) assertStepped() {
-	last, onDisk, status := r.memLog.last(), r.walQueue.State(), r.raft.BasicStatus()
+	last, onDisk, status := r.memLog.Last(), r.walQueue.State(), r.raft.BasicStatus()
 	invariant.Ordered("tail's base <= applied <= commit <= last index",
-		r.memLog.base.Index, r.applied(), r.commit, last.Index)
+		r.memLog.Base().Index, r.applied(), r.commit, last.Index)
 	invariant.Ordered("last entry's term <= term", last.Term, r.term)
 	invariant.Holds("the term, commit index, role and leader are Raft's", r.term == status.GetTerm() &&
 		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
@@ -25,12 +24,12 @@ func (r *Replica) assertStepped() {
 		invariant.Holds("the store's last entry is in the log", logged == term)
 	}
 	if r.role == raft.StateLeader {
-		invariant.Holds("a leader is a voter", r.votes())
+		invariant.Holds("a leader is a voter", r.group.Votes())
 		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
-		!r.serving || r.recovery.current() && r.summary.Whole)
-	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || onDisk.Whole)
+		!r.serving || r.rejoin.Current() && r.summary.Whole)
+	invariant.Holds("a confirmed replica's disk is marked whole", !r.rejoin.Confirmed() || onDisk.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
 	r.walQueue.AssertInvariants()
 }
@@ -44,17 +43,5 @@ func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
 		state.Term > before.Term || before.Vote == raft.None || state.Vote == before.Vote)
 	if len(record.Entries) > 0 {
 		invariant.Ordered("no committed entry is replaced", before.Commit+1, record.Entries[0].GetIndex())
-	}
-}
-
-// assertFollows checks entries that are about to be appended.
-func (t *memLog) assertFollows(entries []*raftpb.Entry) {
-	index := entries[0].GetIndex() - 1
-	invariant.Ordered("new entries join the tail", t.base.Index, index, t.last().Index)
-	term, _ := t.Term(index)
-	for _, e := range entries {
-		invariant.Holds("indexes are consecutive", e.GetIndex() == index+1)
-		invariant.Ordered("terms never fall along the log", term, e.GetTerm())
-		index, term = e.GetIndex(), e.GetTerm()
 	}
 }

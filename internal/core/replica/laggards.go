@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // Raft would send a follower that has fallen behind all that it lacks, at once, over the one link
@@ -26,20 +28,20 @@ const (
 
 // noteLaggards decides which followers are to fetch their entries.
 func (r *Replica) noteLaggards() {
-	for _, p := range r.peers {
-		p.link.enter(r.term)
+	for _, p := range r.group.Peers() {
+		r.links.Of(p).enter(r.term)
 		limit, much := laggardAfter, min(laggardBatches*r.limits.BatchBytes, r.limits.TailBytes/2)
-		if p.link.laggard {
+		if r.links.Of(p).laggard {
 			limit, much = laggardUntil, min(r.limits.BatchBytes, much)
 		}
-		limit += 2 * p.path.Distance() // its reports are late by its distance
-		has := p.report.LastIndex
+		limit += 2 * p.Path.Distance() // its reports are late by its distance
+		has := p.Report.LastIndex
 		// The next entry does not count. It may be crossing, and would then cross twice only because it is long.
-		lacksMuch := r.memLog.total(r.commit)-r.memLog.total(has+1) > much
-		was := p.link.laggard
+		lacksMuch := r.memLog.Total(r.commit)-r.memLog.Total(has+1) > much
+		was := r.links.Of(p).laggard
 		// One that is unfit may be unable to fetch.
-		p.link.laggard = r.lagOf(has) > limit && !p.report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
-		if was && !p.link.laggard && !p.report.Unfit {
+		r.links.Of(p).laggard = r.lagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
+		if was && !r.links.Of(p).laggard && !p.Report.Unfit {
 			r.resumeAppends(p)
 		}
 	}
@@ -47,8 +49,8 @@ func (r *Replica) noteLaggards() {
 
 // appendsAwaitDisk reports whether raft keeps committed entries from p until p's disk has synced, as it does once
 // p's window is full. However few they are, p can then get them only by fetching.
-func (r *Replica) appendsAwaitDisk(p *peer) (waiting bool) {
-	if time.Duration(p.report.DiskDelay) <= laggardAfter {
+func (r *Replica) appendsAwaitDisk(p *group.Peer) (waiting bool) {
+	if time.Duration(p.Report.DiskDelay) <= laggardAfter {
 		return false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -59,14 +61,14 @@ func (r *Replica) appendsAwaitDisk(p *peer) (waiting bool) {
 
 // resumeAppends sends p the last of the entries that raft takes to be on their way. Raft would find out
 // that they are not, but would then send no more until p had synced, by when it might be a laggard again.
-func (r *Replica) resumeAppends(p *peer) {
+func (r *Replica) resumeAppends(p *group.Peer) {
 	var next uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == p.ID && progress.State == tracker.StateReplicate {
 			next = progress.Next
 		}
 	})
-	for after := p.report.LastIndex; after+1 < next; {
+	for after := p.Report.LastIndex; after+1 < next; {
 		entries, err := r.memLog.Entries(after+1, next, uint64(r.limits.BatchBytes))
 		if err != nil {
 			return
@@ -82,30 +84,30 @@ func (r *Replica) resumeAppends(p *peer) {
 
 // skipKnownEntries makes an append begin where it would have ended, if p says that it has those entries.
 // Raft starts again from p's last acknowledgement, which waits for p's disk, and so may be long ago.
-func (r *Replica) skipKnownEntries(p *peer, m *raftpb.Message) *raftpb.Message {
+func (r *Replica) skipKnownEntries(p *group.Peer, m *raftpb.Message) *raftpb.Message {
 	if len(m.Entries) == 0 {
 		return m
 	}
 	last := m.Entries[len(m.Entries)-1]
-	if last.GetIndex() > p.report.LastIndex {
+	if last.GetIndex() > p.Report.LastIndex {
 		return m
 	}
-	if term, err := r.memLog.Term(p.report.LastIndex); err != nil || term != p.report.LastTerm {
+	if term, err := r.memLog.Term(p.Report.LastIndex); err != nil || term != p.Report.LastTerm {
 		return m
 	}
 	return &raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: last.Index, LogTerm: last.Term, Commit: m.Commit}
 }
 
 // sparedHeartbeatInterval is the least time between the heartbeats of a follower that is spared them.
-const sparedHeartbeatInterval = heartbeatEvery / 5
+const sparedHeartbeatInterval = group.HeartbeatInterval / 5
 
 // sparesHeartbeat reports whether to drop a heartbeat for a slow follower that a quorum has left behind. Every round of reads is
 // one, and to answer them all would take most of a starved follower's time.
-func (r *Replica) sparesHeartbeat(p *peer) bool {
-	isSoon := r.now-p.link.heartbeatAt < sparedHeartbeatInterval
-	if isSoon && r.lagOf(p.report.LastIndex) > laggardAfter+2*p.path.Distance() && r.slowToReach(p.ID) {
+func (r *Replica) sparesHeartbeat(p *group.Peer) bool {
+	isSoon := r.now-r.links.Of(p).heartbeatAt < sparedHeartbeatInterval
+	if isSoon && r.lagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.slowToReach(p.ID) {
 		return true
 	}
-	p.link.heartbeatAt = r.now
+	r.links.Of(p).heartbeatAt = r.now
 	return false
 }

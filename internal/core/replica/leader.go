@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
@@ -47,7 +48,7 @@ type leaderState struct {
 func (r *Replica) resetLeaderState() {
 	elider := fanout.NewElider()
 	r.leaderState = leaderState{
-		electedAt: r.now, readAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: elider,
+		electedAt: r.now, readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
 		proposer: proposer.New(proposer.Config{
 			WindowBytes: r.limits.WindowBytes, BatchBytes: r.limits.BatchBytes, Spacing: r.limits.BatchSpacing,
 			Seed: r.incarnation, IsChange: r.isChange, Elider: elider,
@@ -60,7 +61,7 @@ func (r *Replica) takeBatch(f proposer.Forwarded) {
 	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() || r.awaitsRoom(f.Batch) {
 		return
 	}
-	changes := r.leaderState.proposer.Take(f, r.memLog.last().Index+1, r.memLog.bytesAfter(r.applied()))
+	changes := r.leaderState.proposer.Take(f, r.memLog.Last().Index+1, r.memLog.BytesAfter(r.applied()))
 	r.takeChanges(f.Batch.ID().Boot, changes)
 }
 
@@ -100,7 +101,7 @@ func (r *Replica) stepLeader() {
 
 	// A round of reads goes with an entry if there is one, to share its system calls.
 	proposing := o.proposer.Waiting() && r.due(r.nextEntryAt())
-	canRead := o.readRounds.CanStart() && r.committedInTerm()
+	canRead := o.readRounds.CanStart() && r.view().CommittedInTerm()
 	if canRead && (proposing || r.due(o.readAt+r.limits.BatchSpacing)) {
 		o.readAt = r.now
 		r.raft.ReadIndex(o.readRounds.Start())
@@ -113,23 +114,17 @@ func (r *Replica) stepLeader() {
 
 // nextEntryAt lets the leader's disk stand for them all, unless a quorum's are quicker.
 func (r *Replica) nextEntryAt() time.Duration {
-	syncing := !r.walQueue.Idle() && r.commit < r.memLog.last().Index
+	syncing := !r.walQueue.Idle() && r.commit < r.memLog.Last().Index
 	return r.leaderState.proposer.DueAt(syncing)
 }
 
 // heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
 // first commit. Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
 func (r *Replica) heartbeatInterval() time.Duration {
-	if r.electors() == nil && len(r.voters) > 2 || r.committedInTerm() {
-		return heartbeatEvery
+	if r.electors() == nil && len(r.group.Voters()) > 2 || r.view().CommittedInTerm() {
+		return group.HeartbeatInterval
 	}
-	return min(max(heartbeatEvery, r.health.UsualReply(r.now)/8), leaderTimeout/2)
-}
-
-// committedInTerm reports whether the leader's commit index covers all earlier leaders'.
-func (r *Replica) committedInTerm() bool {
-	term, _ := r.memLog.Term(r.commit)
-	return term == r.term
+	return min(max(group.HeartbeatInterval, r.health.UsualReply(r.now)/8), group.LeaderTimeout/2)
 }
 
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
@@ -144,7 +139,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	e.ClockMicros = r.clockForJump()
 	if e.Rejoins != nil || e.Change != nil {
-		e.Floors = r.record.rejoinMarks.known
+		e.Floors = r.rejoin.Marks()
 	}
 	_ = r.raft.Propose(o.proposer.Encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
 }
@@ -152,14 +147,14 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 // proposeUpkeep logs the passing of time, and the return of restarted replicas.
 func (r *Replica) proposeUpkeep() {
 	o := &r.leaderState
-	if r.diskOverwhelmed() || !r.committedInTerm() {
+	if r.diskOverwhelmed() || !r.view().CommittedInTerm() {
 		return
 	}
 	e := wire.Entry{Tick: r.nextTick()}
 	rejoinsDue := r.now >= o.rejoinsAt+r.handoff.delay(r.now)/2 // A stalled state loop frees none, so their gaps double while it lasts.
-	if rejoinsDue && r.memLog.bytesAfter(r.commit) < r.limits.WindowBytes {
-		for _, p := range r.peers {
-			if p.present(r.now) && !p.report.Importing && (!r.wantsEntries(p) || p.report.Resumed) {
+	if rejoinsDue && r.memLog.BytesAfter(r.commit) < r.limits.WindowBytes {
+		for _, p := range r.group.Peers() {
+			if p.Present(r.now) && !p.Report.Importing && (!r.wantsEntries(p) || p.Report.Resumed) {
 				r.readmit(p, &e)
 				o.rejoinsAt = r.now + rejoinEvery
 			}
@@ -176,7 +171,7 @@ func (r *Replica) proposeUpkeep() {
 		if o.tickIndex == 0 {
 			o.firstTickAt = r.now
 		}
-		o.tickIndex = r.memLog.last().Index
+		o.tickIndex = r.memLog.Last().Index
 		o.ceiling.Proposed(o.tickIndex, e.Tick.FromMs+e.Tick.ElapsedMs, o.tickedAt)
 		r.tickOrigin.Proposed(lease.TickID{Term: r.term, Index: o.tickIndex}, r.now)
 	}
@@ -184,7 +179,7 @@ func (r *Replica) proposeUpkeep() {
 
 func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
 	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.leaderState.ceiling.At(r.commit, r.now)}
-	if p := r.peer(to.From); p != nil {
+	if p := r.group.Peer(to.From); p != nil {
 		r.send(p, wire.Log, &wire.Message{ToBoot: to.Boot, ReadReply: reply})
 	} else if to.From == r.cfg.ID {
 		r.takeReadReply(reply)

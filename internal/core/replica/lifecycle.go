@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
+
 // A lifecycle says whether a replica answers clients, or else the weightiest reason why it does not.
 // It follows from the state of the parts, so it is worked out and never stored.
 type lifecycle uint8
@@ -22,28 +24,28 @@ const (
 )
 
 func (r *Replica) lifecycle() lifecycle {
-	switch leader := r.reportedLeader(); {
+	switch leader := r.view().ReportedLeader(); {
 	case r.stopping:
 		return lifeStopping
 	case r.Outdated() != nil:
 		return lifeOutdated
-	case r.removed:
+	case r.group.Removed():
 		return lifeRemoved
-	case r.self == nil:
+	case r.group.Self() == nil:
 		return lifeJoining
 	case r.leaving():
 		return lifeLeaving
 	case r.gossip.diverged:
 		return lifeDiverged
-	case r.mayBeAbandoned():
+	case r.forks.MayBeAbandoned(r.view()):
 		return lifeAbandoned
 	case r.fetcher.importing():
 		return lifeCopying
-	case !r.recovery.current() || !r.summary.Lineage.Named() || r.summary.LacksHistory:
+	case !r.rejoin.Current() || !r.summary.Lineage.Named() || r.summary.LacksHistory:
 		return lifeUnconfirmed
-	case r.awaitsJump(), r.leftForLaterEra():
+	case r.awaitsJump(), rejoin.OthersLeftForLaterEpoch(r.view()):
 		return lifeAwaitingJump
-	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
+	case leader != nil && leader.Report.FirstIndex > r.memLog.Last().Index+1:
 		return lifeBehindLeader
 	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:
 		return lifeBehindDisk
@@ -76,9 +78,9 @@ var lifecycleReasons = [...]string{
 func (r *Replica) whyNotServing() string {
 	stage := r.lifecycle()
 	if stage == lifeAbandoned {
-		return r.describeConflict()
+		return r.forks.Describe(r.view())
 	}
-	if stage == lifeUnconfirmed && r.summary.LacksHistory && r.recovery.current() {
+	if stage == lifeUnconfirmed && r.summary.LacksHistory && r.rejoin.Current() {
 		return "restarted: it lacks the oldest history, and waits for the leader to trim that, or for a compaction"
 	}
 	return lifecycleReasons[stage]

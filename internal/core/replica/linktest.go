@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
@@ -39,14 +40,14 @@ func (r *Replica) stepLinkTest() {
 	if toBeat := r.rateToTest(); toBeat > 0 {
 		*t = linkTest{term: r.term, began: r.now, toBeat: toBeat}
 		t.padding = &wire.Padding{Data: make([]byte, paddingBytes)}
-		r.log.Info("testing whether this link is wider than the leader's", "leader", r.name(r.leader))
+		r.log.Info("testing whether this link is wider than the leader's", "leader", r.group.Name(r.leader))
 	}
 	if t.padding == nil {
 		return
 	}
-	var sinks []*peer
-	for _, p := range r.peers {
-		if p.ID != r.leader && p.present(r.now) && r.routes.Via(p.ID) == 0 {
+	var sinks []*group.Peer
+	for _, p := range r.group.Peers() {
+		if p.ID != r.leader && p.Present(r.now) && r.routes.Via(p.ID) == 0 {
 			sinks = append(sinks, p)
 		}
 	}

@@ -10,7 +10,7 @@ func (r *Replica) LendToPeers(lend bool) {
 	}
 	r.limits.CatchUpTailBytes = r.limits.TailBytes
 	if !r.fetcher.importing() {
-		r.memLog.trim(r.applied(), r.tailBytes())
+		r.memLog.Trim(r.applied(), r.tailBytes())
 	}
 	r.OnStateLoop((*state.Loop).EndStalledExports, 0)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -93,19 +94,19 @@ func (r *Replica) NewInOffice(now time.Duration) bool {
 // handOverLasts at most, and only for a member that looks able.
 func (r *Replica) MoveLeader(to uint64, now time.Duration) error {
 	r.advance(now)
-	switch p := r.peer(to); {
+	switch p := r.group.Peer(to); {
 	case r.role != raft.StateLeader:
 		return rpctypes.ErrGRPCNotLeader
 	case to == r.cfg.ID:
 		return nil
 	case p == nil || p.Learner:
 		return rpctypes.ErrGRPCBadLeaderTransferee
-	case !p.present(now) || p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Unfit || r.health.Slow(to):
+	case !p.Present(now) || !p.Confirmed() || p.Report.Unfit || r.health.Slow(to):
 		return status.Errorf(codes.FailedPrecondition, "steadyhand: %s cannot lead now: it is unreachable, slow or catching up", p.Name)
 	}
 	m := &r.maintenance
-	m.heir, m.handOverIn, m.invitedAt, m.leaveAfter = to, r.term, longAgo, false
-	m.handOverUntil = now + handOverLasts + 4*min(r.health.UsualReply(now), heartbeatEvery)
+	m.heir, m.handOverIn, m.invitedAt, m.leaveAfter = to, r.term, group.LongAgo, false
+	m.handOverUntil = now + handOverLasts + 4*min(r.health.UsualReply(now), group.HeartbeatInterval)
 	return nil
 }
 
@@ -115,18 +116,18 @@ func (r *Replica) stepHandOver() bool {
 	if m.handOverIn != r.term || r.due(m.handOverUntil) {
 		return false
 	}
-	if p := r.peer(m.heir); p != nil && r.due(m.invitedAt+inviteEvery) {
+	if p := r.group.Peer(m.heir); p != nil && r.due(m.invitedAt+inviteEvery) {
 		m.invitedAt = r.now
 		r.due(r.now + inviteEvery)
-		r.send(p, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.term, LastIndex: r.memLog.last().Index}})
+		r.send(p, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.term, LastIndex: r.memLog.Last().Index}})
 	}
 	return true
 }
 
 // receiveInvitation starts an ordinary election, so a late or repeated one is safe.
-func (r *Replica) receiveInvitation(p *peer, i *wire.Invitation) {
-	if last := r.memLog.last(); p.ID == r.leader && i.Term == r.term && last.Term == i.Term && last.Index >= i.LastIndex &&
-		r.recovery.confirmed() && !r.unfit() && r.rosterIsRecent() {
+func (r *Replica) receiveInvitation(p *group.Peer, i *wire.Invitation) {
+	if last := r.memLog.Last(); p.ID == r.leader && i.Term == r.term && last.Term == i.Term && last.Index >= i.LastIndex &&
+		r.rejoin.Confirmed() && !r.unfit() && r.view().RosterIsRecent() {
 		r.campaignNow()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // paceProbes reports whether p is due a report on a lane, and within what time it will have another.
@@ -14,18 +15,19 @@ import (
 // too little for the log. They tell nothing new while many are unanswered, if either end has been found
 // slow. So they then keep the idle pace, unless that would hide a slow leader's silence. They also do
 // while most links are congested, which brings nobody a verdict.
-func (r *Replica) paceProbes(p *peer, lane wire.Lane) (interval time.Duration, due bool) {
+func (r *Replica) paceProbes(p *group.Peer, lane wire.Lane) (interval time.Duration, due bool) {
 	usual, idle := r.gossip.interval, r.limits.IdleProbeEvery
+	probeAt := &r.gossip.peers.Of(p).probeAt
 	periodic := lane == wire.Log && r.gossip.probedAt == r.now
-	if periodic && r.now < p.probeAt {
+	if periodic && r.now < *probeAt {
 		return 0, false
 	}
 	convicted := r.health.Slow(p.ID) || (r.health.Slow(r.cfg.ID) && r.leader != r.cfg.ID)
-	unanswered := convicted && r.health.Reply(p.ID, r.now)-p.path.Distance() > idle
+	unanswered := convicted && r.health.Reply(p.ID, r.now)-p.Path.Distance() > idle
 	if periodic && (unanswered || r.health.Congested(idle, r.now)) {
-		p.probeAt = r.now + idle - usual
+		*probeAt = r.now + idle - usual
 	}
-	return usual + max(p.probeAt-r.now, 0), true
+	return usual + max(*probeAt-r.now, 0), true
 }
 
 // busy reports whether the cluster has lately had a client's request, as far as this replica knows.

@@ -19,9 +19,9 @@ const briefStall = 800 * time.Millisecond
 // If their own window is full, it is they that are the load.
 func (r *Replica) renewalsAreStarved() bool {
 	wait := r.frontend.RenewalWait()
-	for _, p := range r.peers {
-		if p.attends(r.now) && !r.health.Slow(p.ID) && !r.health.Charged(p.ID) && !r.health.LesserQuota(p.ID) {
-			wait = max(wait, time.Duration(p.report.RenewalWait))
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) && !r.health.Slow(p.ID) && !r.health.Charged(p.ID) && !r.health.LesserQuota(p.ID) {
+			wait = max(wait, time.Duration(p.Report.RenewalWait))
 		}
 	}
 	if wait <= starvedRenewalWait || !r.frontend.RenewalsHaveRoom() || !r.health.MostSaturated() {
@@ -44,14 +44,14 @@ func (r *Replica) renewalWait() time.Duration {
 	waits, inStep := []time.Duration{own}, own
 	// Entries are applied from memory, so only the links keep a replica that is in step behind the leader.
 	inStepWithin := idleTickEvery + 2*r.health.UsualReply(r.now)
-	for _, p := range r.peers {
-		if !p.attends(r.now) {
+	for _, p := range r.group.Peers() {
+		if !p.PresentVoter(r.now) {
 			continue
 		}
-		wait := time.Duration(p.report.RenewalWait + p.report.RelayWait)
+		wait := time.Duration(p.Report.RenewalWait + p.Report.RelayWait)
 		waits = append(waits, wait)
-		copiesState := p.report.KeepAfter != 0 // and so forwards nothing
-		if !copiesState && !r.health.Slow(p.ID) && r.lagOf(p.report.Applied) < inStepWithin {
+		copiesState := p.Report.KeepAfter != 0 // and so forwards nothing
+		if !copiesState && !r.health.Slow(p.ID) && r.lagOf(p.Report.Applied) < inStepWithin {
 			inStep = max(inStep, wait)
 		}
 	}

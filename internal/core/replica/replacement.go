@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 )
 
@@ -13,21 +14,21 @@ import (
 
 func (r *Replica) startReplacement() {
 	r.replacement = replacement.New(replacement.Config{
-		Self: r.cfg.ID, Health: r.health, Log: r.log, Name: r.name, MaxRoundTrip: heartbeatEvery,
+		Self: r.cfg.ID, Health: r.health, Log: r.log, Name: r.group.Name, MaxRoundTrip: group.HeartbeatInterval,
 		WakeAt: func(at time.Duration) { r.due(at) },
 	})
 }
 
 func (r *Replica) replacementView() replacement.View {
-	last := r.memLog.last()
+	last := r.memLog.Last()
 	v := replacement.View{
 		Now: r.now, Role: r.role, Term: r.term, Leader: r.leader, LastTerm: last.Term, LastIndex: last.Index,
-		Roster: r.roster, Quorum: r.quorum, DiskDelay: r.diskDelay(),
-		Votes: r.votes(), Confirmed: r.recovery.confirmed(), Unfit: r.unfit(),
+		Roster: r.group.Roster(), Quorum: r.group.Quorum(), DiskDelay: r.diskDelay(),
+		Votes: r.group.Votes(), Confirmed: r.rejoin.Confirmed(), Unfit: r.unfit(),
 		SlowLinks: r.routes.Slow(), NarrowPeers: r.routes.Narrow(r.now),
 	}
-	if p := r.peer(r.leader); p != nil {
-		v.LeaderReport = p.report
+	if p := r.group.Peer(r.leader); p != nil {
+		v.LeaderReport = p.Report
 	}
 	if r.leader != raft.None {
 		v.LongWrite = r.longWriteMayExplain()
@@ -38,9 +39,9 @@ func (r *Replica) replacementView() replacement.View {
 
 func (r *Replica) stepReplacement() {
 	voters := make([]replacement.Voter, 0, 8)
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			voters = append(voters, replacement.Voter{ID: p.ID, Report: p.report})
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) {
+			voters = append(voters, replacement.Voter{ID: p.ID, Report: p.Report})
 		}
 	}
 	order := r.replacement.Step(r.replacementView(), voters)
@@ -50,7 +51,7 @@ func (r *Replica) stepReplacement() {
 	switch {
 	case order.ForgetLeader:
 		r.forgetLeader()
-	case order.Campaign && r.rosterIsRecent():
+	case order.Campaign && r.view().RosterIsRecent():
 		r.replacement.LogReason()
 		r.campaignNow()
 	case order.HandOverTo != 0 && r.maintenance.handOverIn != r.term:
@@ -74,8 +75,8 @@ func (r *Replica) diskBarsLeading() bool {
 
 // aPeerHasMoreDisk reports whether some voter's disk is so much larger that its log need not wait for bases.
 func (r *Replica) aPeerHasMoreDisk() bool {
-	return slices.ContainsFunc(r.peers, func(p *peer) bool {
-		holds := p.report.GetDiskHolds()
-		return !p.Learner && p.attends(r.now) && (holds == 0 || holds > r.checkpoints.DiskHolds()*5/4)
+	return slices.ContainsFunc(r.group.Peers(), func(p *group.Peer) bool {
+		holds := p.Report.GetDiskHolds()
+		return !p.Learner && p.PresentVoter(r.now) && (holds == 0 || holds > r.checkpoints.DiskHolds()*5/4)
 	})
 }

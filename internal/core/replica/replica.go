@@ -10,7 +10,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -21,13 +20,17 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
@@ -39,9 +42,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
-
-// longAgo is earlier than any event, and far enough from overflow to subtract from.
-const longAgo = -1000 * time.Hour
 
 // A Replica is one run of one member. Each of its parts has a file of its own, and only
 // that file changes the part.
@@ -66,33 +66,34 @@ type Replica struct {
 
 	consensus
 	membership
-	walQueue    *walqueue.Queue
-	recovery    recovery
-	record      runRecord
-	histories   histories
-	loggedAuth  loggedAuth
-	election    election
-	replacement *replacement.Replacer
-	leaderState leaderState
-	frontend    *frontend.Frontend
-	filler      *fanout.Filler
-	direct      direct.Tally
-	applier     applier
-	timekeeper  lease.Timekeeper
-	relays      lease.Relays
-	tickOrigin  lease.Origin
-	horizon     lease.Horizon
-	gossip      gossip
-	fetcher     fetcher
-	checkpoints *checkpointer.Checkpointer
-	rations     disklimit.Rations
-	adopted     adoptedReaders
-	donor       *catchup.Donor
-	archive     *catchup.Archive
-	maintenance maintenance
-	tally       tally
-	upgrade     upgrade
-	rest        rest
+	walQueue      *walqueue.Queue
+	group         *group.Group
+	rejoin        *rejoin.Process
+	forks         *forks.Guard
+	lastForwarded group.PerPeer[wire.BatchID]
+	loggedAuth    loggedAuth
+	election      election
+	replacement   *replacement.Replacer
+	leaderState   leaderState
+	frontend      *frontend.Frontend
+	filler        *fanout.Filler
+	direct        direct.Tally
+	applier       applier
+	timekeeper    lease.Timekeeper
+	relays        lease.Relays
+	tickOrigin    lease.Origin
+	horizon       lease.Horizon
+	gossip        gossip
+	fetcher       fetcher
+	checkpoints   *checkpointer.Checkpointer
+	rations       disklimit.Rations
+	adopted       adoptedReaders
+	donor         *catchup.Donor
+	archive       *catchup.Archive
+	maintenance   maintenance
+	tally         tally
+	upgrade       upgrade
+	rest          rest
 
 	leaderChanges    uint64
 	hugeReadsResting bool
@@ -128,6 +129,12 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, wakeAt: now,
 		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
 	}
+	r.group = group.New(cfg.ID, r.incarnation)
+	r.forks = forks.New(cfg.Log)
+	r.rejoin = rejoin.New(rejoin.Config{
+		TrustDisk: cfg.TrustDisk, Continues: cfg.Continues, Record: cfg.Record, KeepRecord: cfg.KeepRecord,
+		Named: cfg.Named, Roster: cfg.Roster, Forks: r.forks, Log: cfg.Log,
+	}, now)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.startReplacement()
@@ -139,14 +146,14 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
 	r.resetLeaderState()
 	r.restartTicks(now)
-	r.gossip.busyAt = longAgo
+	r.gossip.busyAt = group.LongAgo
 	r.startWALQueue(from)
 	r.startCheckpoints(from)
 	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
 	r.startMembership()
-	r.startRecovery(from)
+	r.obey(r.rejoin.Start(r.view(), from))
 	r.divergeIfMisread()
 	return r, nil
 }
@@ -157,12 +164,12 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.noteDirectLink(from, m)
 	switch {
 	case m.Arriving:
-		r.noteArriving(r.peer(from), m.Boot)
+		r.noteArriving(r.group.Peer(from), m.Boot)
 	case m.BulkArriving:
-		r.noteBulkArriving(r.peer(from))
+		r.noteBulkArriving(r.group.Peer(from))
 	case m.Detour == nil:
 		r.receive(from, m)
-	case r.peer(from) != nil:
+	case r.group.Peer(from) != nil:
 		r.receiveDetour(m.Detour)
 	}
 }
@@ -170,30 +177,29 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 // receive handles a message that from wrote, by whichever way it came.
 func (r *Replica) receive(from uint64, m *wire.Message) {
 	if m.Roster != nil {
-		r.noteElder(m.Roster)
+		r.stopIfOutgrown(m.Roster)
 	}
-	if !wellFormed(m) || !r.screen(r.peer(from), m) {
+	if !wellFormed(m) || !r.screen(r.group.Peer(from), m) {
 		return
 	}
-	if m.Roster != nil && !r.isForeign(m.Roster) {
+	if m.Roster != nil && !r.forks.IsForeign(r.view(), m.Roster) {
 		r.receiveRoster(m.Roster)
 	}
-	p := r.peer(from)
+	p := r.group.Peer(from)
 	if p == nil || r.isSuperseded(p, m) {
 		return
 	}
 	r.health.Received(from, r.now)
-	r.noteTerm(electedTerm(m))
-	if m.Report == nil || r.record.kept || r.recovery.admitted() { // An empty run hears other histories too, and gets its floors as it is let in.
-		r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
-	}
+	r.obey(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
+	r.obey(r.rejoin.LearnMessageMarks(r.view(), m))
 	switch forMe := m.ToBoot == r.incarnation; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
 	case m.Report != nil:
 		r.receiveReport(p, m)
 	case m.Forward != nil:
-		if !r.mayHaveHad(p, m) && !r.sentInEarlierEra(m) {
+		sentInThisEpoch := m.Lineage.GetTerm() >= r.view().Epoch()
+		if !r.mayHaveHad(p, m) && sentInThisEpoch {
 			r.takeBatch(proposer.Forwarded{Batch: m.Forward, Applied: m.Applied, Holders: m.Holders})
 		}
 	case m.Poll != nil:
@@ -212,7 +218,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.takeReadReply(m.ReadReply)
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
-		p.noteEcho(m.Boot, time.Duration(m.Echo.SentAt))
+		p.Echoed(m.Boot, time.Duration(m.Echo.SentAt))
 		r.noteRoundTrip(p, r.now-time.Duration(m.Echo.SentAt))
 		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
 	case m.Piece != nil && forMe:
@@ -234,7 +240,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepRoutes()
 	r.stepReplacement()
 	r.stepLinkTest()
-	r.stepResumption()
+	r.stepRejoin()
 	r.stepElection()
 	r.stepFiller()
 	r.stepFrontend()
@@ -250,7 +256,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepCheckpoints()
 	r.stepExports()
 	r.stepStateLoop()
-	r.stepRecovery()
+	r.obey(r.rejoin.LogIsDurableTo(r.view(), r.walQueue.Synced()))
 	r.drainRaft()
 
 	r.updateServing()
@@ -270,7 +276,7 @@ func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.frontend.HeldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
+	return r.frontend.HeldBytes() == 0 && (r.group.Quorum() == 1 || r.role != raft.StateLeader)
 }
 
 // Close ends every call and watch. The replica must not be used afterwards. An owner that runs the
@@ -282,6 +288,14 @@ func (r *Replica) Close() {
 	r.postRequests()
 	r.now += r.limits.CallTimeout
 	r.frontend.ExpireWrites(r.frontendView())
+}
+
+// view is what the policies are shown of the group, and of this replica's place in it.
+func (r *Replica) view() group.View {
+	return group.View{
+		Group: r.group, Now: r.now, Role: r.role, Leader: r.leader, Term: r.term, Commit: r.commit, Log: &r.memLog,
+		Store: &r.summary, Applied: r.applied(), Copying: r.fetcher.importing(),
+	}
 }
 
 // advance moves the clock, and notes whether the loop has been kept waiting.
@@ -316,7 +330,7 @@ func (r *Replica) jitter(upTo time.Duration) time.Duration {
 func Machine(st *store.Store) datadir.Machine { return machine{st} }
 
 // DecodeEntry returns what a replica would apply for an entry of its log. It shares the entry's bytes.
-func DecodeEntry(e *raftpb.Entry) *wire.Entry { return decodeEntry(e) }
+func DecodeEntry(e *raftpb.Entry) *wire.Entry { return memlog.Decode(e) }
 
 type machine struct{ *store.Store }
 
@@ -325,7 +339,7 @@ func (m machine) Import(chunk []byte) error {
 	return err
 }
 
-func (m machine) ApplyEntry(e *raftpb.Entry) { Replay(m.Store, e, decodeEntry(e)) }
+func (m machine) ApplyEntry(e *raftpb.Entry) { Replay(m.Store, e, memlog.Decode(e)) }
 
 // Settle keeps a folder from being opened whose log has gone beyond this program.
 func (m machine) Settle() error { return m.Outdated() }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
@@ -22,9 +23,9 @@ func (l *Limits) historyCeiling(footprint int64) int64 {
 // falls silent, since their next pages will come to another.
 func (r *Replica) trimTo() int64 {
 	read := r.oldestRead()
-	for _, p := range r.peers {
-		if r.now-p.heardAt < mvcc.ReaderTimeout {
-			read = mvcc.OlderRead(read, p.report.OldestRead)
+	for _, p := range r.group.Peers() {
+		if r.now-p.HeardAt < mvcc.ReaderTimeout {
+			read = mvcc.OlderRead(read, p.Report.OldestRead)
 		}
 	}
 	if rev := max(r.summary.Horizon.TrimTo(read), r.summary.ShedBefore); rev > max(r.summary.Compacted, 1) {
@@ -40,9 +41,9 @@ type adoptedReaders struct {
 }
 
 // adoptReaders takes over those of a peer's last report.
-func (r *Replica) adoptReaders(p *peer) {
-	if until := p.heardAt + mvcc.ReaderTimeout; p.report.OldestRead != 0 && r.now < until {
-		r.adopted = adoptedReaders{mvcc.OlderRead(r.adopted.at(r.now), p.report.OldestRead), max(r.adopted.until, until)}
+func (r *Replica) adoptReaders(p *group.Peer) {
+	if until := p.HeardAt + mvcc.ReaderTimeout; p.Report.OldestRead != 0 && r.now < until {
+		r.adopted = adoptedReaders{mvcc.OlderRead(r.adopted.at(r.now), p.Report.OldestRead), max(r.adopted.until, until)}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -52,7 +53,7 @@ func (r *Replica) refuseBeyondRation(call *service.Call) bool {
 	if !write.Adds {
 		write.Bytes += len(c.Body)
 	}
-	share := r.diskView(make([]disklimit.Voter, 0, 8)).LogRoom() / int64(len(r.peers)+1)
+	share := r.diskView(make([]disklimit.Voter, 0, 8)).LogRoom() / int64(len(r.group.Peers())+1)
 	if r.rations.Take(write, max(share, leastRationedRoom), r.now) {
 		return false
 	}
@@ -68,7 +69,7 @@ func (r *Replica) limitEntry(e *wire.Entry) {
 	limit := r.leaderState.disks.Limit()
 	e.NoSpace = e.NoSpace || limit.NoGrowth
 	e.NoPuts = limit.NoPuts && !r.putsWait()
-	if r.clusterVersion() >= version.Third {
+	if r.view().ClusterVersion() >= version.Third {
 		e.KeptResultBytes = limit.KeptBytes
 	}
 }
@@ -79,19 +80,19 @@ func (r *Replica) diskView(voters []disklimit.Voter) disklimit.View {
 		Holds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), SyncDelay: r.diskDelay(),
 		Unfit: r.unfit(), Present: true, Acknowledges: true, LogRoom: r.logRoom(),
 	})
-	for _, p := range r.peers {
+	for _, p := range r.group.Peers() {
 		if p.Learner {
 			continue
 		}
 		voters = append(voters, disklimit.Voter{
-			Holds: p.report.DiskHolds, NoRoomForBase: p.report.NoRoomForBase, SyncDelay: time.Duration(p.report.DiskDelay),
-			Unfit: p.report.Unfit, Present: p.present(r.now), LogRoom: p.report.LogRoom,
-			Acknowledges: p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing,
+			Holds: p.Report.DiskHolds, NoRoomForBase: p.Report.NoRoomForBase, SyncDelay: time.Duration(p.Report.DiskDelay),
+			Unfit: p.Report.Unfit, Present: p.Present(r.now), LogRoom: p.Report.LogRoom,
+			Acknowledges: p.Admitted() && !p.Report.Importing,
 		})
 	}
 	state := r.summary.ExportBytes
 	return disklimit.View{
-		Voters: voters, Quorum: r.quorum, StateBytes: state, KeptBytes: r.summary.KeptResultBytes,
+		Voters: voters, Quorum: r.group.Quorum(), StateBytes: state, KeptBytes: r.summary.KeptResultBytes,
 		LeastHistory: min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes),
 		MostHistory:  r.limits.historyCeiling(r.summary.Footprint),
 	}
@@ -124,8 +125,8 @@ func (r *Replica) historyOverflows() bool {
 
 // putsRefused reports whether the leader is logging nothing that adds to the state.
 func (r *Replica) putsRefused() bool {
-	leader := r.reportedLeader()
-	return r.leaderState.disks.Limit().NoPuts || leader != nil && leader.report.RefusingPuts
+	leader := r.view().ReportedLeader()
+	return r.leaderState.disks.Limit().NoPuts || leader != nil && leader.Report.RefusingPuts
 }
 
 // putsWait reports whether they are only held back so far.
@@ -138,22 +139,10 @@ func (r *Replica) awaitsRoom(b wire.EncodedBatch) bool {
 	return r.putsWait() && slices.ContainsFunc(b.Decode().GetCommands(), store.Adds)
 }
 
-// othersHaveItAll reports whether a quorum works without this replica, and has committed more than it holds.
-// Each of them then has on its disk every write that this one has.
-func (r *Replica) othersHaveItAll() bool {
-	confirmed, leader := 0, r.reportedLeader()
-	for _, p := range r.peers {
-		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Importing {
-			confirmed++
-		}
-	}
-	return confirmed >= r.quorum && leader != nil && leader.report.Applied > r.memLog.last().Index
-}
-
 // stuckForRoom reports whether only a copy can help. This replica takes no entries until it has written a base
 // that does not fit, so it would never hear of a delete.
 func (r *Replica) stuckForRoom() bool {
-	return r.checkpoints.StuckForRoom() && r.othersHaveItAll()
+	return r.checkpoints.StuckForRoom() && r.view().OthersHaveItAll()
 }
 
 // copyBlocksQuorum reports whether a restarted voter can be admitted only by a unanimous election, and all are there for one.
@@ -170,17 +159,17 @@ func (r *Replica) copyBlocksQuorum() bool {
 			acknowledging++
 		}
 	}
-	count(r.recovery.level, r.fetcher.importing() && r.checkpoints.Short())
-	for _, p := range r.peers {
+	count(r.rejoin.Standing(), r.fetcher.importing() && r.checkpoints.Short())
+	for _, p := range r.group.Peers() {
 		if p.Learner {
 			continue
 		}
-		if !p.attends(r.now) || !p.report.Whole || time.Duration(p.report.DiskDelay) > leaderTimeout {
+		if !p.PresentVoter(r.now) || !p.Report.Whole || time.Duration(p.Report.DiskDelay) > group.LeaderTimeout {
 			return false
 		}
-		count(p.report.Standing, p.report.Importing && (p.report.NoRoomForBase || p.report.LogRoom > 0))
+		count(p.Report.Standing, p.Report.Importing && (p.Report.NoRoomForBase || p.Report.LogRoom > 0))
 	}
-	return stuck > 0 && acknowledging < r.quorum && acknowledging+restarted >= r.quorum
+	return stuck > 0 && acknowledging < r.group.Quorum() && acknowledging+restarted >= r.group.Quorum()
 }
 
 // resignForShortDisk makes way for that election, and reports whether it did.
@@ -189,7 +178,7 @@ func (r *Replica) resignForShortDisk() bool {
 	if !r.copyBlocksQuorum() {
 		o.unblockedAt = r.now
 	}
-	if r.now < max(o.unblockedAt, o.electedAt)+3*leaderTimeout { // A voter with its record resumes sooner.
+	if r.now < max(o.unblockedAt, o.electedAt)+3*group.LeaderTimeout { // A voter with its record resumes sooner.
 		return false
 	}
 	r.log.Warn("a restarted replica cannot be confirmed while another's disk is too small for its copy; resigning, so that all can elect a leader")

@@ -10,8 +10,8 @@ import (
 func (r *Replica) space() []service.Queue {
 	space := []service.Queue{service.Bytes(service.QuotaSpace, r.summary.Bytes, r.summary.Quota)}
 	memory := r.limits.StateBytes
-	if leader := r.reportedLeader(); leader != nil {
-		memory = leader.report.MemoryHolds
+	if leader := r.view().ReportedLeader(); leader != nil {
+		memory = leader.Report.MemoryHolds
 	}
 	if memory > 0 {
 		space = append(space, service.Bytes(service.MemorySpace, r.summary.Footprint, memory))

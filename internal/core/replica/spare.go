@@ -11,9 +11,9 @@ const (
 
 // paceDonor keeps the catch-ups of slow replicas from filling this one's link.
 func (r *Replica) paceDonor() {
-	for _, p := range r.peers {
+	for _, p := range r.group.Peers() {
 		if r.health.Slow(p.ID) && (r.health.LesserQuota(p.ID) || r.slowOnMostLinks(p.ID)) {
-			p.catchUp.SlowUntil = r.now + slowLingers
+			p.CatchUp.SlowUntil = r.now + slowLingers
 		}
 	}
 	crowded := r.gossip.capacity.Link.Queues && r.health.UsualQueueing(r.now) > crowdedFrom

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
+)
 
 // The state loop takes all its batches between any two steps, so its delay is one step however long its backlog is.
 // Reports carry that delay, and package health tells a loop that stands still from one that is busy.
@@ -20,4 +24,4 @@ func (r *Replica) measureStateDelay() {
 }
 
 // stateLoopStuck reports whether it has stood still for as long as would cost a silent leader its place.
-func (r *Replica) stateLoopStuck() bool { return r.handoff.delay(r.now) >= leaderTimeout }
+func (r *Replica) stateLoopStuck() bool { return r.handoff.delay(r.now) >= group.LeaderTimeout }

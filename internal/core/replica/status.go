@@ -7,8 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
@@ -24,30 +25,16 @@ const leftBehindAfter = 1500 * time.Millisecond
 func (r *Replica) noteLeftBehind() {
 	switch {
 	case r.leftBehindAt == 0:
-		if r.diskOverwhelmed() && r.othersHaveItAll() {
+		if r.diskOverwhelmed() && r.view().OthersHaveItAll() {
 			r.leftBehindAt = r.now
 		}
-	case r.applier.tickAt > r.leftBehindAt || r.quorumApplied() <= r.memLog.last().Index:
+	case r.applier.tickAt > r.leftBehindAt || r.view().QuorumApplied() <= r.memLog.Last().Index:
 		r.leftBehindAt = 0
 	}
 }
 
-// hearsQuorum reports whether this replica is in touch with a majority.
-func (r *Replica) hearsQuorum() bool {
-	heard := 0
-	if r.votes() {
-		heard++
-	}
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			heard++
-		}
-	}
-	return heard >= r.quorum
-}
-
 func (r *Replica) updateServing() {
-	if cutOff := !r.hearsQuorum(); cutOff != r.cutOff {
+	if cutOff := !r.view().HearsQuorum(); cutOff != r.cutOff {
 		r.cutOff, r.statusChanged = cutOff, true
 	}
 	r.noteLeftBehind()
@@ -55,7 +42,7 @@ func (r *Replica) updateServing() {
 	serving := stage == lifeServing
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
-	if r.staleness.update(stage, r.applied(), r.quorumApplied, r.now) {
+	if r.staleness.update(stage, r.applied(), r.view().QuorumApplied, r.now) {
 		r.statusChanged = true
 	}
 	if serving || !changed {
@@ -64,21 +51,6 @@ func (r *Replica) updateServing() {
 	// Writes stay: only their results can tell a client what became of them.
 	r.refuseReads()
 	r.handoff.control(state.EndWatches{})
-}
-
-// quorumApplied returns the last entry that a quorum has applied without this replica, or zero.
-func (r *Replica) quorumApplied() uint64 {
-	var applied []uint64
-	for _, p := range r.peers {
-		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
-			applied = append(applied, p.report.Applied)
-		}
-	}
-	if r.quorum == 0 || len(applied) < r.quorum {
-		return 0
-	}
-	slices.Sort(applied)
-	return applied[len(applied)-r.quorum]
 }
 
 // stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
@@ -97,7 +69,7 @@ func (r *Replica) troubles() (troubles []string) {
 	if r.checkpoints.KeepsFailing(r.checkpointView()) {
 		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
 	}
-	if r.record.failed && len(r.voters) > fewVoters {
+	if r.rejoin.RecordFailed() && len(r.group.Voters()) > group.FewVoters {
 		troubles = append(troubles, "--runtime-dir cannot hold its record, so a restart would count as a reboot")
 	}
 	for _, a := range r.summary.Alarms {
@@ -105,8 +77,8 @@ func (r *Replica) troubles() (troubles []string) {
 			troubles = append(troubles, said)
 		}
 	}
-	for _, p := range r.peers {
-		if p.hasTwin(r.now) {
+	for _, p := range r.group.Peers() {
+		if p.HasTwin(r.now) {
 			troubles = append(troubles, "two processes claim to be "+p.Name+"; stop the one that is not at its peer URL")
 		}
 	}
@@ -133,18 +105,18 @@ func (r *Replica) Status() *service.Status {
 		s.HistoryID, s.Ancestry = r.summary.Lineage.ID(), r.summary.Lineage.Ancestry()
 		s.Lineage, _ = r.summary.Lineage.Encode().MarshalVT() // it cannot fail
 	}
-	if r.roster.Version > members.Founders {
-		s.ClusterVersion = r.clusterVersion()
+	if r.group.Roster().Version > members.Founders {
+		s.ClusterVersion = r.view().ClusterVersion()
 	}
-	s.OtherHistory = r.outgrown() || r.conflictingVoters() > 0
-	s.Members = make([]service.Member, 0, len(r.roster.Members))
+	s.OtherHistory = r.forks.Outgrown() || forks.ConflictingVoters(r.view()) > 0
+	s.Members = make([]service.Member, 0, len(r.group.Roster().Members))
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
-	if s.Leader == raft.None && r.self != nil && !r.stopping && !r.gossip.diverged && !r.mayBeAbandoned() {
+	if s.Leader == raft.None && r.group.Self() != nil && !r.stopping && !r.gossip.diverged && !r.forks.MayBeAbandoned(r.view()) {
 		_, obstacle := r.unanimousVoters()
-		if obstacle != "" && r.conflictingVoters() > 0 {
-			s.Waiting = r.describeConflict() + "; meanwhile " + obstacle
+		if obstacle != "" && forks.ConflictingVoters(r.view()) > 0 {
+			s.Waiting = r.forks.Describe(r.view()) + "; meanwhile " + obstacle
 		} else if obstacle != "" {
 			s.Waiting = obstacle
 		} else if r.cutOff {
@@ -153,10 +125,10 @@ func (r *Replica) Status() *service.Status {
 			s.Waiting = "electing a leader"
 		}
 	}
-	if stuck := r.stuckVoter(); stuck != "" && !r.recovery.admitted() && !s.OtherHistory {
+	if stuck := r.stuckVoter(); stuck != "" && !r.rejoin.Admitted() && !s.OtherHistory {
 		s.Waiting = stuck
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.group.Roster().Members {
 		v := r.health.Verdict(m.Id)
 		lasting := r.health.Lasting(m.Id) && (m.Id != r.cfg.ID || !r.onlyRestarted())
 		s.Members = append(s.Members, service.Member{

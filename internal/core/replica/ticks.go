@@ -68,8 +68,8 @@ func (r *Replica) wantedLeases() []int64 {
 		return nil
 	}
 	lists := [][]int64{r.summary.Expiries.Wanted}
-	for _, p := range r.peers {
-		lists = append(lists, p.report.GetWantedLeases())
+	for _, p := range r.group.Peers() {
+		lists = append(lists, p.Report.GetWantedLeases())
 	}
 	return lease.MergeWanted(lists)
 }
@@ -136,7 +136,7 @@ func (r *Replica) noteTickApplied(term, index uint64, tick *wire.Tick) {
 	r.timekeeper.Paced(time.Duration(tick.CommitMs)*time.Millisecond, r.now)
 	r.timekeeper.Ticked(time.Duration(tick.ElapsedMs)*time.Millisecond, r.now)
 	r.applier.tickAt = r.now
-	r.tickOrigin.Applied(lease.TickID{Term: term, Index: index}, r.memLog.held(index).cameAt)
+	r.tickOrigin.Applied(lease.TickID{Term: term, Index: index}, r.memLog.Arrival(index))
 }
 
 // restartTicks is for a state whose last tick this run has not seen.

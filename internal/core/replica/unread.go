@@ -8,9 +8,9 @@ func (r *Replica) watchUnread() {
 		r.horizon.Overloaded(r.now)
 	}
 	r.horizon.Unread(r.cfg.Unread(), r.now)
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			r.horizon.Unread(time.Duration(p.report.UnreadWait), r.now)
+	for _, p := range r.group.Peers() {
+		if p.PresentVoter(r.now) {
+			r.horizon.Unread(time.Duration(p.Report.UnreadWait), r.now)
 		}
 	}
 }

@@ -18,11 +18,6 @@ type upgrade struct {
 // Outdated returns a version.OutdatedError once this run can go no further. Its owner must then end it.
 func (r *Replica) Outdated() error { return r.upgrade.outdated }
 
-// clusterVersion is the newest that is known to be committed. It is the gate for what a replica sends and proposes.
-func (r *Replica) clusterVersion() uint32 {
-	return max(members.ClusterVersion(r.roster), r.summary.ClusterVersion)
-}
-
 // meetVersion is shown a committed cluster version, and reports whether this run can go on.
 func (r *Replica) meetVersion(cluster uint32) bool {
 	if err := version.CheckCluster(cluster, r.upgrade.newest); err != nil {
@@ -34,16 +29,16 @@ func (r *Replica) meetVersion(cluster uint32) bool {
 }
 
 func (r *Replica) newestVersionOf(id uint64) uint32 {
-	if p := r.peer(id); p != nil {
-		return p.report.NewestVersion
+	if p := r.group.Peer(id); p != nil {
+		return p.Report.NewestVersion
 	}
 	return r.upgrade.newest
 }
 
 // leastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
 func (r *Replica) leastNextVersion() uint32 {
-	if r.roster.Version == members.Founders {
-		return max(r.clusterVersion(), members.SharedVersion(r.roster, r.view()))
+	if r.group.Roster().Version == members.Founders {
+		return max(r.view().ClusterVersion(), members.SharedVersion(r.group.Roster(), r.membersView()))
 	}
-	return r.clusterVersion()
+	return r.view().ClusterVersion()
 }

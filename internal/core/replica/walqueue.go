@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -22,7 +23,7 @@ func (r *Replica) startWALQueue(from datadir.Recovered) {
 // up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
 // election, or for a leader that has every write.
 func (r *Replica) sparesFolder() bool {
-	return r.folderUnaltered && r.walQueue.Written() == 0 && r.reportedLeader() == nil
+	return r.folderUnaltered && r.walQueue.Written() == 0 && r.view().ReportedLeader() == nil
 }
 
 // writeLog queues a record. A new commit index alone is not worth a sync, since it can be
@@ -40,14 +41,12 @@ func (r *Replica) writeLog(record wal.Record, state wal.State) {
 
 func (r *Replica) queueRecord(record wal.Record, state wal.State) {
 	record.State = &state
-	size := entryOverhead
+	size := memlog.EntryOverhead
 	for _, e := range record.Entries {
-		size += entryBytes(e)
+		size += memlog.EntryBytes(e)
 	}
-	disk := walqueue.DiskState{Term: state.Term, Vote: state.Vote, Last: r.memLog.last()}
-	if r.record.queue(disk) {
-		r.keepRecord()
-	}
+	disk := walqueue.DiskState{Term: state.Term, Vote: state.Vote, Last: r.memLog.Last()}
+	r.rejoin.LogQueued(r.view(), disk)
 	number := r.walQueue.Add(record, size, disk, r.now)
 	r.checkpoints.LogGrew(size)
 	r.cfg.Effects.WriteLog(number, record)
@@ -79,8 +78,9 @@ func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 // LogSynced reports that the records up to number are durable.
 func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.advance(now)
-	r.walQueue.MarkSynced(number, &r.record.synced, now)
-	r.keepRecord()
+	disk := r.rejoin.Synced()
+	r.walQueue.MarkSynced(number, &disk, now)
+	r.rejoin.LogSynced(r.view(), disk)
 	r.walQueue.Release(r.sendRaft)
 	r.announceDurable()
 }

@@ -1,4 +1,4 @@
-package replica
+package memlog
 
 import (
 	"math"
@@ -18,13 +18,13 @@ func entriesOfTerm(term, first, last uint64) (entries []*raftpb.Entry) {
 
 // Raft's Storage gives the slice to its caller, which keeps it in messages that are yet to be sent.
 func TestEntriesBelongToTheCaller(t *testing.T) {
-	changes := map[string]func(*memLog){
-		"a new leader's entries": func(log *memLog) { log.append(entriesOfTerm(2, 2, 2)) },
-		"trimming":               func(log *memLog) { log.trim(3, 0) },
+	changes := map[string]func(*Log){
+		"a new leader's entries": func(log *Log) { log.Append(entriesOfTerm(2, 2, 2)) },
+		"trimming":               func(log *Log) { log.Trim(3, 0) },
 	}
 	for name, change := range changes {
-		log, want := new(memLog), entriesOfTerm(1, 1, 3)
-		log.append(want)
+		log, want := new(Log), entriesOfTerm(1, 1, 3)
+		log.Append(want)
 		got, err := log.Entries(1, 4, math.MaxUint64)
 		if err != nil {
 			t.Fatal(err)
@@ -37,12 +37,12 @@ func TestEntriesBelongToTheCaller(t *testing.T) {
 }
 
 func TestAppliedEntriesAreRebuiltAsTheyWere(t *testing.T) {
-	log, want := new(memLog), slices.Concat(entriesOfTerm(1, 1, 2), entriesOfTerm(3, 3, 5))
+	log, want := new(Log), slices.Concat(entriesOfTerm(1, 1, 2), entriesOfTerm(3, 3, 5))
 	for i, e := range want {
 		e.Data = []byte{byte(i)}
 	}
-	log.append(want)
-	log.trim(4, math.MaxInt)
+	log.Append(want)
+	log.Trim(4, math.MaxInt)
 	got, err := log.Entries(1, 6, math.MaxUint64)
 	if err != nil || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }) {
 		t.Fatalf("got %v and %v, want %v", got, err, want)

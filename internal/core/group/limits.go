@@ -1,0 +1,26 @@
+package group
+
+import "time"
+
+const (
+	// HeartbeatInterval is the leader's, and the unit in which other packages allow for a round trip.
+	// Twenty make a LeaderTimeout, so that a few lost ones depose nobody.
+	HeartbeatInterval = 50 * time.Millisecond
+	// LeaderTimeout is how long a follower believes in a silent leader, and a leader in a silent quorum.
+	// It is etcd's default, and only the fallback: a verdict normally acts thirty times sooner.
+	LeaderTimeout = time.Second
+
+	// FewVoters is the most voters that could be a minority of a cluster which has grown to five.
+	// So few could go on by themselves from old disks, unnoticed by the rest.
+	FewVoters = 2
+
+	// LongAgo is earlier than any event, and far enough from overflow to subtract from.
+	LongAgo = -1000 * time.Hour
+
+	// maxFormerProcesses bounds the memory for a peer that keeps restarting. A report from a process
+	// that has been forgotten passes for one more restart, which is safe.
+	maxFormerProcesses = 8
+	// A process is taken for a twin once it has gone on reporting for twinAfter, and until it is silent for as long.
+	// That is longer than a report stays fresh, so reports that were merely late raise no alarm.
+	twinAfter = 2 * time.Second
+)

@@ -1,0 +1,177 @@
+package rejoin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
+)
+
+// Disks that were once all the voters agree with each other, however far the cluster has gone on since. Only something
+// outside them can show that: a machine's record, the flags, or a peer's call. Such evidence is a doubt. While any voter has
+// a doubt, the voters hold no unanimous election. They wait to be called by the present members, or for an operator.
+
+// Doubt returns this process's evidence, phrased for an operator, or "" if it has none.
+func (p *Process) Doubt(v group.View) string {
+	if peer := absentNewVoter(v); peer != nil {
+		return "the log has the promotion of " + peer.Name + ", which cannot be reached, and may have acknowledged writes since"
+	}
+	if p.Admitted() || !v.Votes() {
+		return ""
+	}
+	own, recordIsAhead := p.cfg.Forks.Lineage(v), p.recordIsAhead(v)
+	switch {
+	case recordIsAhead && own.Empty():
+		return "the data folder is empty, but this replica last ran on this machine in a cluster whose writes no voter present has; " +
+			"to found a new cluster all the same, stop it, remove the folder and run `steadyhand init`"
+	case recordIsAhead && !continues(own, p.record.history):
+		return "the data folder is not of the cluster in which this replica last ran on this machine, with other members; put the right one back"
+	case learnerIsAhead(v):
+		return "a learner has writes that the voters lack, so their data folders are old; put the newer ones back, or salvage the learner's"
+	case recordIsAhead, p.record.wentBack && len(v.Voters()) == 1:
+		return wentBackReason + ", and no voter that it knows of has what it lacks; put the newer one back"
+	}
+	return p.doubtByFlags(v)
+}
+
+// doubtByFlags is Doubt's part for flags that show a larger cluster than the roster.
+func (p *Process) doubtByFlags(v group.View) string {
+	named := p.named(v)
+	var absent []string // A learner that is present would tell of its promotion.
+	for _, id := range named.Learners {
+		if peer := v.Peer(id); !peer.Present(v.Now) {
+			absent = append(absent, peer.Name)
+		}
+	}
+	switch {
+	case !named.Outnumbered() && len(named.Unknown)+len(absent) < telltaleGrowth:
+		return ""
+	case named.Unknown == nil:
+		return "--initial-cluster names the learners " + strings.Join(absent, ", ") + ", which cannot be reached, and may be voters by now"
+	}
+	return fmt.Sprintf("--initial-cluster names %s, of whom the data folder knows nothing, so one of the two is out of date; "+
+		"if the folder is right, as after a restore to fewer members, correct the flags, and otherwise move it aside", strings.Join(named.Unknown, ", "))
+}
+
+// named returns whom a voter's flags name. The flags of any other member count for nothing.
+func (p *Process) named(v group.View) members.Named {
+	if !v.Votes() {
+		return members.Named{Voters: 1}
+	}
+	return members.SortNamed(p.cfg.Named, v.Roster(), p.cfg.Roster, v.Self())
+}
+
+// absentNewVoter returns a learner that is not present, and whose promotion is logged here, while there is no leader
+// to say what came of that. It may have been committed. Where it left the quorum as small as it was, the
+// learner and a minority of old disks may then be all that have held a write.
+func absentNewVoter(v group.View) *group.Peer {
+	if v.Leader != raft.None || !v.Votes() || len(v.Voters())%2 != 0 {
+		return nil
+	}
+	for _, peer := range v.Peers() {
+		promotes := func(c *wire.Change) bool {
+			return c.GetRoster().GetVersion() > v.Roster().Version && slices.Contains(members.Voters(c.Roster), peer.ID)
+		}
+		if peer.Learner && !peer.Present(v.Now) && v.Log.HasChange(v.Applied, promotes) {
+			return peer
+		}
+	}
+	return nil
+}
+
+// recordIsAhead reports whether the machine's record knows of a committed entry that no voter present holds.
+// It says nothing against voters that have begun another history.
+func (p *Process) recordIsAhead(v group.View) bool {
+	seen := p.record.history.Encode()
+	committed := &wire.Mark{Term: seen.CommittedTerm, Index: seen.CommittedIndex}
+	lacking := continues(p.cfg.Forks.Lineage(v), p.record.history)
+	if lacking && !precedes(markOf(v.Log.Last()), committed) {
+		return false
+	}
+	for _, peer := range v.Peers() {
+		lacks := continues(peer.Lineage, p.record.history) && precedes(peer.LogEnd(), committed)
+		if !lacks && peer.PresentVoter(v.Now) && peer.Report.LastIndex > 0 {
+			return false
+		}
+		lacking = lacking || lacks // even before it is present, so that the first report that it can count has the doubt
+	}
+	// Founders that were the only members may found again: nobody is left to go on with the first cluster.
+	return lacking || p.recordHasOtherMembers(v)
+}
+
+// lostEntries reports whether the disk has gone back, and no voter present holds all that it had. That need not have been
+// committed, so it is no doubt by itself. But the disk counts as emptied, and more than a minority of those wait.
+func (p *Process) lostEntries(v group.View) bool {
+	holds := func(peer *group.Peer) bool { return !precedes(peer.LogEnd(), p.record.lost) }
+	return p.record.wentBack && !p.Admitted() && v.CountVoters(holds) == 0
+}
+
+// continues reports whether a disk's history may be the recorded one, at an earlier or a later time.
+func continues(disk, recorded lineage.Lineage) bool {
+	conflict := lineage.Compare(disk, recorded)
+	return disk.Named() && (conflict == lineage.None || conflict == lineage.Untraced)
+}
+
+// learnerIsAhead reports whether a learner has applied more than any voter present holds.
+func learnerIsAhead(v group.View) bool {
+	held, applied := v.Log.Last().Index, uint64(0)
+	for _, peer := range v.Peers() {
+		if peer.PresentVoter(v.Now) {
+			held = max(held, peer.Report.LastIndex)
+		} else if peer.Learner && peer.Conflict == lineage.None {
+			applied = max(applied, peer.Report.Applied)
+		}
+	}
+	return applied > held
+}
+
+// CheckDiskAge is for a process that cannot campaign, and is given the other voters that are present. It marks the disk
+// as old if that is of the recorded history, and the record shows that the cluster has since had other members.
+func (p *Process) CheckDiskAge(v group.View, present []*group.Peer) Decision {
+	if p.Admitted() || p.standing.enteredAt != nil {
+		return Decision{}
+	}
+	allLack := len(present) == len(v.Voters())-1 && continues(p.cfg.Forks.Lineage(v), p.record.history) && p.recordIsAhead(v)
+	return Decision{MarkDiskOld: (p.record.wentBack || allLack) && p.recordHasOtherMembers(v)}
+}
+
+func (p *Process) recordHasOtherMembers(v group.View) bool {
+	seen := p.record.history
+	return seen.Named() && !lineage.SameVoters(seen, seen.WithVoters(v.Voters())) || p.record.hadPeers && len(v.Peers()) == 0
+}
+
+// FirstDoubt returns the doubt of this replica, or else of one of the voters, or "".
+func (p *Process) FirstDoubt(v group.View, voters []*group.Peer) string {
+	if doubt := p.Doubt(v); doubt != "" {
+		return doubt
+	}
+	for _, peer := range voters {
+		if peer.Report.Doubt != "" {
+			return "at " + peer.Name + ", " + peer.Report.Doubt
+		}
+	}
+	return ""
+}
+
+// KnownLoss returns what an operator must know before going on without missing voters, as a further clause, or "".
+func (p *Process) KnownLoss(v group.View, voters []*group.Peer) string {
+	if learnerIsAhead(v) {
+		return "; a learner has writes that no voter present has, and only a salvage of its folder would keep them"
+	}
+	if doubt := p.FirstDoubt(v, voters); doubt != "" {
+		return "; besides, " + doubt
+	}
+	return ""
+}
+
+// NoteLaterRoster is told that a later roster exists. Among few voters every change takes them all, so a log without it has gone back.
+func (p *Process) NoteLaterRoster(v group.View) Decision {
+	needed := v.Votes() && len(v.Voters()) <= group.FewVoters && p.cfg.Forks.Lineage(v).Named()
+	return Decision{MarkDiskOld: needed && !p.Admitted() && !v.HasUnappliedChange(v.Roster().Version)}
+}

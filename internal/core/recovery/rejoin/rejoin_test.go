@@ -1,0 +1,98 @@
+package rejoin
+
+import (
+	"log/slog"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
+	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// The simulator, the replica's scripts and the models check the rules among several replicas. These tests show one process.
+
+const incarnation, term = 7, 2
+
+// diskOf returns a whole disk with so many entries.
+func diskOf(entries uint64) datadir.Recovered {
+	disk := datadir.Recovered{State: wal.State{Term: term, Whole: true}}
+	for i := range entries {
+		disk.Entries = append(disk.Entries, &raftpb.Entry{Index: new(i + 1), Term: new(uint64(term))})
+	}
+	return disk
+}
+
+// start returns a process of member 1 of 3, on a machine that holds the given record.
+func start(disk datadir.Recovered, record *[]byte) (*Process, group.View) {
+	v := group.View{Group: group.New(1, incarnation), Term: term, Log: new(memlog.Log), Store: new(state.Summary)}
+	v.Adopt(&wire.Roster{Version: 1, Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}, 1)
+	v.Log.Recover(disk.Base, disk.Entries)
+	log := slog.New(slog.DiscardHandler)
+	keep := func(encoded []byte) bool { *record = encoded; return false }
+	p := New(Config{Record: *record, KeepRecord: keep, Forks: forks.New(log), Log: log}, 0)
+	p.Start(v, disk)
+	return p, v
+}
+
+// confirmed returns a process that a rejoin entry at index 3 has confirmed.
+func confirmed(t *testing.T, record *[]byte) (*Process, group.View) {
+	t.Helper()
+	p, v := start(diskOf(3), record)
+	if p.EntersAt(v, term, 2, &wire.Entry{Rejoins: []uint64{incarnation + 2}}) {
+		t.Fatal("an entry for another process admitted this one")
+	}
+	if !p.EntersAt(v, term, 3, &wire.Entry{Rejoins: []uint64{incarnation}}) {
+		t.Fatal("its own entry did not admit it")
+	}
+	p.CaughtUp(term, 3, 5)
+	if p.LogIsDurableTo(v, 4).Confirmed || p.Admitted() {
+		t.Fatal("it counts before its entry is durable")
+	}
+	if !p.LogIsDurableTo(v, 5).Confirmed || !p.Current() {
+		t.Fatal("it is not confirmed")
+	}
+	return p, v
+}
+
+func TestALaterRejoinMarkSupersedesAProcess(t *testing.T) {
+	var record []byte
+	p, v := confirmed(t, &record)
+	markAt := func(member, index uint64) *wire.Floors {
+		return &wire.Floors{List: []*wire.Floor{{Member: member, At: &wire.Mark{Term: term, Index: index, Run: incarnation + 2}}}}
+	}
+	if p.LearnMarks(v, markAt(1, 2)).Unconfirmed || p.LearnMarks(v, markAt(2, 9)).Unconfirmed {
+		t.Fatal("a mark that it has passed, or another member's, superseded it")
+	}
+	if !p.LearnMarks(v, markAt(1, 9)).Unconfirmed || p.Admitted() {
+		t.Fatal("it still counts")
+	}
+	if next, v := start(diskOf(3), &record); next.claim(v) != nil {
+		t.Error("its record still counts")
+	}
+}
+
+func TestOnlyADiskThatMatchesTheRecordHasAClaim(t *testing.T) {
+	for entries, want := range map[uint64]bool{3: false, 4: true} {
+		var record []byte
+		p, v := confirmed(t, &record)
+		p.LogSynced(v, walqueue.DiskState{Term: term, Last: wal.Position{Term: term, Index: 4}})
+		next, v := start(diskOf(entries), &record)
+		var report wire.Report
+		if next.Describe(v, &report, true); (report.Claim != nil) != want || report.Whole != want || next.Admitted() {
+			t.Errorf("with %d of 4 entries it reports %v", entries, &report)
+		}
+	}
+}
+
+func TestLimitsAgree(t *testing.T) {
+	if listenFor >= stillAfter || stillAfter <= group.LeaderTimeout {
+		t.Error("a process should wait for an ordinary election before it resumes beside a confirmed quorum")
+	}
+}

@@ -1,0 +1,77 @@
+package rejoin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+// This file lets a restarted process vote where too few are confirmed to admit it by an entry. Its record shows that
+// the disk holds all that the member promised on this machine. That leaves processes on other machines. So it resumes
+// only as one of a quorum in which each is confirmed, or has a claim that the rejoin marks of all allow. Were any of
+// their records out of date, the quorum that admitted the first of the later processes would include another of them,
+// whose record was then current, and has that mark.
+
+// claim returns how far an unconfirmed process's record goes, or nil if it has none that may be current.
+func (p *Process) claim(v group.View) *wire.Mark {
+	if p.Admitted() || !p.marks.allow(v.ID(), p.record.reached) {
+		return nil
+	}
+	return p.record.reached
+}
+
+// CanAttest reports whether this process can be one of a quorum that resumes: it has forgotten no mark that it should know.
+func (p *Process) CanAttest(v group.View) bool {
+	remembers := p.Confirmed() || p.claim(v) != nil && !p.named(v).Outnumbered()
+	return remembers && !p.cfg.Forks.WasAbandoned(v) && (v.ClusterVersion() >= version.Third || p.sawVotersChosen(v)) && v.RosterIsRecent()
+}
+
+// Attestation returns the marks by which a peer may judge its claim, or nil if it has no claim, or these may be incomplete.
+func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.Floors {
+	maybeSuspended := peer.Report.LastTerm < v.Epoch() || v.Epoch() > 0 && !peer.Admitted()
+	if peer.Report.Claim == nil && !maybeSuspended || !p.CanAttest(v) {
+		return nil
+	}
+	return p.marks.known
+}
+
+// sawVotersChosen reports whether this replica has applied the log as far as the present voters, and so
+// has learnt the marks of earlier ones from the entries.
+func (p *Process) sawVotersChosen(v group.View) bool {
+	applied := v.Store.Roster
+	if applied.GetVersion() == 0 && p.cfg.Roster.GetVersion() == members.Founders {
+		applied = p.cfg.Roster
+	}
+	if applied.GetVersion() == 0 {
+		return false
+	}
+	noneCameAndWent := slices.Equal(applied.Removed, v.Roster().Removed) || applied.Version+1 == v.Roster().Version
+	return noneCameAndWent && slices.Equal(members.Voters(applied), v.Voters())
+}
+
+// mayResume reports whether a quorum agrees that this process's record is current.
+func (p *Process) mayResume(v group.View) bool {
+	if p.claim(v) == nil || !v.Votes() || v.Quorum() == 1 || p.named(v).Outnumbered() {
+		return false
+	}
+	witnesses := 1 + v.CountVoters(func(peer *group.Peer) bool {
+		attests := peer.Report.Testimony != nil && peer.Report.RosterVersion == v.Roster().Version
+		remembers := peer.Confirmed() || p.marks.allow(peer.ID, peer.Report.Claim)
+		return attests && remembers && !p.MissedAdmission(v, peer.ID, peer.Incarnation, peer.Progress)
+	})
+	return witnesses >= v.Quorum() && v.RosterIsRecent()
+}
+
+// voteIsNeeded reports whether the others cannot commit an entry that names this process. While they
+// can it waits for that entry, and so catches up without burdening the leader.
+func (p *Process) voteIsNeeded(v group.View, tickAt time.Duration) bool {
+	present := 1 + v.CountVoters(func(*group.Peer) bool { return true })
+	current := v.CountVoters(func(peer *group.Peer) bool { return peer.Confirmed() && !peer.Report.Resumed })
+	allHaveSpoken := present >= len(v.Voters()) || v.Now-p.startedAt > listenFor
+	logStandsStill := v.Now-tickAt > stillAfter && !v.Copying
+	return allHaveSpoken && current < v.Quorum() || logStandsStill
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
+	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// This file carries out the decisions of package rejoin, which states the rules for restarted processes.
+
+func (r *Replica) obey(d rejoin.Decision) {
+	r.gossip.urgent = r.gossip.urgent || d.Announce
+	if d.DropPolls {
+		r.direct = direct.Tally{}
+	}
+	for _, term := range d.AdoptTerms {
+		r.adoptTerm(term)
+	}
+	if d.MarkDiskOld {
+		state := r.walQueue.State()
+		state.Whole = false
+		r.writeLog(wal.Record{}, state)
+	}
+	if d.Unconfirmed {
+		r.updateServing()
+	}
+	if d.AbandonWrites {
+		r.frontend.AbandonWrites(r.frontendView())
+	}
+	if d.Confirmed {
+		r.election.heardLeaderAt = r.now
+		r.repeatAck()
+	}
+}
+
+func (r *Replica) stepRejoin() {
+	if r.walQueue.Idle() {
+		if leader := r.rejoin.AbandonEpoch(r.view()); leader != nil {
+			r.restartRaftUnder(leader)
+		}
+	}
+	r.obey(r.rejoin.PassMarks(r.view()))
+	r.obey(r.rejoin.Step(r.view(), r.applier.tickAt))
+}
+
+// restartRaftUnder takes this replica back to the term of a leader of an earlier epoch.
+func (r *Replica) restartRaftUnder(leader *group.Peer) {
+	state := r.walQueue.State()
+	state.Term, state.Vote, state.Provisional = leader.Report.Term, leader.ID, true
+	r.queueRecord(wal.Record{}, state)
+	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{}
+	if err := r.startRaft(); err != nil {
+		panic(err) // it took the same settings at the start
+	}
+	r.leadershipChanged()
+}
+
+// isSuperseded reports whether a message is from a process that another has superseded, and answers its reports with the reason.
+func (r *Replica) isSuperseded(p *group.Peer, m *wire.Message) bool {
+	superseded, reply := r.rejoin.IsSuperseded(r.view(), p, m)
+	if superseded && m.Report != nil {
+		p.HeardSuperseded(r.now)
+		r.send(p, wire.Control, &wire.Message{ToBoot: m.Boot, Floors: reply})
+	}
+	return superseded
+}
+
+// renewClaim looks at p's latest report, which may let this process's record count in a later epoch.
+func (r *Replica) renewClaim(p *group.Peer) {
+	if r.rejoin.MayRenewClaim(p) {
+		r.adoptTerm(p.Report.LastTerm)
+		r.obey(r.rejoin.LearnMarks(r.view(), p.Report.Testimony))
+		r.obey(r.rejoin.RenewClaim(r.view()))
+	}
+}
+
+// readmit names p's process in an entry that the leader is about to propose, if the rules allow it.
+func (r *Replica) readmit(p *group.Peer, e *wire.Entry) {
+	canCommit := 1+r.view().CountVoters(r.wantsEntries) >= r.group.Quorum()
+	switch r.rejoin.Readmit(r.view(), p, canCommit) {
+	case rejoin.NotYet:
+		return
+	case rejoin.ByEntry:
+	case rejoin.ByEntryAndMark:
+		r.drainRaft() // brings the log up to date with earlier proposals
+		r.rejoin.MarkRejoin(r.view(), p)
+	}
+	e.Rejoins = append(e.Rejoins, p.Incarnation)
+}
+
+// onlyRestarted reports whether nobody has accused this replica since just after it caught up.
+// Any verdict against it is then for its absence, and no reason to turn clients away.
+func (r *Replica) onlyRestarted() bool {
+	const accusationsLinger = time.Second
+	_, quiet := r.health.Spell(r.cfg.ID, r.now)
+	return r.rejoin.Confirmed() && !r.health.Accused(r.cfg.ID) && r.now-quiet < r.rejoin.ConfirmedAt()+accusationsLinger
+}
