@@ -9,10 +9,12 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
@@ -169,7 +171,7 @@ func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ b
 		return backup{}, err
 	}
 	defer cli.Close()
-	stream, err := cli.SnapshotWithVersion(ctx)
+	stream, err := cli.SnapshotWithVersion(metadata.AppendToOutgoingContext(ctx, api.AllowStaleKey, strconv.FormatBool(s.allowStale)))
 	if err != nil {
 		return backup{}, err
 	}
@@ -188,8 +190,8 @@ func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ b
 	if err != nil {
 		return backup{}, err
 	}
-	if in.Origin.Stale && !s.allowStale {
-		return backup{}, errors.New("no quorum confirms that it is up to date (--allow-stale takes what it has)")
+	if in.Origin.Stale && !s.allowStale { // A replica that has yet to be upgraded leaves the refusal to its caller.
+		return backup{}, api.ErrStaleBackup
 	}
 	bar.expect(in.Origin.EstimatedBytes)
 	summary, err := in.Check()

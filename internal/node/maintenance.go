@@ -43,7 +43,7 @@ var (
 	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
 )
 
-func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) error {
+func (n *node) Snapshot(ctx context.Context, credential []byte, allowStale bool, w io.Writer) error {
 	credential = n.resolved(credential)
 	permit := func() error { return n.replica.RequireRoot(credential) }
 	if err := n.admit(ctx, permit); err != nil {
@@ -53,7 +53,29 @@ func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) err
 	if n.backups.Add(1) > maxBackups {
 		return errTooManyBackups
 	}
-	return n.backUp(ctx, w, !n.isCurrent(), permit)
+	if allowStale {
+		return n.backUp(ctx, w, !n.isCurrent(), permit)
+	}
+	if err := n.awaitCurrent(ctx); err != nil {
+		return err
+	}
+	return n.backUp(ctx, w, false, permit)
+}
+
+// awaitCurrent returns nil once this replica has applied all that was acknowledged before the call.
+// It waits while the replica is only slow or behind, and fails if the replica has no quorum.
+func (n *node) awaitCurrent(ctx context.Context) error {
+	for !n.isCurrent() {
+		switch st, _ := n.Status(); {
+		case ctx.Err() != nil:
+			return status.FromContextError(ctx.Err()).Err()
+		case !st.Serving:
+			return api.ErrNotServing
+		case st.CutOff || st.Leader == 0:
+			return api.ErrStaleBackup
+		}
+	}
+	return nil
 }
 
 // admit is checkPermit for the start of a call, whose guard may have been answered by a peer. Only current users deny it.

@@ -14,8 +14,9 @@ type Maintainer interface {
 	// no quorum. If the replica's loop is stuck it soon gives up, and returns what Status would.
 	FreshStatus(ctx context.Context) *Status
 	// Snapshot writes a backup, at a pace that clients do not feel and no faster than w takes it.
-	// The backup has every write that was acknowledged before the call, or says that it may not.
-	Snapshot(ctx context.Context, credential []byte, w io.Writer) error
+	// The backup has every write that was acknowledged before the call. If no quorum confirms that, the call fails
+	// with api.ErrStaleBackup, or with allowStale writes a backup that says so.
+	Snapshot(ctx context.Context, credential []byte, allowStale bool, w io.Writer) error
 	// MoveLeader has this replica, which must lead, hand over to the given member.
 	MoveLeader(ctx context.Context, credential []byte, to uint64) error
 }

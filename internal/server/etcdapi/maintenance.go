@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -54,7 +55,9 @@ func (g *generation) snapshot(stream grpc.ServerStream) error {
 	}
 	st, _ := g.backend.Status()
 	out := &blobWriter{stream: stream, remaining: st.StateBytes}
-	err := m.Snapshot(stream.Context(), g.credentialOf(stream.Context()), out)
+	ctx := stream.Context()
+	allowStale := slices.Contains(metadata.ValueFromIncomingContext(ctx, api.AllowStaleKey), "true")
+	err := m.Snapshot(ctx, g.credentialOf(ctx), allowStale, out)
 	if err == nil {
 		return stream.SendMsg(&pb.SnapshotResponse{Version: StorageVersion})
 	} else if !out.begun && errors.Is(err, api.ErrNotServing) {
