@@ -619,6 +619,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waits for the slow replica. Open.
 - [B1505](bugs/b1505-stale-backups.md): a cut-off replica gave `etcdctl` a backup that lacked acknowledged writes.
+- [B1506](bugs/b1506-backups-fail-unseen.md): scheduled backups failed while `status` said healthy, and a URL was taken for a folder.
 - [B1365](bugs/b1365-waiters-end-wrongly.md): a Lock undid an Unlock, and waits ended wrongly in three other ways.
 - [B1364](bugs/b1364-long-names-share-evictions.md): deleting one line failed a waiter of another with a long name.
 - [B1363](bugs/b1363-aborted-after-lease-ended.md): an evicted waiter whose lease had ended got `Aborted`.

@@ -108,6 +108,15 @@ groups:
           summary: The history reaches back less than half as far as it should
           description: Watchers that fall further behind must list again. docs/history.md says how to keep more.
 
+      - alert: SteadyhandBackupsFailing
+        # A failed backup is tried again within a minute, so this has failed twice or more.
+        expr: steadyhand_backup_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled backups on {{ $labels.instance }} fail, hang or are overdue"
+          description: steadyhand status says why.
+
       - alert: SteadyhandReplicaNotServing
         expr: steadyhand_serving == 0 or up{job=~".*steadyhand.*"} == 0
         for: 5m

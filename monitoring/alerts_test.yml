@@ -105,3 +105,15 @@ tests:
           - {labels: '{alertname="SteadyhandRelayUnwell", relay="a"}', value: 1}
           - {labels: '{alertname="SteadyhandRelayCutOff", instance="b"}', value: 1}
           - {labels: '{alertname="SteadyhandRelayFailsCalls", instance="b"}', value: 1}
+
+  - name: one replica's backups keep failing, and another's succeed at the next attempt
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_backup_failing{job="steadyhand", instance="a"}', values: 0x3 1x16}
+      - {series: 'steadyhand_backup_failing{job="steadyhand", instance="b"}', values: 0x3 1x4 0x11}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SteadyhandBackupsFailing", instance="a"}', value: 1}

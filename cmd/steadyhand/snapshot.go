@@ -23,16 +23,26 @@ import (
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
-// saveStall is how long a replica may send nothing of a backup before the next is asked.
-const saveStall = 10 * time.Second
-
 func init() {
 	cmd := &cobra.Command{
 		Use: "snapshot", Short: "Save, salvage, verify and restore backups, or convert them from and to etcd's",
 		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand(), exportCommand(), salvageCommand(nil))
+	for _, sub := range cmd.Commands() {
+		sub.Args = cobra.MatchAll(sub.Args, localFiles)
+	}
 	root.AddCommand(cmd)
+}
+
+// localFiles checks the arguments of a command, which are all backups.
+func localFiles(_ *cobra.Command, paths []string) error {
+	for _, path := range paths {
+		if err := snapshot.CheckPath(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A backup is what the commands say of one.
@@ -157,7 +167,7 @@ func (s *saver) sources(ctx context.Context) (endpoints []string, err error) {
 func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ backup, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stalled := time.AfterFunc(saveStall, func() { cancel(fmt.Errorf("nothing came for %v", saveStall)) })
+	stalled := time.AfterFunc(snapshot.Stall, func() { cancel(fmt.Errorf("nothing came for %v", snapshot.Stall)) })
 	defer stalled.Stop()
 	defer func() {
 		if err != nil {
@@ -180,7 +190,7 @@ func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ b
 	bar := newByteBar(s.stderr, "saving from "+endpoint, 0)
 	defer bar.Close()
 	in, err := snapshot.NewReader(readerFunc(func(b []byte) (int, error) {
-		stalled.Reset(saveStall)
+		stalled.Reset(snapshot.Stall)
 		n, err := stream.Snapshot.Read(b)
 		stalled.Stop() // this machine's disk may take its time
 		_, _ = bar.Write(b[:n])

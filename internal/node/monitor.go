@@ -119,6 +119,9 @@ func (n *node) shareFigures(ctx context.Context) {
 		if n.noInodes.Load() {
 			v.Troubles = append(slices.Clip(v.Troubles), "the disk has no inodes left, so it can neither write a checkpoint nor restart")
 		}
+		if trouble := n.backupTrouble(); trouble != "" {
+			v.Troubles = append(slices.Clip(v.Troubles), trouble)
+		}
 		m.heard(status.MemberID, v, n.now())
 		for _, member := range status.Members {
 			if member.ID != status.MemberID {
@@ -209,6 +212,7 @@ func (n *node) Figures() *service.Figures {
 	f := *n.monitor.latest.Load()
 	f.Age, _ = n.figuresAge()
 	f.PeerTraffic = n.transport.Traffic()
+	f.BackupsFailing, f.BackedUpAt = n.backupTrouble() != "", n.backupHealth.SavedAt()
 	totals := n.recorder.Totals()
 	f.Calls, f.SlowCalls, f.CostlyCalls = n.recorder.Calls(n.auth.Load(), n.now()), totals.Slow, totals.Costly
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())

@@ -98,6 +98,7 @@ type node struct {
 
 	shelfPrepared <-chan error     // how the first try of the folder of backups ended
 	backupFolder  *snapshot.Folder // that try's, and then runBackups's
+	backupHealth  snapshot.Health
 
 	readiness    *readiness
 	endorsements endorsements
@@ -128,6 +129,9 @@ func Run(ctx context.Context, cfg Config) error {
 		if _, err := ports.HostPort(listened); err != nil {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
+	}
+	if err := cfg.Backups.check(); err != nil {
+		return err
 	}
 	dataDir, err := filepath.Abs(cfg.DataDir)
 	if err != nil {

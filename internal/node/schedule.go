@@ -29,16 +29,25 @@ type BackupSchedule struct {
 	beforeUse func() // lets a test hang the folder
 }
 
-// prepareBackups fails at the founding of a cluster of one, rather than at the first backup, if that could not work.
-// Otherwise others may be waiting for the replica, even one whose disk is empty, so it starts without the folder.
-func (n *node) prepareBackups(foundsAlone bool) error {
-	switch b := n.cfg.Backups; {
+func (b BackupSchedule) check() error {
+	switch err := snapshot.CheckPath(b.Dir); {
 	case b.Dir == "":
 		return nil
+	case err != nil:
+		return fmt.Errorf("--backup-dir: %w", err)
 	case b.Every < time.Second:
 		return errors.New("--backup-interval must be at least a second")
 	case b.Keep < 1:
 		return errors.New("--backup-keep must be at least 1")
+	}
+	return nil
+}
+
+// prepareBackups fails at the founding of a cluster of one, rather than at the first backup, if that could not work.
+// Otherwise others may be waiting for the replica, even one whose disk is empty, so it starts without the folder.
+func (n *node) prepareBackups(foundsAlone bool) error {
+	if n.cfg.Backups.Dir == "" {
+		return nil
 	}
 	var err error
 	if n.backupFolder, err = snapshot.NewFolder(n.cfg.Backups.Dir, n.cfg.DataDir); err != nil {
@@ -64,7 +73,7 @@ func (n *node) runBackups(ctx context.Context) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if n.cfg.Backups.Dir != "" && n.awaitShelf(ctx) {
+		if n.cfg.Backups.Dir != "" && n.awaitShelf(ctx) && n.awaitHistory(ctx) {
 			n.backUpOnSchedule(ctx)
 		}
 	}()
@@ -89,7 +98,24 @@ func (n *node) awaitShelf(ctx context.Context) bool {
 	return true
 }
 
-func (n *node) prepareShelf() error {
+// awaitHistory reports whether the replica began to serve, and so knew which backups are its own, before ctx ended.
+func (n *node) awaitHistory(ctx context.Context) bool {
+	for {
+		st, changed := n.Status()
+		if st.Serving && st.HistoryID != 0 {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		}
+	}
+}
+
+func (n *node) prepareShelf() (err error) {
+	n.backupHealth.Progress(time.Now())
+	defer func() { n.backupHealth.End(time.Time{}, err) }()
 	if n.cfg.Backups.beforeUse != nil {
 		n.cfg.Backups.beforeUse()
 	}
@@ -117,43 +143,83 @@ func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Tim
 	return now.Add(-offset).Truncate(every).Add(offset + every)
 }
 
+// missedTurn reports whether the newest backup that an earlier run saved is from before the latest turn.
+// The failures of that run are forgotten, so otherwise a restart would hide them for a whole interval.
+func (n *node) missedTurn() bool {
+	n.backupHealth.Progress(time.Now())
+	newest, err := n.shelf().Newest()
+	n.backupHealth.End(newest, err)
+	if newest.IsZero() {
+		return err != nil
+	}
+	st, _ := n.Status()
+	turn := nextBackup(newest.Add(time.Second), n.cfg.Backups.Every, st) // A file's name lacks the fraction of its second.
+	missed := turn.Before(time.Now())
+	if missed {
+		n.backupHealth.Expect(turn)
+	}
+	return missed
+}
+
 func (n *node) backUpOnSchedule(ctx context.Context) {
-	for failed := false; ; {
+	failed := n.missedTurn() && !n.attemptBackup(ctx)
+	for {
 		st, _ := n.Status()
 		wait := time.Until(nextBackup(time.Now(), n.cfg.Backups.Every, st))
 		if failed {
 			wait = min(wait, backupRetry)
 		}
+		n.backupHealth.Expect(time.Now().Add(wait))
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
-		}
-		began := time.Now()
-		path, err := n.saveBackup(ctx, began)
-		switch failed = path == ""; {
-		case failed && ctx.Err() == nil:
-			n.log.Error("a scheduled backup failed, and will be tried again", "error", err)
-		case !failed && err != nil:
-			n.log.Error("a backup was saved, but old ones cannot be removed", "file", path, "error", err)
-		case !failed:
-			n.log.Info("backup saved", "file", path, "took", time.Since(began))
+			failed = !n.attemptBackup(ctx)
 		}
 	}
 }
 
+// attemptBackup saves a backup, and logs and notes how that ended.
+func (n *node) attemptBackup(ctx context.Context) (saved bool) {
+	began := time.Now()
+	n.backupHealth.Progress(began)
+	path, err := n.saveBackup(ctx, began)
+	switch {
+	case path == "" && ctx.Err() != nil:
+	case path == "":
+		n.backupHealth.End(time.Time{}, err)
+		n.log.Error("a scheduled backup failed, and will be tried again", "error", err)
+	case err != nil:
+		n.backupHealth.End(began, fmt.Errorf("old ones cannot be removed: %w", err))
+		n.log.Error("a backup was saved, but old ones cannot be removed", "file", path, "error", err)
+	default:
+		n.backupHealth.End(began, nil)
+		n.log.Info("backup saved", "file", path, "took", time.Since(began))
+	}
+	return path != ""
+}
+
+var errUnconfirmedBackup = errors.New("no quorum confirms that this replica is up to date")
+
 func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err error) {
+	if n.cfg.Backups.beforeUse != nil {
+		n.cfg.Backups.beforeUse()
+	}
 	if err := n.backupFolder.Check(); err != nil {
 		return "", err
 	}
 	shelf := n.shelf()
 	return shelf.Add(at, func(w io.Writer) error {
-		if shelf.History == 0 || !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
-			return errors.New("no quorum confirms that this replica is up to date")
+		// A replica that is cut off would otherwise replace its good backups with stale ones.
+		if shelf.History == 0 || n.awaitCurrent(ctx) != nil {
+			return errUnconfirmedBackup
 		}
 		if err := n.backupFolder.Note(); err != nil {
 			n.log.Warn("the backups' disk cannot be noted in the data folder", "error", err)
 		}
-		return n.backUp(ctx, w, false, func() error { return nil })
+		return n.backUp(ctx, n.backupHealth.Follow(w), false, func() error { return nil })
 	})
 }
+
+// backupTrouble says what is wrong with the scheduled backups, or returns "". It does not touch their folder.
+func (n *node) backupTrouble() string { return n.backupHealth.Trouble(time.Now(), n.cfg.Backups.Every) }

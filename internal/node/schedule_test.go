@@ -5,7 +5,11 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,4 +47,42 @@ func TestAHungBackupFolderKeepsNoReplicaFromStartingOrStopping(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Errorf("the replica hangs; it has served: %v", ctx.Err() != nil)
 	}
+}
+
+func TestAHungBackupIsReported(t *testing.T) {
+	t.Parallel()
+	plan, err := budget.Share(budget.Wishes{Total: budget.Least})
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket := filepath.Join(t.TempDir(), "s")
+	var uses atomic.Int32
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	ended := make(chan error, 1)
+	go func() {
+		ended <- Run(ctx, Config{
+			Name: "a", DataDir: t.TempDir(), ListenClientURLs: []string{"unix://" + socket}, ListenPeerURLs: []string{"http://127.0.0.1:0"},
+			Budget: plan, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Backups: BackupSchedule{Dir: t.TempDir(), Every: time.Second, Keep: 1, beforeUse: func() {
+				if uses.Add(1) > 2 { // The folder has been prepared, and has one backup.
+					select {}
+				}
+			}},
+		})
+	}()
+	defer func() { stop(); <-ended }()
+	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
+	client := http.Client{Transport: &http.Transport{DialContext: dial}}
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		resp, err := client.Get("http://replica/metrics")
+		if err != nil {
+			continue
+		}
+		page, _ := io.ReadAll(resp.Body)
+		resp.Body.Close()
+		if strings.Contains(string(page), "\nsteadyhand_backup_failing 1") && uses.Load() > 2 {
+			return
+		}
+	}
+	t.Errorf("no metric reports it, after %d uses of the folder", uses.Load())
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,18 @@ const (
 	nameSuffix = ".snapshot"
 	timeLayout = "20060102T150405Z"
 )
+
+// urlStart matches a scheme and its slashes, as in s3://bucket.
+var urlStart = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+
+// CheckPath refuses a URL, which the system would take for a local folder with a colon in its name.
+// The error has only the scheme, since the rest may hold a password.
+func CheckPath(path string) error {
+	if start := urlStart.FindString(path); start != "" {
+		return fmt.Errorf("%s... is a URL, and backups are local files: give a path, and copy the file with another tool", start)
+	}
+	return nil
+}
 
 // WriteFile makes path hold all that write writes, durably, or leaves it as it was.
 func WriteFile(path string, write func(io.Writer) error) error {
@@ -140,7 +153,7 @@ func (s Shelf) Add(at time.Time, write func(io.Writer) error) (path string, err 
 	if err := WriteFile(path, write); err != nil {
 		return "", err
 	}
-	return path, s.remove(s.Keep-1, func(rest string) bool { return rest == s.ending() }, filepath.Base(path))
+	return path, s.remove(s.Keep-1, s.isOwn, filepath.Base(path))
 }
 
 func (s Shelf) path(at time.Time) string {
@@ -149,18 +162,35 @@ func (s Shelf) path(at time.Time) string {
 
 func (s Shelf) ending() string { return fmt.Sprintf("-%x%s", s.History, nameSuffix) }
 
-// remove deletes the shelf's files with a certain ending, except for the newest few. One may be
-// spared by name, since a clock that has gone back would make it seem old.
-func (s Shelf) remove(keep int, ending func(string) bool, spare ...string) error {
+// Newest returns when the latest backup of the shelf's history began, or zero if there is none.
+func (s Shelf) Newest() (time.Time, error) {
+	names, err := s.list(s.isOwn)
+	if len(names) == 0 {
+		return time.Time{}, err
+	}
+	return time.Parse(timeLayout, names[len(names)-1][len(s.Prefix):][:len(timeLayout)])
+}
+
+func (s Shelf) isOwn(ending string) bool { return ending == s.ending() }
+
+// list returns the names of the shelf's files with a certain ending, oldest first.
+func (s Shelf) list(ending func(string) bool) (names []string, _ error) {
 	entries, err := os.ReadDir(s.Dir) // sorted by name, and so by time
-	var names []string
 	for _, entry := range entries {
 		rest, ours := strings.CutPrefix(entry.Name(), s.Prefix)
 		stamp := rest[:min(len(rest), len(timeLayout))]
-		if _, err := time.Parse(timeLayout, stamp); ours && err == nil && ending(rest[len(stamp):]) && !slices.Contains(spare, entry.Name()) {
+		if _, err := time.Parse(timeLayout, stamp); ours && err == nil && ending(rest[len(stamp):]) {
 			names = append(names, entry.Name())
 		}
 	}
+	return names, err
+}
+
+// remove deletes the shelf's files with a certain ending, except for the newest few. One may be
+// spared by name, since a clock that has gone back would make it seem old.
+func (s Shelf) remove(keep int, ending func(string) bool, spare ...string) error {
+	names, err := s.list(ending)
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(spare, name) })
 	for _, name := range names[:max(len(names)-keep, 0)] {
 		err = errors.Join(err, os.Remove(filepath.Join(s.Dir, name)))
 	}

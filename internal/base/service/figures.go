@@ -35,6 +35,10 @@ type Figures struct {
 	// HistorySpan is how far back the history is known to reach, and HistoryPeriod how far it should, or zero.
 	HistorySpan, HistoryPeriod time.Duration
 
+	// BackupsFailing says that a scheduled backup has failed, hung or is overdue. BackedUpAt is when the newest began, or zero.
+	BackupsFailing bool
+	BackedUpAt     time.Time
+
 	Pending                       int // writes taken and not answered
 	Compacted                     int64
 	Leases                        int

@@ -60,6 +60,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	s.traffic()
 	s.activity()
 	s.alarms()
+	s.backups()
 	s.members()
 	s.queues()
 	s.relays()
@@ -133,6 +134,12 @@ func (s scrape) alarms() {
 		raised := slices.ContainsFunc(s.status.Alarms, func(a service.Alarm) bool { return a.Type == kind })
 		s.gauge("steadyhand_alarm", "1 while an alarm is raised, and writes are refused.", bit(raised), "type", kind.String())
 	}
+}
+
+func (s scrape) backups() {
+	s.gauge("steadyhand_backup_failing", "1 while this replica's scheduled backups fail, hang or are overdue.", bit(s.figures.BackupsFailing))
+	s.gauge("steadyhand_backup_last_success_timestamp_seconds", "When its newest scheduled backup began, or 0 if it knows of none.",
+		float64(max(s.figures.BackedUpAt.Unix(), 0)))
 }
 
 var resources = []string{"disk", "cpu", "network", "behind", "silent"}
