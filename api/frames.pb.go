@@ -589,6 +589,8 @@ type Notice struct {
 	HistoryId uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// With history_id: an Ancestry, by which a client tells its cluster's successor from a stranger.
 	Ancestry []uint64 `protobuf:"fixed64,70,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
+	// The cluster's ID in the headers of etcd's responses. If it is zero, cluster_id stands in.
+	HeaderClusterId uint64 `protobuf:"fixed64,120,opt,name=header_cluster_id,json=headerClusterId,proto3" json:"header_cluster_id,omitempty"`
 	// Callers without a valid credential are strangers, and share a small allowance.
 	AuthEnabled bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	// How long a simple token lasts after a use, at least.
@@ -710,6 +712,13 @@ func (x *Notice) GetAncestry() []uint64 {
 		return x.Ancestry
 	}
 	return nil
+}
+
+func (x *Notice) GetHeaderClusterId() uint64 {
+	if x != nil {
+		return x.HeaderClusterId
+	}
+	return 0
 }
 
 func (x *Notice) GetAuthEnabled() bool {
@@ -1391,7 +1400,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x88\x04\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\x04\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1405,7 +1414,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x0f \x01(\x06R\thistoryId\x12\x1a\n" +
-	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
+	"\bancestry\x18F \x03(\x06R\bancestry\x12*\n" +
+	"\x11header_cluster_id\x18x \x01(\x06R\x0fheaderClusterId\x12!\n" +
 	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12$\n" +
 	"\rtoken_seconds\x18\x9a\x03 \x01(\rR\ftokenSeconds\x12'\n" +
 	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12!\n" +

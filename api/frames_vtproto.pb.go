@@ -472,6 +472,14 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.HeaderClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeaderClusterId))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.Ancestry) > 0 {
 		for iNdEx := len(m.Ancestry) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1308,6 +1316,9 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if len(m.Ancestry) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Ancestry)*8)) + len(m.Ancestry)*8
+	}
+	if m.HeaderClusterId != 0 {
+		n += 10
 	}
 	if m.Stalled {
 		n += 3
@@ -2739,6 +2750,16 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestry", wireType)
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderClusterId", wireType)
+			}
+			m.HeaderClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeaderClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 135:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)

@@ -19,6 +19,9 @@ type History struct{ Cluster, ID uint64 }
 // History returns what the notice says of its sender's history.
 func (n *Notice) History() History { return History{n.GetClusterId(), n.GetHistoryId()} }
 
+// HeaderID returns the cluster's ID for the headers of etcd's responses.
+func (n *Notice) HeaderID() uint64 { return cmp.Or(n.GetHeaderClusterId(), n.GetClusterId()) }
+
 // Differs reports whether two histories are known not to be the same.
 func (h History) Differs(other History) bool {
 	differ := func(a, b uint64) bool { return a != 0 && b != 0 && a != b }

@@ -28,7 +28,7 @@ func (s sizeLimits) decode(body []byte, out response, origin *api.Notice) error 
 		return status.Errorf(codes.Internal, "steadyhand: malformed response: %v", err)
 	}
 	if h := out.GetHeader(); h != nil {
-		h.ClusterId, h.MemberId, h.RaftTerm = origin.GetClusterId(), origin.GetMemberId(), origin.GetTerm()
+		h.ClusterId, h.MemberId, h.RaftTerm = origin.HeaderID(), origin.GetMemberId(), origin.GetTerm()
 	}
 	return nil
 }

@@ -223,9 +223,11 @@ func TestAMemberJoinsOverTLSEvenIfRestartedBeforeItHasState(t *testing.T) {
 	i := spare(t, s.Cluster)
 	added, err := s.root.MemberAddAsLearner(patient(t), []string{s.PeerURL(i)})
 	must(t, err)
+	founder, err := client.Inspect(patient(t), s.Endpoints()[0], s.guest)
+	must(t, err)
 	folder, err := vfs.OS(s.DataDir(i))
 	must(t, err)
-	files, _, err := datadir.Open(folder, datadir.Identity{ClusterID: added.Header.ClusterId, MemberID: added.Member.ID, Name: s.Name(i)},
+	files, _, err := datadir.Open(folder, datadir.Identity{ClusterID: founder.ClusterId, MemberID: added.Member.ID, Name: s.Name(i)},
 		datadir.Options{}, replica.Machine(store.New()))
 	must(t, err)
 	must(t, errors.Join(files.Close(), folder.Close()))

@@ -253,6 +253,7 @@ func (r *Relay) publish() {
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice
+		s.HeaderClusterID = n.HeaderID()
 		s.AuthEnabled, s.Stalled = n.AuthEnabled, n.Stalled
 		s.TokenLife = time.Duration(n.TokenSeconds) * time.Second
 		for _, kind := range n.Alarms {

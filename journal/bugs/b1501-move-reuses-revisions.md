@@ -33,6 +33,6 @@ logs the time counted from 2026. The last release applies that entry in the same
 | `snapshot restore`, `accept-risk` | They jump to the clock. |
 | `snapshot salvage` | It writes a backup, which only a restore or an export can use. |
 | `--force-new-cluster` | It is refused. |
-| Founding on empty folders | It begins at 1, as tools that start etcd expect. |
+| Founding on empty folders | It begins at 1, as tools that start etcd expect, [under a new cluster ID](b1504-one-id-two-histories.md). |
 
 **Tests.** `differential.TestAMoveReusesNoRevision` fails without the fix. `store.TestAShortJumpPassesTheSourceAndEveryEarlierMove` checks the numbers.

@@ -215,7 +215,8 @@ type ChargedStream interface {
 
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
-	ClusterID, MemberID uint64
+	ClusterID, MemberID uint64 // from the founders' flags
+	HeaderClusterID     uint64 // for etcd's responses, or zero if the history is not known yet; see lineage.Lineage.ClusterID
 	HistoryID           uint64 // as in api.Notice
 	Ancestry            api.Ancestry
 	Lineage             []byte // as in api.Status

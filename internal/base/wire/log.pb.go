@@ -404,6 +404,7 @@ type Lineage struct {
 	MarkIndexes    []uint64               `protobuf:"varint,203,rep,packed,name=mark_indexes,json=markIndexes,proto3" json:"mark_indexes,omitempty"`
 	MarkNames      []uint64               `protobuf:"fixed64,204,rep,packed,name=mark_names,json=markNames,proto3" json:"mark_names,omitempty"`
 	Voteless       bool                   `protobuf:"varint,205,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	OwnClusterId   bool                   `protobuf:"varint,120,opt,name=own_cluster_id,json=ownClusterId,proto3" json:"own_cluster_id,omitempty"` // from cluster version 4: clients are given the history's ID as the cluster's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -518,6 +519,13 @@ func (x *Lineage) GetMarkNames() []uint64 {
 func (x *Lineage) GetVoteless() bool {
 	if x != nil {
 		return x.Voteless
+	}
+	return false
+}
+
+func (x *Lineage) GetOwnClusterId() bool {
+	if x != nil {
+		return x.OwnClusterId
 	}
 	return false
 }
@@ -935,8 +943,9 @@ type Tick struct {
 	// How long this leader's last tick, or else its first entry, took to commit. It changes nothing in the
 	// state, and tells this and later leaders how long a wait may be without being an outage.
 	CommitMs      int64         `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	HistoryName   uint64        `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
-	MissedTurns   []*MissedTurn `protobuf:"bytes,540,rep,name=missed_turns,json=missedTurns,proto3" json:"missed_turns,omitempty"`  // from cluster version 3
+	HistoryName   uint64        `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"`      // a random name for the history, if it has none yet
+	OwnClusterId  bool          `protobuf:"varint,120,opt,name=own_cluster_id,json=ownClusterId,proto3" json:"own_cluster_id,omitempty"` // with history_name, if the cluster begins at version 4 or later: as in Lineage
+	MissedTurns   []*MissedTurn `protobuf:"bytes,540,rep,name=missed_turns,json=missedTurns,proto3" json:"missed_turns,omitempty"`       // from cluster version 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1055,13 @@ func (x *Tick) GetHistoryName() uint64 {
 		return x.HistoryName
 	}
 	return 0
+}
+
+func (x *Tick) GetOwnClusterId() bool {
+	if x != nil {
+		return x.OwnClusterId
+	}
+	return false
 }
 
 func (x *Tick) GetMissedTurns() []*MissedTurn {
@@ -1438,7 +1454,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x120\n" +
-	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\xf6\x02\n" +
+	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x9c\x03\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1452,7 +1468,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\fmark_indexes\x18\xcb\x01 \x03(\x04R\vmarkIndexes\x12\x1e\n" +
 	"\n" +
 	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\x12\x1b\n" +
-	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\"V\n" +
+	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\x12$\n" +
+	"\x0eown_cluster_id\x18x \x01(\bR\fownClusterId\"V\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -1487,7 +1504,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06leases\x18\x02 \x03(\x10R\x06leases\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xb1\x03\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xd7\x03\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -1501,7 +1518,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12\x1c\n" +
 	"\tunread_ms\x18\xf5\x01 \x01(\x03R\bunreadMs\x12\x1b\n" +
 	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x12!\n" +
-	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\x12?\n" +
+	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\x12$\n" +
+	"\x0eown_cluster_id\x18x \x01(\bR\fownClusterId\x12?\n" +
 	"\fmissed_turns\x18\x9c\x04 \x03(\v2\x1b.steadyhand.wire.MissedTurnR\vmissedTurns\"8\n" +
 	"\n" +
 	"MissedTurn\x12\x10\n" +

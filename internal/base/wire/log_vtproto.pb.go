@@ -472,6 +472,18 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.OwnClusterId {
+		i--
+		if m.OwnClusterId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Ancestors) > 0 {
 		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -979,6 +991,18 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.OwnClusterId {
+		i--
+		if m.OwnClusterId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HistoryName != 0 {
 		i -= 8
@@ -1489,6 +1513,9 @@ func (m *Lineage) SizeVT() (n int) {
 	if len(m.Ancestors) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Ancestors)*8)) + len(m.Ancestors)*8
 	}
+	if m.OwnClusterId {
+		n += 3
+	}
 	if m.CommittedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
 	}
@@ -1694,6 +1721,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.HistoryName != 0 {
 		n += 9
+	}
+	if m.OwnClusterId {
+		n += 3
 	}
 	if m.UnreadMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadMs))
@@ -2895,6 +2925,26 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnClusterId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnClusterId = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommittedIndex", wireType)
@@ -4258,6 +4308,26 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryName = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnClusterId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnClusterId = bool(v != 0)
 		case 245:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadMs", wireType)

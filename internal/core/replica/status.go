@@ -101,6 +101,10 @@ func (r *Replica) Status() *service.Status {
 	s.Troubles, s.Stalled, s.CPUOverloaded = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
 	s.Lesser = r.health.Lesser(r.cfg.ID)
+	s.HeaderClusterID = r.summary.Lineage.ClusterID(r.cfg.ClusterID, r.term)
+	if leader := r.view().ReportedLeader(); s.HeaderClusterID == 0 && leader != nil { // It forwards calls while it catches up.
+		s.HeaderClusterID = leader.Lineage.ClusterID(r.cfg.ClusterID, r.term)
+	}
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.summary.Lineage.ID(), r.summary.Lineage.Ancestry()
 		s.Lineage, _ = r.summary.Lineage.Encode().MarshalVT() // it cannot fail

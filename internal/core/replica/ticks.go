@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -58,7 +59,7 @@ func (r *Replica) nextTick() *wire.Tick {
 		HistoryBytes: o.disks.Limit().HistoryBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {
-		tick.HistoryName = r.incarnation
+		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.leastNextVersion() >= version.Fourth
 	}
 	return tick
 }

@@ -90,7 +90,9 @@ func New(cfg Config, st *store.Store) *Loop {
 	st.AnswerOnly(l.applier.awaited)
 	st.ReportRenewals(l.applier.noteRenewals)
 
-	l.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.MemberID, l.conditions.Term })
+	l.watches = watch.NewHub(st, func() (uint64, uint64, uint64) {
+		return st.Lineage().ClusterID(cfg.ClusterID, l.conditions.Term), cfg.MemberID, l.conditions.Term
+	})
 	l.watches.Limit(cmp.Or(cfg.Watches, watch.DefaultLimits()))
 	l.watches.CatchUp = func(holder share.Holder, done func(current bool)) {
 		l.outbox.next.Barriers = append(l.outbox.next.Barriers, Barrier{Holder: holder, done: done})

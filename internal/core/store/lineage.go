@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
@@ -11,6 +12,15 @@ const lineageFormat = 5
 
 // Lineage identifies the history up to the last entry applied. Like the roster, it is no part of Hash.
 func (s *Store) Lineage() lineage.Lineage { return s.lineage }
+
+// extendLineage notes an entry, before the store's own index and term move to it.
+func (s *Store) extendLineage(index, term, mark uint64, tick *wire.Tick) {
+	founds := !s.lineage.Named() && tick.GetOwnClusterId()
+	if founds || lineage.Era(term) != lineage.Era(s.term) && s.runs(version.Fourth) {
+		s.lineage = s.lineage.WithOwnClusterID()
+	}
+	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(tick.GetHistoryName())
+}
 
 // splitMark returns an entry's mark, and the rest of it. A leader's first entry has nothing else, and is applied as an empty one.
 func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {

@@ -203,11 +203,11 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if invariant.Enabled && s.omissions == nil { // Their revisions have no records.
 		defer s.assertApplied(s.counters)
 	}
+	s.extendLineage(index, term, mark, e.GetTick())
 	s.index, s.term, s.position = index, term, 0
 	s.rules = e.GetRules()
 	s.sessions.BeginEntry(e, s.runs(version.Third))
 	s.observe(0, nil)
-	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(e.GetTick().GetHistoryName())
 	s.auth = s.sealing().begin(s.auth, e)
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.noPuts = e.GetNoPuts()

@@ -29,7 +29,7 @@ func BenchmarkPut(b *testing.B) {
 
 // BenchmarkReplaceHeader measures what each response costs the replica's loop.
 func BenchmarkReplaceHeader(b *testing.B) {
-	st := &service.Status{ClusterID: 1 << 63, MemberID: 1 << 62, Term: 9}
+	st := &service.Status{HeaderClusterID: 1 << 63, MemberID: 1 << 62, Term: 9}
 	body := encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1 << 30}})
 	b.ReportAllocs()
 	for b.Loop() {

@@ -76,7 +76,7 @@ func (s *Server) withHeader(body, rest []byte) encoded {
 }
 
 func header(st *service.Status, revision int64) *pb.ResponseHeader {
-	return &pb.ResponseHeader{ClusterId: st.ClusterID, MemberId: st.MemberID, RaftTerm: st.Term, Revision: revision}
+	return &pb.ResponseHeader{ClusterId: st.HeaderClusterID, MemberId: st.MemberID, RaftTerm: st.Term, Revision: revision}
 }
 
 // The header is field 1 of every etcd response. The rest are its own fields.
@@ -98,7 +98,7 @@ const (
 func replaceHeader(buffer []byte, st *service.Status, response []byte) (head, rest []byte) {
 	revision, rest := cutHeader(response)
 	head = append(protowire.AppendTag(buffer, headerField, protowire.BytesType), 0)
-	head = appendNumber(head, clusterField, st.ClusterID)
+	head = appendNumber(head, clusterField, st.HeaderClusterID)
 	head = appendNumber(head, memberField, st.MemberID)
 	head = appendNumber(head, revisionField, revision)
 	head = appendNumber(head, termField, st.Term)

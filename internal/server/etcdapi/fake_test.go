@@ -42,7 +42,7 @@ func newFakeBackend() *fakeBackend {
 	return &fakeBackend{
 		calls:   make(chan *service.Call, 1000),
 		watches: make(chan *fakeWatch, 10),
-		status:  service.Status{ClusterID: 7, MemberID: 8, Leader: 8, Term: 9, Serving: true},
+		status:  service.Status{HeaderClusterID: 7, MemberID: 8, Leader: 8, Term: 9, Serving: true},
 		changed: make(chan struct{}),
 	}
 }

@@ -160,7 +160,7 @@ func (s *Server) noticeFrame(status *service.Status, withMembers bool) []byte {
 
 func noticeOf(s *service.Status, withMembers bool) *api.Notice {
 	n := &api.Notice{
-		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
+		ClusterId: s.ClusterID, HeaderClusterId: s.HeaderClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
 		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled, TokenSeconds: uint32(s.TokenLife / time.Second),
 	}

@@ -60,6 +60,7 @@ func SameFounding(a, b uint64) bool {
 type Lineage struct {
 	origin      uint64       // a digest of the state that was restored, or zero if the cluster began empty
 	name        uint64       // a random number that the first leader logged, or zero before that
+	ownID       bool         // ClusterID is ID
 	ancestors   []uint64     // the Ancestry of the history that was restored
 	forks       []*wire.Fork // where each era after the first began, oldest first
 	index, term uint64       // of the last entry
@@ -119,6 +120,27 @@ func (l Lineage) ID() uint64 {
 		return l.name
 	}
 	return max(l.name^l.forks[len(l.forks)-1].GetTerm(), 1)
+}
+
+// WithOwnClusterID returns the lineage of a history whose ID is also the cluster's. So is that of each of its later eras.
+func (l Lineage) WithOwnClusterID() Lineage {
+	l.ownID = true
+	return l
+}
+
+// ClusterID returns the cluster's ID for an etcd response whose header has a term, or zero if the lineage does not know that term's history.
+//
+// etcd's clients take one ID to mean one history, in which the term and the revision never fall. A second founding, a restore and
+// an accepted risk cannot promise that, so each gets an ID of its own. Histories from before cluster version 4 keep the one
+// that they had, which comes from the founders' flags.
+func (l Lineage) ClusterID(fromFlags, term uint64) uint64 {
+	switch {
+	case !l.Named() || Era(term) != Era(l.term):
+		return 0
+	case l.ownID:
+		return l.ID()
+	}
+	return fromFlags
 }
 
 // A Conflict is the reason why two lineages cannot belong to one cluster.
@@ -211,13 +233,15 @@ func SameEra(a, b Lineage) bool { return Compare(a, b) == None && len(a.forks) =
 
 // Encode returns the form for messages and checkpoints, which must not be modified.
 func (l Lineage) Encode() *wire.Lineage {
-	return l.trail.encode(&wire.Lineage{Origin: l.origin, Name: l.name, Ancestors: l.ancestors, Forks: l.forks, Index: l.index, Term: l.term})
+	return l.trail.encode(&wire.Lineage{
+		Origin: l.origin, Name: l.name, OwnClusterId: l.ownID, Ancestors: l.ancestors, Forks: l.forks, Index: l.index, Term: l.term,
+	})
 }
 
 // Decode is the inverse of Encode. Nil stands for the empty history.
 func Decode(w *wire.Lineage) Lineage {
 	return Lineage{
-		origin: w.GetOrigin(), name: w.GetName(), ancestors: w.GetAncestors(), forks: w.GetForks(),
+		origin: w.GetOrigin(), name: w.GetName(), ownID: w.GetOwnClusterId(), ancestors: w.GetAncestors(), forks: w.GetForks(),
 		index: w.GetIndex(), term: w.GetTerm(), trail: decodeTrail(w),
 	}
 }
