@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api/checksum"
 )
 
 // Preface opens a native connection. Its first byte tells it from HTTP, gRPC and TLS on the same
@@ -47,6 +49,7 @@ const (
 	WatchWindowBytes = 1 << 20
 
 	headerBytes = 5
+	maxIDBytes  = 1 + binary.MaxVarintLen64
 	// readBufferBytes lets a frame with a 4 KiB value arrive in one read, and is small because
 	// a process holds thousands.
 	readBufferBytes = 5 << 10
@@ -67,57 +70,74 @@ type Message interface {
 
 // AppendFrame appends a frame holding m.
 func AppendFrame(buf []byte, kind Kind, m Message) []byte {
-	return appendFrameStart(buf, kind, m, 0)
+	buf, at := appendFrameStart(buf, kind, m, 0)
+	return appendMessageCheck(buf, buf[at:])
 }
 
-// AppendFrameAround appends all of a frame but the bodyBytes that its caller sends between head and tail.
+// AppendFrameAround appends all of a frame but its body, whose two parts the caller sends between head and tail.
 // They become Answer.Body or WatchData.Response, which m must leave empty. This spares a sender from
 // copying a large or shared body, and keeps the fields in order. Head begins with buf, and tail follows
 // it in the same array.
-func AppendFrameAround(buf []byte, kind Kind, m Message, bodyBytes int) (head, tail []byte) {
+func AppendFrameAround(buf []byte, kind Kind, m Message, body, moreBody []byte) (head, tail []byte) {
 	const bodyField = 2
+	bodyBytes := len(body) + len(moreBody)
 	if bodyBytes == 0 {
 		return AppendFrame(buf, kind, m), nil
 	}
 	var scratch [1 + binary.MaxVarintLen64]byte
 	prefix := protowire.AppendVarint(protowire.AppendTag(scratch[:0], bodyField, protowire.BytesType), uint64(bodyBytes))
-	at := len(buf) + headerBytes
-	buf = appendFrameStart(buf, kind, m, len(prefix)+bodyBytes)
-	number, _, size := protowire.ConsumeField(buf[at:])
-	if size > 0 && number < bodyField {
-		at += size
-	}
+	buf, start := appendFrameStart(buf, kind, m, len(prefix)+bodyBytes)
+	at := start + idBytes(buf[start:])
 	buf = slices.Insert(buf, at, prefix...)
-	return buf[:at+len(prefix)], buf[at+len(prefix):]
+	at += len(prefix)
+	buf = appendMessageCheck(buf, buf[start:at], body, moreBody, buf[at:])
+	return buf[:at], buf[at:]
 }
 
-func appendFrameStart(buf []byte, kind Kind, m Message, moreBytes int) []byte {
+// appendFrameStart appends a frame as far as the end of m, and returns where m begins.
+func appendFrameStart(buf []byte, kind Kind, m Message, moreBytes int) (_ []byte, at int) {
 	size := m.SizeVT()
-	buf = slices.Grow(buf, headerBytes+size)
-	buf = append(binary.BigEndian.AppendUint32(buf, uint32(size+moreBytes)), byte(kind))
-	buf = buf[:len(buf)+size]
-	if _, err := m.MarshalToSizedBufferVT(buf[len(buf)-size:]); err != nil {
+	buf = appendHeader(slices.Grow(buf, headerBytes+maxIDBytes+size+2*checkBytes), kind, m, size+moreBytes)
+	at = len(buf)
+	buf = buf[:at+size]
+	if _, err := m.MarshalToSizedBufferVT(buf[at:]); err != nil {
 		panic(fmt.Sprintf("api: encoding a %v frame: %v", kind, err)) // The generated code has no failing path.
 	}
-	return buf
+	return buf, at
 }
 
-// A FrameReader splits a stream into frames, without allocating for small ones.
+// A FrameReader splits a stream into frames, without allocating for small ones. It returns checksum.ErrDamaged
+// in place of a frame that fails its checks, and at every call after that.
 type FrameReader struct {
 	in       *bufio.Reader
+	checker  *FrameChecker
 	maxBytes int
 	borrowed bool // the last message lies in a buffer that will be used again
+	damage   error
+
+	peeked bool // next has been checked, and its frame has yet to be read
+	next   frameHeader
+}
+
+type frameHeader struct {
+	kind       Kind
+	size, lead int // as in FrameChecker.checkHeader
 }
 
 // NewFrameReader returns a reader of frames whose messages are at most maxBytes long.
 func NewFrameReader(r io.Reader, maxBytes int) *FrameReader {
-	return &FrameReader{in: bufio.NewReaderSize(r, readBufferBytes), maxBytes: maxBytes}
+	return new(FrameChecker).NewReader(r, maxBytes)
 }
 
-// NextSize waits for the next frame's header, and returns the size of its message without reading it.
+// NewReader is NewFrameReader for a connection whose earlier frames c has checked.
+func (c *FrameChecker) NewReader(r io.Reader, maxBytes int) *FrameReader {
+	return &FrameReader{in: bufio.NewReaderSize(r, readBufferBytes), checker: c, maxBytes: maxBytes}
+}
+
+// NextSize waits for the next frame's header, and returns the size of its message and checks without reading them.
 func (r *FrameReader) NextSize() (int, error) {
-	_, size, err := r.peek()
-	return int(size), err
+	h, err := r.peek()
+	return h.size, err
 }
 
 // NextAnswerID returns the ID of the next frame, which must be a large one, without reading it. It is zero unless that is an answer.
@@ -125,92 +145,118 @@ func (r *FrameReader) NextAnswerID() uint64 { return r.nextID(Kind_KIND_ANSWER) 
 
 // SkipRequest discards the next frame, which must be a large one, and returns its ID. Any but a request is ErrFrameTooLarge.
 func (r *FrameReader) SkipRequest() (id uint64, _ error) {
-	kind, size, err := r.peek()
+	h, err := r.peek()
 	if err != nil {
 		return 0, err
 	}
-	if kind != Kind_KIND_REQUEST {
-		return 0, fmt.Errorf("%w: %d bytes", ErrFrameTooLarge, size)
+	if h.kind != Kind_KIND_REQUEST {
+		return 0, fmt.Errorf("%w: %d bytes", ErrFrameTooLarge, h.size)
 	}
-	id = r.nextID(kind)
+	id = r.nextID(h.kind)
 	return id, r.Skip()
 }
 
 // Skip discards the next frame, without keeping any of it.
 func (r *FrameReader) Skip() error {
-	_, size, err := r.peek()
+	h, err := r.peek()
 	if err == nil {
-		_, err = r.in.Discard(headerBytes + int(size))
+		r.peeked = false
+		_, err = r.in.Discard(headerBytes + h.size)
 	}
 	return unexpected(err)
 }
 
 func (r *FrameReader) nextID(kind Kind) uint64 {
-	const idField = 1
-	start, err := r.in.Peek(headerBytes + 1 + binary.MaxVarintLen64)
-	if err != nil || Kind(start[4]) != kind || uint64(start[headerBytes]) != protowire.EncodeTag(idField, protowire.VarintType) {
+	start, err := r.in.Peek(headerBytes + maxIDBytes)
+	if err != nil || Kind(start[4]) != kind || start[headerBytes] != idTag {
 		return 0
 	}
 	id, _ := protowire.ConsumeVarint(start[headerBytes+1:])
 	return id
 }
 
-func (r *FrameReader) peek() (Kind, uint32, error) {
-	header, err := r.in.Peek(headerBytes)
+func (r *FrameReader) peek() (frameHeader, error) {
+	if r.peeked || r.damage != nil {
+		return r.next, r.damage
+	}
+	start, err := r.in.Peek(headerBytes)
 	if err != nil {
-		if len(header) > 0 {
+		if len(start) > 0 {
 			err = unexpected(err)
 		}
-		return 0, 0, err
+		return frameHeader{}, err
 	}
-	size := binary.BigEndian.Uint32(header)
-	if uint64(size) > uint64(r.maxBytes) {
-		return 0, 0, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, r.maxBytes)
+	kind, size, lead := Kind(start[4]), binary.BigEndian.Uint32(start), 0
+	tooLarge := uint64(size) > uint64(r.maxBytes)
+	if !tooLarge || r.checker.required {
+		if lead, err = r.checkHeader(size); err != nil {
+			return frameHeader{}, err
+		}
 	}
-	return Kind(header[4]), size, nil
+	if tooLarge {
+		return frameHeader{}, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, r.maxBytes)
+	}
+	r.peeked, r.next = true, frameHeader{kind, int(size), lead}
+	return r.next, nil
+}
+
+// checkHeader waits for no byte beyond the frame, even if its size is false: one with checks has room for both, beside any ID.
+func (r *FrameReader) checkHeader(size uint32) (lead int, _ error) {
+	start, err := r.in.Peek(headerBytes + int(min(size, uint32(2*checkBytes))))
+	if err != nil {
+		return 0, unexpected(err)
+	}
+	if start, err = r.in.Peek(headerBytes + int(min(size, uint32(idBytes(start[headerBytes:])+checkBytes)))); err != nil {
+		return 0, unexpected(err)
+	}
+	lead, sound := r.checker.checkHeader(start)
+	if !sound {
+		return 0, r.noteDamage()
+	}
+	return lead, nil
+}
+
+func (r *FrameReader) noteDamage() error {
+	r.next, r.damage = frameHeader{}, checksum.NoteDamage()
+	return r.damage
 }
 
 // Next returns the next frame's kind and message. The message is valid until the next call; see
 // Keep. The error is io.EOF only if the stream ended between frames.
 func (r *FrameReader) Next() (Kind, []byte, error) { return r.NextInto(nil) }
 
-// NextInto is like Next, but allocates nothing for a message that fits in spare. That is then valid only while spare is left alone.
+// NextInto is like Next, but allocates nothing if spare has room for NextSize. The message is then valid only while spare is left alone.
 func (r *FrameReader) NextInto(spare []byte) (Kind, []byte, error) {
-	kind, size, err := r.peek()
+	h, err := r.peek()
 	if err != nil {
 		return 0, nil, err
 	}
 	_, _ = r.in.Discard(headerBytes) // Peeked bytes can always be discarded.
-	var message []byte
-	r.borrowed = true
+	var contents []byte
+	r.peeked, r.borrowed = false, true
 	switch {
-	case size <= readBufferBytes:
-		message, err = r.in.Peek(int(size))
-		_, _ = r.in.Discard(len(message))
-	case int(size) <= cap(spare):
-		message = spare[:size]
-		_, err = io.ReadFull(r.in, message)
+	case h.size <= readBufferBytes:
+		contents, err = r.in.Peek(h.size)
+		_, _ = r.in.Discard(len(contents))
+	case h.size <= cap(spare):
+		contents = spare[:h.size]
+		_, err = io.ReadFull(r.in, contents)
 	default:
 		r.borrowed = false
-		message, err = r.readLarge(int(size))
+		contents, err = r.readLarge(h.size)
 	}
 	if err != nil {
 		return 0, nil, unexpected(err)
 	}
-	return kind, message, nil
+	message, sound := checkMessage(contents, h.lead)
+	if !sound {
+		return 0, nil, r.noteDamage()
+	}
+	return h.kind, message, nil
 }
 
 // Buffered reports whether bytes of the next frame have already been taken from the stream.
 func (r *FrameReader) Buffered() bool { return r.in.Buffered() > 0 }
-
-// CutFrame splits off the first frame of data, if all of it is there.
-func CutFrame(data []byte) (kind Kind, message, rest []byte, ok bool) {
-	if len(data) < headerBytes || uint64(binary.BigEndian.Uint32(data)) > uint64(len(data)-headerBytes) {
-		return 0, nil, data, false
-	}
-	end := headerBytes + int(binary.BigEndian.Uint32(data))
-	return Kind(data[4]), data[headerBytes:end], data[end:], true
-}
 
 // readLarge grows the message as its bytes arrive.
 func (r *FrameReader) readLarge(size int) ([]byte, error) {

@@ -24,6 +24,7 @@ const (
 // A client opens a connection, over TCP or TLS, with the eight bytes of api.Preface. After that
 // both sides send frames: a 32-bit big-endian length, a Kind in one byte, and that many bytes of
 // the message which the kind names. The replica's first frame is a Notice.
+// Fields 101 and 102 of every such message are its frame's checksums: see framechecks.go.
 type Kind int32
 
 const (

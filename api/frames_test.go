@@ -13,11 +13,12 @@ import (
 )
 
 func TestFramesSurviveAnySplitting(t *testing.T) {
-	sizes := []int{0, 1, readBufferBytes - 5, readBufferBytes - 4, firstChunkBytes, 1 << 20, 3}
+	sizes := []int{0, 1, readBufferBytes - 19, readBufferBytes - 18, firstChunkBytes, 1 << 20, 3}
 	var stream []byte
 	for i, size := range sizes {
-		head, tail := AppendFrameAround(stream, Kind_KIND_ANSWER, &Answer{Id: uint64(i + 1), Index: 7}, size)
-		stream = slices.Concat(head, bytes.Repeat([]byte{byte(i)}, size), tail)
+		body := bytes.Repeat([]byte{byte(i)}, size)
+		head, tail := AppendFrameAround(stream, Kind_KIND_ANSWER, &Answer{Id: uint64(i + 1), Index: 7}, body[:size/3], body[size/3:])
+		stream = slices.Concat(head, body, tail)
 	}
 	for _, split := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
 		frames := NewFrameReader(split(bytes.NewReader(stream)), MaxClientFrameBytes)
@@ -79,7 +80,8 @@ func FuzzFrames(f *testing.F) {
 				}
 				again := m.ProtoReflect().New().Interface().(decodable)
 				frame := AppendFrame(nil, kind, m)
-				if err := again.UnmarshalVTUnsafe(frame[headerBytes:]); err != nil || !bytes.Equal(AppendFrame(nil, kind, again), frame) {
+				_, encoded, _, _ := CutFrame(frame)
+				if err := again.UnmarshalVTUnsafe(encoded); err != nil || !bytes.Equal(AppendFrame(nil, kind, again), frame) {
 					t.Errorf("%T did not survive a round trip: %v", m, err)
 				}
 			}

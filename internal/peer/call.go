@@ -192,5 +192,6 @@ func (t *Transport) exchange(
 		return nil, nil, err
 	}
 	answer, err = readAnswer(l, noticed)
+	l.checked = answer.GetChecked()
 	return l, answer, err
 }

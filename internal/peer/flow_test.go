@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,15 +118,16 @@ func TestOnlyAPathThatProvesWideIsNoLongerPaced(t *testing.T) {
 }
 
 func TestBadParts(t *testing.T) {
-	begin := appendHeader(nil, beginFrame, 3)
+	begin := checked.appendHeader(nil, beginFrame, 3)
 	for name, frames := range map[string][]byte{
-		"a part of nothing":       append(appendHeader(nil, partFrame, 1), 0),
-		"a part beyond the end":   append(appendHeader(begin[:4:4], partFrame, 4), 0, 0, 0, 0),
-		"an empty part":           appendHeader(begin[:4:4], partFrame, 0),
-		"too long a message":      appendHeader(nil, beginFrame, maxFrameBytes+1),
-		"a stray acknowledgement": appendHeader(nil, ackFrame, 1),
+		"a part of nothing":       checked.appendPart(nil, []byte{0}),
+		"a part beyond the end":   checked.appendPart(slices.Clip(begin), make([]byte, 4)),
+		"an empty part":           checked.appendHeader(slices.Clip(begin), partFrame, 0),
+		"too long a message":      checked.appendHeader(nil, beginFrame, maxFrameBytes+1),
+		"a stray acknowledgement": checked.appendHeader(nil, ackFrame, 1),
 	} {
 		l := newLink(nil)
+		l.framing = checked
 		l.reader.Reset(bytes.NewReader(frames))
 		if err := New(Config{}).receive(l, new(route), wire.Control); !errors.Is(err, errMalformed) {
 			t.Errorf("%s: %v", name, err)

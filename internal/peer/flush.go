@@ -51,7 +51,7 @@ func (s *sender) tryWrite() bool {
 	s.taken = s.outbox.Take(s.taken)
 	frames := s.buffer[:0]
 	for _, m := range s.taken {
-		frames = appendFrame(frames, m)
+		frames = l.appendFrame(frames, m)
 	}
 	clear(s.taken)
 	s.buffer = frames[:0]

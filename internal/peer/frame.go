@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
@@ -17,7 +20,8 @@ import (
 const preface = "steadyp" + string(rune(version.Peer))
 
 const (
-	maxHelloBytes = 256 << 10 // it holds rosters
+	maxHelloBytes      = 256 << 10 // it holds rosters
+	helloChecksumField = 102       // Hello.checksum
 	// maxFrameBytes is far more than the largest entry or piece of a catch-up.
 	maxFrameBytes = 256 << 20
 	// trustedFrameBytes is the most that is allocated on a header's word alone.
@@ -45,18 +49,60 @@ const (
 	kindShift   = 30
 )
 
-func appendHeader(buffer []byte, kind frameKind, number int) []byte {
-	return binary.BigEndian.AppendUint32(buffer, uint32(kind)<<kindShift|uint32(number))
+// A framing says whether a connection's frames are checked, which they are if both of its greetings were.
+// A header is then followed by its checksum, so that a damaged length is not waited for, and so are the bytes of a message or a part.
+type framing struct{ checked bool }
+
+// checkBytes is the length of each of a frame's checksums.
+func (f framing) checkBytes() int {
+	if f.checked {
+		return checksum.Bytes
+	}
+	return 0
+}
+
+// appendCheck appends the checksum of the buffer's last bytes.
+func (f framing) appendCheck(buffer []byte, bytes int) []byte {
+	if !f.checked {
+		return buffer
+	}
+	return checksum.Append(buffer, buffer[len(buffer)-bytes:])
+}
+
+// readCheck reads the checksum that follows data.
+func (f framing) readCheck(r *bufio.Reader, data []byte) error {
+	check, err := r.Peek(f.checkBytes())
+	if err != nil {
+		return err
+	}
+	if f.checked && !checksum.Matches(check, data) {
+		return checksum.NoteDamage()
+	}
+	_, _ = r.Discard(len(check))
+	return nil
+}
+
+func (f framing) appendHeader(buffer []byte, kind frameKind, number int) []byte {
+	return f.appendCheck(binary.BigEndian.AppendUint32(buffer, uint32(kind)<<kindShift|uint32(number)), headerBytes)
 }
 
 // appendFrame appends m whole.
-func appendFrame(buffer []byte, m message) []byte {
+func (f framing) appendFrame(buffer []byte, m message) []byte {
 	size := m.SizeVT()
-	buffer = appendHeader(slices.Grow(buffer, headerBytes+size), wholeFrame, size)
+	buffer = f.appendHeader(slices.Grow(buffer, headerBytes+size+2*checksum.Bytes), wholeFrame, size)
 	if _, err := m.MarshalToSizedBufferVT(buffer[len(buffer) : len(buffer)+size]); err != nil {
 		panic(err)
 	}
-	return buffer[:len(buffer)+size]
+	return f.appendCheck(buffer[:len(buffer)+size], size)
+}
+
+// messageOf returns the message in a frame that appendFrame made.
+func (f framing) messageOf(frame []byte) []byte {
+	return frame[headerBytes+f.checkBytes() : len(frame)-f.checkBytes()]
+}
+
+func (f framing) appendPart(buffer, part []byte) []byte {
+	return f.appendCheck(append(f.appendHeader(buffer, partFrame, len(part)), part...), len(part))
 }
 
 var (
@@ -64,45 +110,48 @@ var (
 	errOtherVersion = fmt.Errorf("%w", errRefused)
 )
 
-// readFrame reads the next frame, which must be a whole message, into m. That keeps the frame's memory.
-func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
-	kind, size, err := readHeader(r, limit)
+// readWhole reads the next frame, which must be a whole message.
+func (f framing) readWhole(r *bufio.Reader, limit int) (encoded []byte, err error) {
+	kind, size, err := f.readHeader(r, limit)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if kind != wholeFrame {
-		return 0, fmt.Errorf("%w: a frame of kind %d", errMalformed, kind)
+		return nil, fmt.Errorf("%w: a frame of kind %d", errMalformed, kind)
 	}
-	encoded, err := readMore(r, nil, size)
-	if err != nil {
-		return 0, err
-	}
-	return size, decode(encoded, m)
+	return f.readMore(r, nil, size)
 }
 
-func readHeader(r *bufio.Reader, limit int) (kind frameKind, number int, err error) {
-	encoded, err := r.Peek(headerBytes)
+func (f framing) readHeader(r *bufio.Reader, limit int) (kind frameKind, number int, err error) {
+	encoded, err := r.Peek(headerBytes + f.checkBytes())
 	if err != nil {
 		return 0, 0, err
+	}
+	if f.checked && !checksum.Matches(encoded[headerBytes:], encoded[:headerBytes]) {
+		return 0, 0, checksum.NoteDamage()
 	}
 	header := binary.BigEndian.Uint32(encoded)
 	number = int(header & (1<<kindShift - 1))
 	if number > limit {
 		return 0, 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, number, limit)
 	}
-	_, _ = r.Discard(headerBytes)
+	_, _ = r.Discard(len(encoded))
 	return frameKind(header >> kindShift), number, nil
 }
 
-// readMore appends so many bytes to b.
-func readMore(r io.Reader, b []byte, bytes int) ([]byte, error) {
-	for end := len(b) + bytes; len(b) < end; {
+// readMore appends to b the bytes that a header has announced.
+func (f framing) readMore(r *bufio.Reader, b []byte, bytes int) ([]byte, error) {
+	start := len(b)
+	for end := start + bytes; len(b) < end; {
 		filled := len(b)
 		more := min(end-filled, max(trustedFrameBytes, 3*filled))
 		b = slices.Grow(b, more)[:filled+more]
 		if _, err := io.ReadFull(r, b[filled:]); err != nil {
 			return nil, err
 		}
+	}
+	if err := f.readCheck(r, b[start:]); err != nil {
+		return nil, err
 	}
 	return b, nil
 }
@@ -142,10 +191,18 @@ func (r *progressReader) frameEnded() { r.midFrame, r.since = false, time.Time{}
 // IsOtherVersion reports whether a greeting failed because the two programs cannot be in one cluster.
 func IsOtherVersion(err error) bool { return errors.Is(err, errOtherVersion) }
 
-// writeHello adds this program's range of versions to h.
+// writeHello adds this program's range of versions to h. A greeting comes before its connection's framing is agreed,
+// so it has its checksum as its last field.
 func writeHello(w io.Writer, h *wire.Hello) error {
 	h.OldestVersion, h.NewestVersion = version.Oldest, version.Newest
-	_, err := w.Write(appendFrame([]byte(preface), h))
+	h.Checked = true
+	encoded, err := h.MarshalVT()
+	if err != nil {
+		return err
+	}
+	encoded = protowire.AppendTag(encoded, helloChecksumField, protowire.Fixed32Type)
+	encoded = checksum.Append(encoded, encoded)
+	_, err = w.Write(append(framing{}.appendHeader([]byte(preface), wholeFrame, len(encoded)), encoded...))
 	return err
 }
 
@@ -159,9 +216,17 @@ func readHello(r *bufio.Reader) (*wire.Hello, error) {
 	} else if got[last] != version.Peer {
 		return nil, fmt.Errorf("%w: it speaks version %d of the peer protocol, and this replica only version %d", errOtherVersion, got[last], version.Peer)
 	}
-	h := new(wire.Hello)
-	if _, err := readFrame(r, h, maxHelloBytes); err != nil {
+	encoded, err := framing{}.readWhole(r, maxHelloBytes)
+	if err != nil {
 		return nil, err
+	}
+	h := new(wire.Hello)
+	if err := decode(encoded, h); err != nil {
+		return nil, err
+	}
+	// Either field calls for the check, so damage to one cannot turn it off.
+	if end := len(encoded) - checksum.Bytes; (h.Checked || h.Checksum != 0) && (end < 0 || !checksum.Matches(encoded[end:], encoded[:end])) {
+		return nil, checksum.NoteDamage()
 	}
 	if theirs := (version.Range{Oldest: h.OldestVersion, Newest: h.NewestVersion}); !theirs.Meets(version.Own()) {
 		return nil, fmt.Errorf("%w: it can run %v, and this replica %v", errOtherVersion, theirs, version.Own())

@@ -23,15 +23,25 @@ var samples = []*wire.Message{
 	{Piece: &wire.Piece{Chunk: bytes.Repeat([]byte("chunk"), 20)}},
 }
 
+var checked = framing{checked: true}
+
+func readFrame(f framing, r *bufio.Reader, m message, limit int) error {
+	encoded, err := f.readWhole(r, limit)
+	if err != nil {
+		return err
+	}
+	return decode(encoded, m)
+}
+
 func TestFramesSurviveAnySplittingAndKeepTheirMemory(t *testing.T) {
 	var stream []byte
 	for _, m := range samples {
-		stream = appendFrame(stream, m)
+		stream = checked.appendFrame(stream, m)
 	}
 	reader := bufio.NewReaderSize(iotest.OneByteReader(bytes.NewReader(stream)), 16)
 	got := make([]wire.Message, len(samples))
 	for i := range got {
-		if _, err := readFrame(reader, &got[i], samples[i].SizeVT()); err != nil {
+		if err := readFrame(checked, reader, &got[i], samples[i].SizeVT()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -50,7 +60,7 @@ func TestBadFrames(t *testing.T) {
 		"\x00\x00\x00\x02\x1a":     io.ErrUnexpectedEOF,
 		"":                         io.EOF,
 	} {
-		if _, err := readFrame(bufio.NewReader(bytes.NewBufferString(data)), new(wire.Message), 8); !errors.Is(err, want) {
+		if err := readFrame(framing{}, bufio.NewReader(bytes.NewBufferString(data)), new(wire.Message), 8); !errors.Is(err, want) {
 			t.Errorf("%q: %v, want %v", data, err, want)
 		}
 	}
@@ -64,23 +74,24 @@ func FuzzConnection(f *testing.F) {
 	for _, m := range samples {
 		var hello bytes.Buffer
 		_ = writeHello(&hello, &wire.Hello{ClusterId: 1, From: 2, To: 3, ClientUrls: []string{"http://a:1"}})
-		f.Add(appendFrame(hello.Bytes(), m))
+		f.Add(checked.appendFrame(hello.Bytes(), m))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := bufio.NewReader(bytes.NewReader(data))
-		if _, err := readHello(reader); err != nil {
+		hello, err := readHello(reader)
+		if err != nil {
 			return
 		}
 		for {
 			var first, second wire.Message
-			if _, err := readFrame(reader, &first, len(data)); err != nil {
+			if err := readFrame(framing{hello.Checked}, reader, &first, len(data)); err != nil {
 				return
 			}
-			frame := appendFrame(nil, &first)
-			if _, err := readFrame(bufio.NewReader(bytes.NewReader(frame)), &second, len(frame)); err != nil {
+			frame := checked.appendFrame(nil, &first)
+			if err := readFrame(checked, bufio.NewReader(bytes.NewReader(frame)), &second, len(frame)); err != nil {
 				t.Fatalf("an accepted message cannot be passed on: %v", err)
 			}
-			if again := appendFrame(nil, &second); !bytes.Equal(frame, again) {
+			if again := checked.appendFrame(nil, &second); !bytes.Equal(frame, again) {
 				t.Fatalf("passing it on changed %x to %x", frame, again)
 			}
 		}
@@ -94,7 +105,7 @@ func TestAGreetingNeedsARangeThatOverlaps(t *testing.T) {
 		{Oldest: version.Newest, Newest: version.Newest + 1}:     true,
 		{Oldest: version.Newest + 1, Newest: version.Newest + 2}: false,
 	} {
-		greeting := appendFrame([]byte(preface), &wire.Hello{OldestVersion: offered.Oldest, NewestVersion: offered.Newest})
+		greeting := framing{}.appendFrame([]byte(preface), &wire.Hello{OldestVersion: offered.Oldest, NewestVersion: offered.Newest})
 		if _, err := readHello(bufio.NewReader(bytes.NewReader(greeting))); (err == nil) != accepted || IsOtherVersion(err) == accepted {
 			t.Errorf("%v: %v", offered, err)
 		}

@@ -88,8 +88,8 @@ func (s *sender) await(ctx context.Context, opened <-chan struct{}) error {
 func (s *sender) write(ctx context.Context, messages []*wire.Message) error {
 	for i, m := range messages {
 		start := len(s.buffer)
-		s.buffer = appendFrame(s.buffer, m)
-		encoded := s.buffer[start+headerBytes:]
+		s.buffer = s.link.appendFrame(s.buffer, m)
+		encoded := s.link.messageOf(s.buffer[start:])
 		paced := m.Piece != nil // by its receiver's credit
 		if len(encoded) >= longBytes && !paced && !s.link.flow.isWide() {
 			s.buffer = s.buffer[:start:start]
@@ -110,11 +110,11 @@ func (s *sender) write(ctx context.Context, messages []*wire.Message) error {
 // writeParts sends a long message as its flow allows, and between its parts all that may pass it.
 func (s *sender) writeParts(ctx context.Context, encoded []byte) error {
 	s.link.flow.begin()
-	s.buffer = appendHeader(s.buffer, beginFrame, len(encoded))
+	s.buffer = s.link.appendHeader(s.buffer, beginFrame, len(encoded))
 	for len(encoded) > 0 && ctx.Err() == nil {
 		bytes := s.link.flow.take(len(encoded))
 		if bytes > 0 {
-			s.buffer = append(appendHeader(s.buffer, partFrame, bytes), encoded[:bytes]...)
+			s.buffer = s.link.appendPart(s.buffer, encoded[:bytes])
 			encoded = encoded[bytes:]
 		}
 		if err := s.flush(); err != nil {
@@ -135,7 +135,7 @@ func (s *sender) passOrHold(messages []*wire.Message) {
 	for _, m := range messages {
 		switch {
 		case mayPass(m) && s.heldBytes < backlogBytes:
-			s.buffer = appendFrame(s.buffer, m)
+			s.buffer = s.link.appendFrame(s.buffer, m)
 		case s.heldBytes < s.limit:
 			s.held = append(s.held, m)
 			s.heldBytes += queuedBytes(m)

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -167,6 +168,7 @@ func (t *Transport) answer(l *link) error {
 	if err != nil {
 		return err
 	}
+	l.checked = hello.Checked
 	if hello.Inquiry {
 		return t.answerInquiry(l)
 	}
@@ -220,7 +222,7 @@ func (t *Transport) refusal(h *wire.Hello, from *route) string {
 
 // complain logs why a connection ended, if an operator must fix it, but not each time.
 func (t *Transport) complain(address string, err error) {
-	if !errors.Is(err, errMalformed) && !errors.Is(err, errRefused) {
+	if !errors.Is(err, errMalformed) && !errors.Is(err, errRefused) && !errors.Is(err, checksum.ErrDamaged) {
 		return
 	}
 	t.mu.Lock()

@@ -159,9 +159,9 @@ func TestALongFrameIsReportedWhileItArrives(t *testing.T) {
 	}
 	defer conn.Close()
 	_ = writeHello(conn, &wire.Hello{ClusterId: 7, From: 1, To: 2, Lane: uint32(wire.Log)})
-	_, _ = conn.Write(appendFrame(nil, &wire.Message{Boot: 5}))
+	_, _ = conn.Write(checked.appendFrame(nil, &wire.Message{Boot: 5}))
 	<-r.delivered
-	long, notices := appendFrame(nil, &wire.Message{Boot: 5, Copy: &wire.Copy{Data: make([]byte, 5000)}}), 0
+	long, notices := checked.appendFrame(nil, &wire.Message{Boot: 5, Copy: &wire.Copy{Data: make([]byte, 5000)}}), 0
 	for i := 0; notices < 3; i++ {
 		if i == len(long)-1 {
 			t.Fatalf("a frame that came a byte at a time brought %d notices", notices)

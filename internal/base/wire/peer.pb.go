@@ -143,6 +143,9 @@ type Hello struct {
 	// The cluster versions that the sender can run. Programs that share none do not connect.
 	OldestVersion uint32 `protobuf:"varint,495,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	NewestVersion uint32 `protobuf:"varint,496,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// The sender checks frames. If both ends do, all that follow the greetings have checksums.
+	Checked       bool   `protobuf:"varint,101,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,102,opt,name=checksum,proto3" json:"checksum,omitempty"` // with checked, and encoded last: the CRC-32C of all before its four bytes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +267,20 @@ func (x *Hello) GetOldestVersion() uint32 {
 func (x *Hello) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *Hello) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -2550,7 +2567,7 @@ var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xb5\x03\n" +
+	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xeb\x03\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2568,7 +2585,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"forwarding\x18\x90\x03 \x01(\bR\n" +
 	"forwarding\x12&\n" +
 	"\x0eoldest_version\x18\xef\x03 \x01(\rR\roldestVersion\x12&\n" +
-	"\x0enewest_version\x18\xf0\x03 \x01(\rR\rnewestVersion\"m\n" +
+	"\x0enewest_version\x18\xf0\x03 \x01(\rR\rnewestVersion\x12\x18\n" +
+	"\achecked\x18e \x01(\bR\achecked\x12\x1a\n" +
+	"\bchecksum\x18f \x01(\aR\bchecksum\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -105,6 +106,8 @@ func (s scrape) versions() {
 	s.gauge("steadyhand_cluster_version", "The cluster version in force, or 0 until this replica knows it.", float64(s.status.ClusterVersion))
 }
 
+const damagedFrames = "Frames that failed their checksums. Each ended its connection, and was not used."
+
 func (s scrape) traffic() {
 	const (
 		took    = "Time from the loop's taking a call to its result."
@@ -119,6 +122,7 @@ func (s scrape) traffic() {
 	s.counter("steadyhand_requests_failed_total", failed, f.FailedWrites, "kind", "write")
 	s.gauge("steadyhand_clients", clients, float64(f.NativeClients), "protocol", "native")
 	s.gauge("steadyhand_clients", clients, float64(f.EtcdClients), "protocol", "etcd")
+	s.counter("steadyhand_damaged_frames_total", damagedFrames, checksum.DamagedFrames())
 	s.gauge("steadyhand_serving", "1 unless this replica is starting, catching up, stopping or diverged.", bit(s.status.Serving))
 	s.gauge("steadyhand_figures_age_seconds", "The age of the snapshot behind most of these metrics.", f.Age.Seconds())
 	s.gauge("steadyhand_history_seconds", "How far back the history is known to reach.", f.HistorySpan.Seconds())

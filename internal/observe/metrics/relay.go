@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/relay"
@@ -31,6 +32,7 @@ func RelayHandler(r *relay.Relay, calls func() []callstats.Totals) http.Handler 
 		s.gauge("steadyhand_relay_figures_age_seconds", "The age of the snapshot behind these metrics.", time.Since(f.TakenAt).Seconds())
 		s.histogram("steadyhand_relay_request_duration_seconds", "Time from the loop's taking a call, or a set of renewals, to its result.", f.Calls)
 		s.counter("steadyhand_relay_requests_failed_total", "Calls that were refused, or got no result.", f.Failed)
+		s.counter("steadyhand_relay_damaged_frames_total", damagedFrames, checksum.DamagedFrames())
 		for _, q := range f.Queues {
 			s.gauge("steadyhand_relay_queue_bytes", "What a queue holds.", float64(q.Depth), "queue", q.Name)
 			s.gauge("steadyhand_relay_queue_limit_bytes", "What a queue may hold.", float64(q.Limit), "queue", q.Name)

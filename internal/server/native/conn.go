@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
@@ -52,6 +53,7 @@ type conn struct {
 	member  uint64 // see ServeMember, or else zero
 
 	// The reader's.
+	checker   api.FrameChecker
 	request   api.Request // scratch space
 	proof     []byte      // the latest credential that was valid
 	renewer   renewer
@@ -187,7 +189,7 @@ func (c *conn) release() {
 // readLoop handles frames until the connection ends or is parked. It returns an error only if
 // the client broke the protocol.
 func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
-	frames := api.NewFrameReader(io.MultiReader(taken, c.socket), api.MaxClientFrameBytes)
+	frames := c.checker.NewReader(io.MultiReader(taken, c.socket), api.MaxClientFrameBytes)
 	for first := true; c.awaitRoom(); first = false {
 		if !first && taken.Len() == 0 && !frames.Buffered() && c.park() {
 			return true, nil
@@ -202,8 +204,11 @@ func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
 
 // readFailure returns the violation that a failure to read a frame amounts to, if any.
 func readFailure(err error) error {
-	if errors.Is(err, api.ErrFrameTooLarge) {
+	switch {
+	case errors.Is(err, api.ErrFrameTooLarge):
 		return status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
+	case errors.Is(err, checksum.ErrDamaged):
+		return status.Errorf(codes.Unavailable, "steadyhand: %v", err)
 	}
 	return nil
 }
@@ -211,7 +216,7 @@ func readFailure(err error) error {
 // handleWhole handles the frames at the start of data that need no waiting, and returns the rest.
 func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 	for {
-		kind, message, rest, ok := api.CutFrame(data)
+		kind, message, rest, ok := c.checker.CutFrame(data)
 		if !ok || kind == api.Kind_KIND_ACCEPT_RISK || kind == api.Kind_KIND_ACTIVITY {
 			return data, nil
 		}

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -305,6 +306,20 @@ func TestBadFramesGetAReason(t *testing.T) {
 			io.Copy(io.Discard, p.conn) // Ends only if the server closes.
 		})
 	}
+}
+
+// B1502.
+func TestADamagedRequestIsNotRun(t *testing.T) {
+	put := api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Id: 1, Command: &api.Command{Op: api.Op_OP_PUT, Body: []byte("aabb")}})
+	simulate(t, func(r rig) {
+		p := r.connect()
+		p.write(slices.Concat(put, bytes.Replace(put, []byte("aabb"), []byte("bbaa"), 1), put))
+		var reason api.Failure
+		if p.read(api.Kind_KIND_GOODBYE, &reason); !strings.Contains(reason.Message, "damaged") || len(r.calls) != 1 {
+			r.Errorf("%d calls ran, and the connection ended with %v", len(r.calls), &reason)
+		}
+		io.Copy(io.Discard, p.conn) // Ends only if the server closes.
+	})
 }
 
 func TestCallsInFlightAreLimited(t *testing.T) {

@@ -258,7 +258,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	case api.Kind_KIND_REVOCATIONS:
 		m = new(api.Revocations)
 	}
-	return api.AppendFrameAround(e.scratch[:0], o.kind, m, len(o.body)+len(o.tail))
+	return api.AppendFrameAround(e.scratch[:0], o.kind, m, o.body, o.tail)
 }
 
 // An impatientWriter fails once its connection has accepted nothing for between stall and half as
