@@ -40,6 +40,20 @@ func FloorOf(r *pb.WatchCreateRequest) int64 {
 	return 0
 }
 
+// linearizableMark is another such field.
+var linearizableMark = protowire.AppendVarint(protowire.AppendTag(nil, 100, protowire.VarintType), 1)
+
+// MarkLinearizable says that "now", for a watch from now, is that of a linearizable read. The replica creates the watch once it has
+// applied all that was committed before the request came. If it cannot reach a quorum, it ends the stream with ErrNotServing.
+func MarkLinearizable(r *pb.WatchCreateRequest) {
+	r.ProtoReflect().SetUnknown(bytes.Clone(linearizableMark))
+}
+
+// IsLinearizable reports whether MarkLinearizable has marked a request.
+func IsLinearizable(r *pb.WatchCreateRequest) bool {
+	return bytes.Equal(r.ProtoReflect().GetUnknown(), linearizableMark)
+}
+
 // IsResumed reports whether MarkResumed has marked a request.
 func IsResumed(r *pb.WatchCreateRequest) bool {
 	return bytes.Equal(r.ProtoReflect().GetUnknown(), resumedMark)

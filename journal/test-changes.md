@@ -498,3 +498,5 @@ All were read apart from the work that made them. No script or planted bug was c
 | B1347's expected failure became an assertion, at version 2, and a new one stages what is left | **Narrower,** as the fix is: it marks the floor only below version 3. A new test finalizes before the split, and fails without the fix. |
 | Two tests of evictions share a setup, or delete keys nearer to the evicted one (B1363, B1364) | The first has the same assertions, and the second is stricter. |
 | The case "a link connects" became part of B1402's expected failure, and passes only once the other link is heard from (B1421) | **Looser,** since that fix gives back part of B1400's so that no watch misses events. The old case still runs. |
+| A range with a limit must be whole or refused, where two tests expected or allowed a short page (B1500) | Stricter. The old ones held the bug. |
+| The tests of a relay's floor became one of a linearizable creation (B1402) | Stricter in the cases that were expected to fail. Those of a cluster that was put back are gone with the floor, since nothing is left that could hide an event. So are two of replicas that ignore a floor. |

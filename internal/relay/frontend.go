@@ -481,7 +481,6 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	}
 	a.NotRun = a.NotRun && !c.MayRun
 	r.tally.count(a, r.now.Sub(c.takenAt))
-	r.noteShown(c.Command.Op, a)
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)

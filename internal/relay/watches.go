@@ -6,7 +6,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -15,15 +14,6 @@ import (
 // OpenWatch implements service.Backend.
 func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	return r.watches.Open(sink, r.credential(credential), holder)
-}
-
-// noteShown is told of each answer that a client gets.
-func (r *Relay) noteShown(op api.Op, a service.Answer) {
-	switch op {
-	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN, api.Op_OP_LEASE_REVOKE:
-		r.watches.Shown(feeds.RevisionOf(a.Body))
-	default:
-	}
 }
 
 // A watchHost is a feeds.Host.
@@ -47,6 +37,5 @@ type watchLink struct {
 }
 
 func (w watchLink) State() routing.State        { return w.l.voter.route.State() }
-func (w watchLink) ToRelay() bool               { return len(w.l.notice.GetMembers()) == 0 }
 func (w watchLink) Control(c *api.WatchControl) { w.l.enqueue(api.Kind_KIND_WATCH_CONTROL, c) }
 func (w watchLink) Fail(err error)              { w.r.fail(w.l, err) }

@@ -22,7 +22,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
@@ -94,9 +93,7 @@ func New(cfg Config, st *store.Store) *Loop {
 		return st.Lineage().ClusterID(cfg.ClusterID, l.conditions.Term), cfg.MemberID, l.conditions.Term
 	})
 	l.watches.Limit(cmp.Or(cfg.Watches, watch.DefaultLimits()))
-	l.watches.CatchUp = func(holder share.Holder, done func(current bool)) {
-		l.outbox.next.Barriers = append(l.outbox.next.Barriers, Barrier{Holder: holder, done: done})
-	}
+	l.watches.CatchUp = l.outbox.addBarrier
 	if cfg.WatchProgressEvery > 0 {
 		l.watches.ProgressEvery = cfg.WatchProgressEvery
 	}

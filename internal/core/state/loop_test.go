@@ -16,12 +16,13 @@ import (
 
 // A driver stands in for the consensus loop.
 type driver struct {
-	loop    *Loop
-	number  uint64
-	now     time.Duration
-	applied []*Apply
-	reads   []ReadResult
-	bytes   int
+	loop     *Loop
+	number   uint64
+	now      time.Duration
+	applied  []*Apply
+	reads    []ReadResult
+	barriers []Barrier
+	bytes    int
 }
 
 func newDriver(t *testing.T) *driver {
@@ -34,6 +35,7 @@ func newDriver(t *testing.T) *driver {
 func (d *driver) deliver(results Results) {
 	d.applied = append(d.applied, results.Applied...)
 	d.reads = append(d.reads, results.Reads...)
+	d.barriers = append(d.barriers, results.Barriers...)
 	d.bytes += results.Bytes
 }
 
@@ -116,5 +118,27 @@ func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
 	}
 	if !q.hasPlaceFor(share.Holder{Tenant: share.User(2), Client: 100}) {
 		t.Errorf("one user has %d places, and another gets none", len(q.long))
+	}
+}
+
+type countingSink struct{ responses *int }
+
+func (s countingSink) Send(_, _ []byte) bool { *s.responses++; return true }
+func (countingSink) End(error)               {}
+
+func TestACrowdOfLinearizableWatchesSharesABarrier(t *testing.T) {
+	const crowd = 1000
+	d, created := newDriver(t), 0
+	create := &pb.WatchCreateRequest{Key: []byte("k")}
+	api.MarkLinearizable(create)
+	for range crowd {
+		d.loop.watches.Open(countingSink{&created}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	}
+	if d.post(Requests{}); len(d.barriers) != 1 || created != 0 {
+		t.Fatalf("%d barriers were asked for, and %d watches did not wait", len(d.barriers), created)
+	}
+	d.barriers[0].Passed = true
+	if d.post(Requests{Controls: []Control{d.barriers[0]}}); created != crowd {
+		t.Errorf("%d watches were created", created)
 	}
 }

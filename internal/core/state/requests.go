@@ -64,7 +64,20 @@ type Barrier struct {
 	Holder share.Holder
 	Passed bool // that read succeeded
 
-	done func(current bool)
+	waiters []func(passed bool)
 }
 
-func (b Barrier) obey(*Loop) { b.done(b.Passed) }
+func (b Barrier) obey(*Loop) {
+	for _, done := range b.waiters {
+		done(b.Passed)
+	}
+}
+
+// addBarrier lets a holder's streams share a barrier that has yet to be sent, so that a relay's crowd of new watches costs few reads.
+func (o *outbox) addBarrier(holder share.Holder, done func(passed bool)) {
+	if n := len(o.next.Barriers); n == 0 || o.next.Barriers[n-1].Holder != holder {
+		o.next.Barriers = append(o.next.Barriers, Barrier{Holder: holder})
+	}
+	last := &o.next.Barriers[len(o.next.Barriers)-1]
+	last.waiters = append(last.waiters, done)
+}

@@ -83,8 +83,8 @@ func (st *Stream) accessRefusal(w *watcher) (reason string) {
 	return ""
 }
 
-// postpone keeps a request until the store has caught up. Clients take the denial of a watch as final, and the
-// token or the permission may be newer than this replica's users.
+// postpone keeps a request until the store has caught up. A linearizable creation needs that. So does one that would be denied,
+// since clients take that as final, and the token or the permission may be newer than this replica's users.
 func (st *Stream) postpone(r request) {
 	h := st.hub
 	if len(st.doubted) >= maxWaiting || !h.waitingBytes.Admits(st.holder, doubtedBytes(r)) {
@@ -93,12 +93,12 @@ func (st *Stream) postpone(r request) {
 	}
 	h.waitingBytes.Force(st.holder, doubtedBytes(r))
 	st.doubted = append(st.doubted, r)
-	st.awaitUsers()
+	st.catchUp()
 }
 
-// awaitUsers begins a round for the postponed requests, unless one is under way.
-func (st *Stream) awaitUsers() {
-	covered := len(st.doubted) // later requests may rest on later users
+// catchUp begins a round for the postponed requests, unless one is under way.
+func (st *Stream) catchUp() {
+	covered := len(st.doubted) // later requests may rest on later writes
 	if covered == 0 || st.catchingUp {
 		return
 	}
@@ -111,7 +111,7 @@ func (st *Stream) awaitUsers() {
 			st.request(r, i < covered)
 		}
 		st.catchingUp = false
-		st.awaitUsers()
+		st.catchUp()
 	})
 }
 

@@ -60,7 +60,7 @@ type Stream struct {
 	checked    *auth.State // the last against which its watchers were
 	revoked    bool
 	shared     bool      // a watcher has had a credential of its own
-	doubted    []request // a creation that waits for current users, and all that came behind it
+	doubted    []request // a creation that waits for the store to catch up, and all that came behind it
 	catchingUp bool
 
 	ending  bool // by EndAll
@@ -112,7 +112,7 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 	st.request(request{r, st.credential, false}, st.hub.CatchUp == nil)
 }
 
-func (st *Stream) request(r request, usersAreCurrent bool) {
+func (st *Stream) request(r request, storeIsCurrent bool) {
 	h := st.hub
 	switch {
 	case st.inStreams == nil:
@@ -129,7 +129,7 @@ func (st *Stream) request(r request, usersAreCurrent bool) {
 	}
 	switch {
 	case r.GetCreateRequest() != nil:
-		if !st.create(r, usersAreCurrent) {
+		if !st.create(r, storeIsCurrent) {
 			st.postpone(r)
 		}
 	case r.GetCancelRequest() != nil:
@@ -250,14 +250,18 @@ func (w *watcher) send(b *batch, fragment bool) {
 	}
 }
 
-// create reports false, and does nothing, if only users that may be old are in the way.
-func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
+// create reports false, and does nothing, if the store must first catch up: the request is
+// linearizable, or only users that may be old are in the way.
+func (st *Stream) create(r request, storeIsCurrent bool) (answered bool) {
+	if !storeIsCurrent && api.IsLinearizable(r.GetCreateRequest()) {
+		return false
+	}
 	h := st.hub
 	w, revision := newWatcher(st, r.GetCreateRequest()), h.store.Revision()
 	w.credential, w.ownCredential = r.credential, r.own
 	st.shared = st.shared || r.own
 	if reason := st.refusal(w); reason != "" {
-		if !usersAreCurrent && reason == st.accessRefusal(w) {
+		if !storeIsCurrent && reason == st.accessRefusal(w) {
 			return false
 		}
 		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})

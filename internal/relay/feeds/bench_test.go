@@ -52,16 +52,14 @@ func (*bench) Accepted(credential []byte) share.Tenant {
 
 // A replica is a Link, with the frames that are on their way.
 type replica struct {
-	isRelay bool
-	b       *bench
-	state   routing.State
-	up      []*api.WatchControl
-	down    []*api.WatchData
+	b     *bench
+	state routing.State
+	up    []*api.WatchControl
+	down  []*api.WatchData
 
 	controls, creations int // ever carried up
 }
 
-func (r *replica) ToRelay() bool               { return r.isRelay }
 func (r *replica) State() routing.State        { return r.state }
 func (r *replica) Control(c *api.WatchControl) { r.up = append(r.up, c) }
 func (r *replica) Fail(err error)              { r.b.t.Fatal(err) }

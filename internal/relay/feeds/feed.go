@@ -283,9 +283,12 @@ func (f *feed) create(t *topic) {
 	}
 	f.creating = append(f.creating, creation{topic: t})
 	request := f.cursorOf(t).Request(t.spec.request(t.id))
-	if t.cursor.Next == 0 {
-		t.cursor.Floor = max(t.floor, f.set.floor())
+	switch {
+	case t.cursor.Next != 0:
+	case t.cursor.Floor > 0:
 		api.SetFloor(request.GetCreateRequest(), t.cursor.Floor)
+	default:
+		api.MarkLinearizable(request.GetCreateRequest())
 	}
 	f.send(t.credential, request)
 }

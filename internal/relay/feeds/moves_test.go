@@ -7,11 +7,10 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing"
@@ -60,145 +59,58 @@ func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
 	}
 }
 
-// watchAfterWrite answers a write that the replicas have yet to apply, and then watches from now.
-func watchAfterWrite(t *testing.T, between func(*bench)) error {
-	b := newBench(t, 0)
-	b.settle()
-	written := int64(len(b.keys))
-	b.Shown(written)
-	between(b)
-	c := b.watchFrom(0)
-	b.settle()
-	b.put("k")
-	b.put("k")
-	b.settle()
-	if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
-		return fmt.Errorf("after a write at revision %d, got %v", written, got)
-	}
-	return nil
-}
-
-func loseEveryLink(b *bench) {
-	b.reconnect(0)
-	b.reconnect(1)
-}
-
-func TestAWatchFromNowBeginsAfterWhatAnotherReplicaHasAnswered(t *testing.T) {
-	for name, between := range map[string]func(*bench){
-		"nothing happens": func(*bench) {},
-		"a link connects, and the other is heard from": func(b *bench) {
-			b.reconnect(0)
-			b.Connected(b.replicas[1])
-		},
-		"a replica stops serving": func(b *bench) {
-			b.replicas[0].state = routing.NotServing
-			b.Connected(b.replicas[0])
-		},
-	} {
-		if err := watchAfterWrite(t, between); err != nil {
-			t.Errorf("%s: %v", name, err)
+// lag has the replicas lack a write that has been answered, until a linearizable read brings it. It returns a function that ends the waiting reads.
+func (b *bench) lag() (endReads func(succeed bool)) {
+	var reads []func(bool)
+	b.hub.CatchUp = func(_ share.Holder, done func(bool)) { reads = append(reads, done) }
+	return func(succeed bool) {
+		if succeed {
+			b.put("k")
 		}
-	}
-}
-
-func TestAWatchFromNowBeginsAfterAWriteThoughALinkHasJustConnected(t *testing.T) {
-	for _, between := range []func(*bench){func(b *bench) { b.reconnect(0) }, loseEveryLink} {
-		knownbug.Expect(t, "B1402", `revision 2, got .*mod_revision: *2\b`, watchAfterWrite(t, between))
-	}
-}
-
-// A replica of cluster version 2 ignores the floor. One that lags then sends older events, perhaps in one response with newer.
-func TestAWatchFromNowShowsNoEventFromBelowAFloorThatItsReplicaIgnores(t *testing.T) {
-	const floor = 3
-	events := func(fragment bool, revisions ...int64) *pb.WatchResponse {
-		r := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: slices.Max(revisions)}, Fragment: fragment}
-		for _, revision := range revisions {
-			r.Events = append(r.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte("k"), ModRevision: revision}})
+		for len(reads) > 0 {
+			queue.TakeFirst(&reads)(succeed)
 		}
-		return r
+		b.settle()
 	}
-	for name, sent := range map[string][]*pb.WatchResponse{
-		"together":     {events(false, 2, 3, 4)},
-		"in fragments": {events(true, 3), events(false, 3), events(false, 4)},
+}
+
+// B1050, B1400 and B1402.
+func TestAWatchFromNowBeginsAfterEveryAnsweredWrite(t *testing.T) {
+	for name, meanwhile := range map[string]func(_ *bench, endReads func(bool)){
+		"nothing happens":       func(*bench, func(bool)) {},
+		"a link connects":       func(b *bench, _ func(bool)) { b.reconnect(0) },
+		"every link is lost":    func(b *bench, _ func(bool)) { b.reconnect(0); b.reconnect(1) },
+		"no quorum is at first": func(_ *bench, endReads func(bool)) { endReads(false); endReads(false) },
 	} {
 		b := newBench(t, 0)
-		b.settle()
-		b.Shown(floor)
+		endReads, written := b.lag(), int64(len(b.keys))
 		c := b.watchFrom(0)
 		b.settle()
-		for _, o := range b.outlets {
-			for _, r := range sent {
-				encoded, _ := proto.Marshal(r)
-				o.Send(encoded, nil)
-			}
-		}
-		b.carry()
-		if got := c.responses; len(got) != 2 || got[0].Header.Revision != floor || !proto.Equal(got[1], events(false, floor+1)) {
-			t.Errorf("%s: got %v", name, got)
+		meanwhile(b, endReads)
+		b.settle()
+		endReads(true)
+		b.put("k")
+		b.settle()
+		if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
+			t.Errorf("%s: after a write at revision %d, got %v and %v", name, written, got, c.err)
 		}
 	}
 }
 
-func TestNoNoticeComesFromBelowAFloorThatTheReplicaIgnores(t *testing.T) {
-	const floor = 3
+func TestAWatchThatNamesItsStartOrItsFloorNeedsNoQuorum(t *testing.T) {
 	b := newBench(t, 0)
-	b.settle()
-	b.Shown(floor)
-	c := b.watchFrom(0)
-	b.settle()
-	c.Request(progressRequest)
-	early, _ := proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: floor - 1}, WatchId: wholeStream})
-	for range 2 { // The relay has asked for one of its own, too.
-		for _, o := range b.outlets {
-			o.Send(early, nil)
-		}
-		b.carry()
-	}
-	for range floor {
-		b.put("other")
-	}
-	if b.settle(); len(c.responses) != 2 || c.responses[1].Header.Revision < floor {
-		t.Errorf("got %v", c.responses)
-	}
-}
-
-func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBack(t *testing.T) {
-	lingers := func(state routing.State) func(*bench) {
-		return func(b *bench) {
-			b.replicas[1].state = state
-			b.reconnect(0)
-		}
-	}
-	for name, putBack := range map[string]func(*bench){
-		"every link is lost": loseEveryLink,
-		"one is half open":   lingers(routing.Healthy),
-		"one is only silent": lingers(routing.Silent),
-		"one has no leader":  lingers(routing.Leaderless),
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBench(t, 0)
-			b.Shown(1000)
-			putBack(b)
-			wantNextPutWatched(t, b)
-		})
-	}
-}
-
-// The other relay need show no sign of it.
-func TestAWatchFromNowMissesNothingOfAClusterThatWasPutBackBehindAnotherRelay(t *testing.T) {
-	b := newBench(t, 0)
-	b.replicas[0].isRelay, b.replicas[1].isRelay = true, true
-	b.Shown(1000)
-	wantNextPutWatched(t, b)
-}
-
-func wantNextPutWatched(t *testing.T, b *bench) {
-	t.Helper()
-	c := b.watchFrom(0)
+	b.lag()
+	named, forwarded, request := b.watchFrom(3), new(resumer), &pb.WatchCreateRequest{Key: []byte("k")}
+	api.SetFloor(request, 2)
+	b.Open(forwarded, nil, share.Holder{Tenant: 10}).Request(creating(request))
 	b.settle()
 	b.put("k")
-	if b.settle(); len(c.responses) != 2 {
-		t.Errorf("got %v", c.responses)
+	b.put("k")
+	b.settle()
+	for _, c := range []*resumer{named, forwarded} {
+		if got := c.responses; len(got) != 2 || got[1].Events[0].Kv.ModRevision != 3 {
+			t.Errorf("got %v", got)
+		}
 	}
 }
 

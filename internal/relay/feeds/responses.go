@@ -66,9 +66,6 @@ func (f *feed) take(encoded []byte) {
 }
 
 func (f *feed) takeForTopic(t *topic, r *response) {
-	if r.dropEventsBefore(t.cursor.Floor + 1) { // A replica of cluster version 2 ignores the floor.
-		return
-	}
 	unread, now := &f.set.unread, f.set.host.Now()
 	if f.pool != nil {
 		t.eachWatch(func(w *watch) {
@@ -180,10 +177,6 @@ func (f *feed) takeProgress(r *response) {
 		if s.feed != f || s.owed == 0 {
 			continue
 		}
-		if s.beganAfter(r.Revision) { // A replica of cluster version 2 ignores the floor.
-			f.asking = append(f.asking, s)
-			continue
-		}
 		s.owed--
 		if s.leavesWithoutNotice() {
 			s.leave(api.ErrNotServing)
@@ -195,14 +188,4 @@ func (f *feed) takeProgress(r *response) {
 		f.mergeTopics()
 		f.set.pools.consider(f)
 	}
-}
-
-// beganAfter reports whether any of the stream's watches was told that it begins after a later revision.
-func (s *stream) beganAfter(revision int64) bool {
-	for _, w := range s.watches {
-		if !w.topic.ended && w.topic.cursor.Floor > revision {
-			return true
-		}
-	}
-	return false
 }

@@ -15,6 +15,8 @@
 //     its feed: the watches are asked for again from there. Nothing is queued for a stream in a pool.
 //   - For each watch, the feed's stream at the replica has one with the same range and the same credential: its topic,
 //     or else its guard. The replica sends that stream nothing once any of those is not permitted.
+//   - A watch from now begins at a linearizable read, which its replica makes. So it begins after every write that has been
+//     answered, whichever replica has it. Only a replica that forwards a watch names a revision instead (api.SetFloor).
 //   - The work at rest is in proportion to the feeds, and not to the streams. All that is in proportion to the streams
 //     is done in slices here, and at a bounded pace at the replicas (moves.go).
 //
@@ -65,7 +67,6 @@ type Host interface {
 // A Link is one connection to a replica, or to another relay.
 type Link interface {
 	State() routing.State
-	ToRelay() bool
 	// Control queues a frame. It does not keep its argument.
 	Control(*api.WatchControl)
 	// Fail closes a link that has brought nonsense.
@@ -78,8 +79,6 @@ type link struct {
 	feeds   list.List     // of *feed
 	load    int           // what they weigh
 	drainAt time.Duration // none is taken from it before this
-	shown   int64         // see Set.Shown
-	doubted bool          // it has brought no notice since another connected, so its cluster may be gone
 }
 
 // A Set is all of a relay's watches.
@@ -142,19 +141,11 @@ func (set *Set) indexOf(l Link) int {
 	return slices.IndexFunc(set.links, func(known *link) bool { return known.Link == l })
 }
 
-// Connected adds a link, unless it is known. Call it at each notice.
+// Connected adds a link, unless it is known.
 func (set *Set) Connected(l Link) {
-	if i := set.indexOf(l); i >= 0 {
-		set.links[i].doubted = false
-		return
+	if set.indexOf(l) < 0 {
+		set.links = append(set.links, &link{Link: l})
 	}
-	for _, old := range set.links {
-		old.doubted = true
-		if old.State() >= routing.Leaderless {
-			old.shown = 0 // It may be all that is left of its cluster.
-		}
-	}
-	set.links = append(set.links, &link{Link: l})
 }
 
 // Lost removes a link, if it is known. Its feeds wait for their turns at the others.
@@ -230,29 +221,4 @@ func (set *Set) EndAll() {
 		set.visits.First().eachStream(func(s *stream) { s.end(api.ErrNotServing) })
 	}
 	set.parted.places = nil
-	for _, l := range set.links {
-		l.shown = 0
-	}
-}
-
-// Shown says that a client has had an answer at a revision. Later watches from now begin after it, whichever replica has them.
-//
-// That lasts only while one of the present links does. Once all have broken off, the cluster may have been put back to
-// copies of its folders, and a watch would then miss its events.
-func (set *Set) Shown(revision int64) {
-	for _, l := range set.links {
-		if !l.ToRelay() { // which may outlast its cluster
-			l.shown = max(l.shown, revision)
-		}
-	}
-}
-
-// floor is the revision after which a watch from now begins.
-func (set *Set) floor() (revision int64) {
-	for _, l := range set.links {
-		if !l.doubted && l.State() != routing.NotServing {
-			revision = max(revision, l.shown)
-		}
-	}
-	return revision
 }

@@ -73,7 +73,6 @@ type topic struct {
 	watches []*watch
 
 	cursor  watching.Cursor // it may lack the feed's progress; see feed.cursorOf
-	floor   int64           // that its client has asked for; see api.SetFloor
 	answers int             // the feed's later answers to probes speak for it
 
 	credential []byte // with which it was last asked for
@@ -84,8 +83,7 @@ type topic struct {
 
 func newWatch(s *stream, from *pb.WatchCreateRequest) *watch {
 	w := &watch{stream: s, id: from.WatchId, numbered: from.WatchId == 0, known: from.StartRevision}
-	w.setTopic(specOf(from), watching.Cursor{Next: from.StartRevision, Resumed: api.IsResumed(from)})
-	w.topic.floor = api.FloorOf(from)
+	w.setTopic(specOf(from), watching.Cursor{Next: from.StartRevision, Floor: api.FloorOf(from), Resumed: api.IsResumed(from)})
 	return w
 }
 

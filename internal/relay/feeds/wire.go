@@ -82,14 +82,6 @@ func revisionOfEvent(encoded []byte) int64 {
 	return int64(field(field(encoded, eventKV).bytes, kvModRevision).value)
 }
 
-// dropEventsBefore reports whether that has left none of some.
-func (r *response) dropEventsBefore(revision int64) (emptied bool) {
-	for events := (fields{rest: r.events}); events.next() && revisionOfEvent(events.bytes) < revision; {
-		r.events = events.rest
-	}
-	return r.LastEvent != 0 && len(r.events) == 0
-}
-
 // ParseHead reads a response as a service.WatchSink is given it, without looking at the events. Their last is taken
 // to be at the header's revision, since a replica's response covers all up to that.
 func ParseHead(head, events []byte) (id int64, _ watching.Response) {
