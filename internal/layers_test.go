@@ -31,7 +31,7 @@ var layers = []string{
 	"feeds renewals",
 	"replica etcdapi native peer login secure",
 	"rejoin",
-	"disklimit proposer forks",
+	"disklimit leaseclock proposer forks",
 	"group",
 	"frontend readindex fanout direct catchup checkpointer walqueue",
 	"state replacement memlog",

@@ -10,11 +10,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // A View is the group and this replica's place in it, at one moment. The replica makes one for each call of a
-// policy, which must neither keep it nor modify what it points to.
+// policy, which must not keep it. A policy changes nothing through it but the Timer.
 type View struct {
 	*Group
 	Now time.Duration
@@ -27,7 +28,26 @@ type View struct {
 	Store   *state.Summary // as of the state loop's latest result
 	Applied uint64
 	Copying bool // the store is being replaced by a peer's, so Store describes an incomplete state
+	// Diverged says that the store differs from the others', so it must not be answered from, saved or given away.
+	Diverged bool
+
+	Health *health.Detector
+	Timer  *Timer
 }
+
+// A Timer is when the replica next has work to do.
+type Timer struct{ At time.Duration }
+
+// Due reports whether a time has come, and otherwise brings the timer forward to it.
+func (t *Timer) Due(at, now time.Duration) bool {
+	if now < at {
+		t.At = min(t.At, at)
+	}
+	return now >= at
+}
+
+// Due reports whether a time has come, and otherwise asks for a step of the replica when it does.
+func (v View) Due(at time.Duration) bool { return v.Timer.Due(at, v.Now) }
 
 // Leads reports whether this replica is Raft's leader.
 func (v View) Leads() bool { return v.Role == raft.StateLeader }
@@ -114,4 +134,42 @@ func (v View) OthersHaveItAll() bool {
 	working := v.CountVoters(func(p *Peer) bool { return p.Confirmed() && !p.Report.Importing })
 	leader := v.ReportedLeader()
 	return working >= v.quorum && leader != nil && leader.Report.Applied > v.Log.Last().Index
+}
+
+// LagOf is how far behind this replica a peer is that has got to index: how long ago the next entry was applied here.
+func (v View) LagOf(index uint64) time.Duration { return v.Log.LagOf(index, v.Now) }
+
+// QuorumSyncTime is how long a quorum's disks take, or zero if that is unknown or no less than limit.
+func (v View) QuorumSyncTime(limit time.Duration) time.Duration {
+	if sync := v.Health.UsualDisk(v.Now); sync < limit {
+		return sync
+	}
+	return 0
+}
+
+// SlowToReach reports whether this replica accuses a member of anything that would delay a message.
+func (v View) SlowToReach(id uint64) bool {
+	return slices.ContainsFunc(v.Health.Accusations(), func(a health.Accusation) bool { return a.Member == id && delaysMessages(a.Resource) })
+}
+
+func delaysMessages(r health.Resource) bool { return r != health.Disk && r != health.Behind }
+
+// SlowOnMostLinks reports whether a quorum finds a member slow to reach. A verdict would not do: one
+// broken link also leaves a replica behind, and among three that is enough for a verdict.
+func (v View) SlowOnMostLinks(id uint64) bool {
+	links := 0
+	if v.SlowToReach(id) {
+		links++
+	}
+	for _, p := range v.peers {
+		if !p.Present(v.Now) && (id != v.id || v.Now-p.HeardAt >= health.LastWordStands) {
+			continue // its last report would stand for ever
+		}
+		for _, a := range p.Report.Accusations {
+			if a.Member == id && delaysMessages(health.Resource(a.Resource)) {
+				links++
+			}
+		}
+	}
+	return links >= v.quorum
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,27 +11,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-const (
-	// Progress is remembered at this grain, and for so many marks: longer than a far replica may lag.
-	markEvery = time.Millisecond
-	maxMarks  = 4096
-
-	// copyAwaited is how long log is kept for a peer that fell silent during a copy.
-	copyAwaited = time.Minute
-)
+// copyAwaited is how long log is kept for a peer that fell silent during a copy.
+const copyAwaited = time.Minute
 
 // An applier hands committed entries to the state loop, and acts on their results. An entry
 // counts as applied only once those are back.
 type applier struct {
-	tickAt  time.Duration  // when the logged clock last moved
 	pending int            // entries with the state loop
 	spare   []*state.Apply // some that have come back, for their memory
-	marks   []mark         // recent progress, by which others' lag is measured
-}
-
-type mark struct {
-	index uint64
-	at    time.Duration
 }
 
 func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
@@ -105,7 +91,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 		r.applier.pending--
 		r.summary = e.After
 		r.divergeIfMisread()
-		if !r.gossip.diverged {
+		if !r.diverged {
 			r.answerEntry(e)
 			commands += r.noteEntryApplied(e)
 		}
@@ -121,7 +107,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	r.gossip.meter.Applied(commands, took, r.now)
 	r.replacement.Applied(commands, r.now)
 	r.tally.applied += commands
-	r.markProgress()
+	r.memLog.MarkApplied(r.applied(), r.now)
 	r.memLog.Trim(r.applied(), r.tailBytes())
 	if r.applied() < r.commit {
 		r.again()
@@ -171,7 +157,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 	}
 	if tick := e.Entry.GetTick(); tick != nil {
 		if !r.memLog.Recovered(e.Index) { // or else it ended before this run began
-			r.noteTickApplied(e.Term, e.Index, tick)
+			r.clock.TickApplied(r.view(), e.Term, e.Index, tick)
 		}
 		r.noteHash(e.Index, e.Hash)
 		r.again() // the leader may owe the next
@@ -186,28 +172,8 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 // noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
 // this door's own writes.
 func (r *Replica) noteStateReplaced() {
-	r.restartTicks(r.now)
+	r.clock.StateReplaced(r.now)
 	r.adoptRoster(r.summary.Roster)
 	r.frontend.DoubtCalls()
 	r.frontend.ResendWrites(r.frontendView())
-}
-
-func (r *Replica) markProgress() {
-	a := &r.applier
-	if n := len(a.marks); n > 0 && r.now-a.marks[n-1].at < markEvery {
-		a.marks[n-1].index = r.applied()
-		return
-	}
-	if a.marks = append(a.marks, mark{r.applied(), r.now}); len(a.marks) > maxMarks {
-		a.marks = a.marks[1:]
-	}
-}
-
-// lagOf is how long ago this replica applied what comes after index.
-func (r *Replica) lagOf(index uint64) time.Duration {
-	marks := r.applier.marks
-	if i := sort.Search(len(marks), func(i int) bool { return marks[i].index > index }); i < len(marks) {
-		return r.now - marks[i].at
-	}
-	return 0
 }

@@ -91,7 +91,7 @@ func (r *Replica) rosterIsSettled() bool {
 	return r.role == raft.StateLeader && !r.fetcher.importing() && appliedAll
 }
 
-func (r *Replica) mayChange() bool { return r.rosterIsSettled() && !r.diskOverwhelmed() }
+func (r *Replica) mayChange() bool { return r.rosterIsSettled() && !r.disks.Overwhelmed(r.applied()) }
 
 // isChange reports whether a command is the leader's to decide. Those that are not root's stay
 // in their batch, for the store to deny, and so take no turn from those that are.
@@ -160,11 +160,11 @@ func (r *Replica) membersView() members.View {
 		}
 		limit := inStepWithin + 2*p.Path.Distance()
 		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
-			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < limit
+			ok = ok || other == id && progress.State == tracker.StateReplicate && r.view().LagOf(progress.Match) < limit
 		})
 		ok = ok && r.acknowledged(id, p.MovedAt)
 		// Its report is up to a probe old.
-		return ok && active(id) && !p.Report.Unfit && r.lagOf(p.Report.Applied) < limit+r.now-p.HeardAt
+		return ok && active(id) && !p.Report.Unfit && r.view().LagOf(p.Report.Applied) < limit+r.now-p.HeardAt
 	}
 	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken for a while after.
 	unheard := map[uint64][]uint64{r.cfg.ID: append(r.routes.Unheard(r.now), r.routes.Unreliable(r.now)...)}

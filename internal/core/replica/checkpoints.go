@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -21,10 +22,15 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		},
 		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
-			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: func() bool { return r.view().OthersHaveItAll() },
-			UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			Due: r.due, LoopDelay: r.loopDelay, UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			PutsRefused:     func() bool { return r.disks.PutsRefused(r.view()) },
+			OthersHaveItAll: func() bool { return r.view().OthersHaveItAll() },
 		},
 	}, from, r.now)
+	r.disks = disklimit.NewGovernor(disklimit.Config{
+		BatchBytes: l.BatchBytes, BacklogBytes: l.BacklogBytes, HistoryBytes: l.HistoryBytes, HistoryCeiling: l.historyCeiling,
+		Checkpoints: r.checkpoints, WAL: r.walQueue, Log: r.log,
+	})
 }
 
 func (r *Replica) checkpointView() checkpointer.View {
@@ -32,7 +38,7 @@ func (r *Replica) checkpointView() checkpointer.View {
 		Now: r.now, Applied: r.applied(), SyncedCommit: r.walQueue.SyncedCommit(),
 		Rank: r.group.Rank(r.cfg.ID), Members: len(r.group.Roster().Members),
 		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.Phase() == catchup.FinishingCheckpoint,
-		Diverged: r.gossip.diverged, FolderSpared: r.sparesFolder(),
+		Diverged: r.diverged, FolderSpared: r.sparesFolder(),
 	}
 }
 

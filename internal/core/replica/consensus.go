@@ -141,7 +141,7 @@ func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
 // committed are bounded by the leader. The rest share a window with what waits in the filler.
 func (r *Replica) hasRoom() bool {
 	unapplied := r.memLog.Total(r.commit) - r.memLog.Total(r.applied())
-	return !r.diskOverwhelmed() && unapplied+r.filler.Bytes() < r.limits.WindowBytes
+	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.filler.Bytes() < r.limits.WindowBytes
 }
 
 // diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of
@@ -149,12 +149,6 @@ func (r *Replica) hasRoom() bool {
 func (r *Replica) diskBacklogged() bool {
 	return r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > windowAppends/4*3
 }
-
-func (r *Replica) diskOverwhelmed() bool {
-	return r.backlogIsFull() || r.checkpoints.Overdue(r.applied())
-}
-
-func (r *Replica) backlogIsFull() bool { return r.walQueue.BacklogBytes() >= r.limits.BacklogBytes }
 
 func (r *Replica) stepRaft(m *raftpb.Message) {
 	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored

@@ -6,7 +6,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // This file connects package detour, which chooses the routes, to the sending and receiving of messages.
@@ -100,7 +99,7 @@ func (r *Replica) stepRoutes() {
 	for _, p := range r.group.Peers() {
 		r.routes.Losing(p.ID, r.health.Loss(p.ID, r.now))
 	}
-	changed := r.routes.Update(r.now, avoid, r.slowOnMostLinks)
+	changed := r.routes.Update(r.now, avoid, r.view().SlowOnMostLinks)
 	for _, id := range changed {
 		r.gossip.urgent = true
 		switch via := r.routes.Via(id); {
@@ -112,25 +111,4 @@ func (r *Replica) stepRoutes() {
 			r.log.Info("messages go directly again", "peer", r.group.Name(id))
 		}
 	}
-}
-
-// slowOnMostLinks reports whether a quorum finds a replica slow to reach. A verdict would not do: one
-// broken link also leaves a replica behind, and among three that is enough for one.
-func (r *Replica) slowOnMostLinks(id uint64) bool {
-	links := 0
-	if r.slowToReach(id) {
-		links++
-	}
-	for _, p := range r.group.Peers() {
-		if !p.Present(r.now) && (id != r.cfg.ID || r.now-p.HeardAt >= health.LastWordStands) {
-			continue // its last words would stand for ever
-		}
-		for _, a := range p.Report.Accusations {
-			resource := health.Resource(a.Resource)
-			if a.Member == id && resource != health.Disk && resource != health.Behind {
-				links++
-			}
-		}
-	}
-	return links >= r.group.Quorum()
 }

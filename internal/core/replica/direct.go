@@ -45,7 +45,7 @@ func (r *Replica) announceDurable() {
 		return
 	}
 	for _, p := range r.group.Peers() {
-		if p.Report.WantsDurable && p.Present(r.now) && !r.slowToReach(p.ID) {
+		if p.Report.WantsDurable && p.Present(r.now) && !r.view().SlowToReach(p.ID) {
 			r.send(p, wire.Log, &wire.Message{Durable: r.vouch(0)})
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Replica) poll(round uint64) bool {
 	}
 	r.direct.Count(r.cfg.ID, r.vouch(round))
 	for _, p := range r.group.Peers() {
-		if p.PresentVoter(r.now) && !r.slowToReach(p.ID) {
+		if p.PresentVoter(r.now) && !r.view().SlowToReach(p.ID) {
 			r.send(p, wire.Log, &wire.Message{Poll: &wire.ReadRound{Number: round}})
 		}
 	}

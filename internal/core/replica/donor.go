@@ -41,7 +41,7 @@ func (s donorSource) Again()                 { s.r.again() }
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
 
 func (s donorSource) Applied() (index uint64, sound bool) {
-	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged && !s.r.rejoin.AwaitsEpoch(s.r.view())
+	return s.r.applied(), !s.r.fetcher.importing() && !s.r.diverged && !s.r.rejoin.AwaitsEpoch(s.r.view())
 }
 
 func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, afterTerm uint64, held bool) {
@@ -59,7 +59,7 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 	want := catchup.Want{After: after, EndsCopy: to.Report.GetKeepAfter() != 0}
 	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.Base().Index))
 	traced := after >= r.summary.Lineage.Horizon() // as in dropUntracedEntries
-	affordable := want.EndsCopy || r.diskDelay() < busyDiskDelay
+	affordable := want.EndsCopy || r.walQueue.Delay(r.now) < busyDiskDelay
 	if r.cfg.ReadLog == nil || !offered || !traced || !affordable {
 		return false
 	}

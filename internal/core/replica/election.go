@@ -93,7 +93,7 @@ func (r *Replica) stepElection() {
 	if r.walQueue.Idle() && r.view().RosterIsRecent() { // a campaign cannot start before the disk is free
 		if voters, obstacle := r.unanimousVoters(); voters != nil && obstacle == "" {
 			r.campaignUnanimously(voters)
-		} else if r.rejoin.Confirmed() && !r.stopping && !r.gossip.diverged {
+		} else if r.rejoin.Confirmed() && !r.stopping && !r.diverged {
 			e.failures++
 			_ = r.raft.Campaign()
 		} else if voters != nil {
@@ -139,7 +139,7 @@ func (r *Replica) patienceForVotes() time.Duration {
 			confirmed = append(confirmed, delay)
 		}
 	}
-	count(r.rejoin.Standing(), r.diskDelay())
+	count(r.rejoin.Standing(), r.walQueue.Delay(r.now))
 	for _, p := range r.group.Peers() {
 		if p.PresentVoter(r.now) {
 			count(p.Report.Standing, time.Duration(p.Report.DiskDelay)+r.health.Reply(p.ID, r.now))
@@ -232,7 +232,7 @@ func (r *Replica) unanimousVoters() (voters []*group.Peer, obstacle string) {
 	}
 	needless := confirmed >= r.group.Quorum() || vouching >= r.group.Quorum() && r.group.Quorum() > 1 // The latter are about to resume.
 	switch {
-	case needless && !r.copyBlocksQuorum():
+	case needless && !r.disks.CopyBlocksQuorum(r.view(), r.rejoin.Admitted()):
 		return nil, ""
 	case founding && len(existing) > 0:
 		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",
@@ -295,7 +295,7 @@ func (r *Replica) stuckVoter() string {
 		}
 	}
 	if r.group.Votes() {
-		count(r.group.Name(r.cfg.ID), r.rejoin.Standing(), r.diskDelay())
+		count(r.group.Name(r.cfg.ID), r.rejoin.Standing(), r.walQueue.Delay(r.now))
 	}
 	for _, p := range r.group.Peers() {
 		if p.PresentVoter(r.now) {

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // This file joins package fanout to the rest of the replica.
@@ -55,18 +54,11 @@ func (r *Replica) linkCanSpareCopies() bool {
 // wouldUseCopy reports whether p takes the leader's appends, and would have a copy before the one that needs it.
 func (r *Replica) wouldUseCopy(p *group.Peer) bool {
 	follows := p.ID != r.leader && p.Report.WantsCopies && p.Present(r.now)
-	return follows && r.lagOf(p.Report.LastIndex) < laggardAfter+2*p.Path.Distance() && !r.slowToReach(p.ID)
+	return follows && r.view().LagOf(p.Report.LastIndex) < laggardAfter+2*p.Path.Distance() && !r.view().SlowToReach(p.ID)
 }
 
 func (r *Replica) wantsCopies() bool {
 	return r.rejoin.Admitted() && !r.fetcher.importing() && r.hasRoom()
-}
-
-// slowToReach reports whether this replica accuses id of anything that would delay a message.
-func (r *Replica) slowToReach(id uint64) bool {
-	return slices.ContainsFunc(r.health.Accusations(), func(a health.Accusation) bool {
-		return a.Member == id && a.Resource != health.Disk && a.Resource != health.Behind
-	})
 }
 
 // entriesFor returns an append's entries for the wire, without the batches that p has copies of.

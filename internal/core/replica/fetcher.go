@@ -40,7 +40,7 @@ func (r *Replica) fetcherView() *catchup.View {
 	v := &r.fetcher.view
 	*v = catchup.View{
 		Now: r.now, Summary: &r.summary, Commit: r.commit, Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
-		Leading: r.role == raft.StateLeader, Admitted: r.rejoin.Admitted(), Diverged: r.gossip.diverged,
+		Leading: r.role == raft.StateLeader, Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
@@ -98,7 +98,7 @@ func (r *Replica) repeatAck() {
 // earlier term for one. It sends nothing until it hears better, and no donor need have anything to give.
 func (r *Replica) correctLeader(p *group.Peer) {
 	followsOn := p.Report.FirstIndex <= r.commit+1
-	if p.ID == r.leader && p == r.view().ReportedLeader() && followsOn && !r.gossip.diverged {
+	if p.ID == r.leader && p == r.view().ReportedLeader() && followsOn && !r.diverged {
 		r.repeatAck()
 	}
 }
@@ -176,7 +176,12 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 // copyDisk implements catchup.Disk.
 type copyDisk struct{ r *Replica }
 
-func (d copyDisk) StuckForRoom() bool           { return d.r.stuckForRoom() }
+// StuckForRoom reports whether only a copy can help. This replica takes no entries until it has written a base
+// that does not fit, so it would never hear of a delete.
+func (d copyDisk) StuckForRoom() bool {
+	return d.r.checkpoints.StuckForRoom() && d.r.view().OthersHaveItAll()
+}
+
 func (d copyDisk) ShortOfRoom() bool            { return d.r.checkpoints.RoomBesideBase() < 0 }
 func (d copyDisk) WorthAwaiting() bool          { return d.r.checkpoints.WorthAwaiting(d.r.checkpointView()) }
 func (d copyDisk) Idle() bool                   { return d.r.checkpoints.Idle() }

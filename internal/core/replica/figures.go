@@ -21,7 +21,7 @@ func (r *Replica) Figures() *service.Figures {
 	traffic := r.frontend.Traffic()
 	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
-		Traffic: traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
+		Traffic: traffic, DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.loopDelay(),
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
@@ -79,4 +79,20 @@ func (r *Replica) observe(m *service.Member) {
 		m.Applied = r.applied()
 	}
 	m.SlowFor, m.QuietFor = r.health.Spell(m.ID, r.now)
+}
+
+// space measures the state against each limit that refuses its growth. They are the leader's limits, which apply to all.
+func (r *Replica) space() []service.Queue {
+	space := []service.Queue{service.Bytes(service.QuotaSpace, r.summary.Bytes, r.summary.Quota)}
+	memory := r.limits.StateBytes
+	if leader := r.view().ReportedLeader(); leader != nil {
+		memory = leader.Report.MemoryHolds
+	}
+	if memory > 0 {
+		space = append(space, service.Bytes(service.MemorySpace, r.summary.Footprint, memory))
+	}
+	if disk, limited := r.disks.Space(r.view(), r.unfit()); limited {
+		space = append(space, disk)
+	}
+	return space
 }

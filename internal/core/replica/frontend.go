@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
@@ -33,17 +34,17 @@ func (r *Replica) startFrontend() {
 			Read:     r.handoff.read,
 			LookUp:   r.handoff.lookUp,
 			Queued:   func(wait time.Duration) { r.background.Observe(wait, r.now) },
-			WakeAt:   func(at time.Duration) { r.wakeAt = min(r.wakeAt, at) },
+			WakeAt:   func(at time.Duration) { r.timer.At = min(r.timer.At, at) },
 		},
 	})
 }
 
 func (r *Replica) frontendView() frontend.View {
 	return frontend.View{
-		Now: r.now, TickAt: r.applier.tickAt, Applied: r.applied(), LatestApplied: r.latestApplied(),
+		Now: r.now, TickAt: r.clock.TickAt(), Applied: r.applied(), LatestApplied: r.latestApplied(),
 		Auth: r.Auth(), Roster: r.group.Roster(),
 		Serving: r.serving, Stopping: r.stopping, Importing: r.fetcher.importing(),
-		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.gossip.diverged, PutsWait: r.putsWait(),
+		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.diverged, PutsWait: r.putsWait(),
 	}
 }
 
@@ -52,10 +53,13 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.advance(now)
 	r.gossip.busyAt = now
 	if request.RelayWait > 0 {
-		r.horizon.Relayed(request.RelayWait, r.now)
+		r.clock.Relayed(request.RelayWait, r.now)
 	}
-	if kind == store.Write && r.refuseBeyondRation(request) {
-		return
+	if kind == store.Write && r.serving && r.disks.PutsRefused(r.view()) {
+		if refusal, refused := r.disks.Ration(r.view(), r.unfit(), request); refused {
+			r.frontend.TurnAway(r.frontendView(), request, refusal)
+			return
+		}
 	}
 	r.frontend.Submit(r.frontendView(), request, kind, now)
 }
@@ -63,8 +67,8 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 func (r *Replica) stepFrontend() {
 	if r.frontend.Sweep(r.frontendView()) {
 		saturated := r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader)
-		r.frontend.SetConditions(r.quorumSyncTime(), saturated, r.now)
-		if r.renewalsAreStarved() {
+		r.frontend.SetConditions(r.view().QuorumSyncTime(r.limits.CallTimeout), saturated, r.now)
+		if renewalsAreStarved(r.view(), r.frontend, r.limits.CallTimeout) {
 			r.frontend.Swamp(r.now)
 		}
 	}
@@ -118,10 +122,10 @@ func (r *Replica) latestApplied() uint64 {
 	return r.applied()
 }
 
-// quorumSyncTime is how long a quorum's disks take, or zero if that is unknown or too long to wait for.
-func (r *Replica) quorumSyncTime() time.Duration {
-	if sync := r.health.UsualDisk(r.now); sync < r.limits.CallTimeout {
-		return sync
-	}
-	return 0
+// putsWait reports whether puts are held back for want of disk space. It is asked for every call, so the usual answer comes first.
+func (r *Replica) putsWait() bool {
+	return r.disks.PutsRefused(r.view()) && r.disks.PutsWait(r.view(), r.unfit())
 }
+
+// Relays is to be told of relays' pings, and of the ends of their connections.
+func (r *Replica) Relays() *lease.Relays { return r.clock.Relays() }

@@ -58,8 +58,7 @@ type gossip struct {
 
 	peers group.PerPeer[gossipPeer]
 
-	hashes   []stateHash
-	diverged bool
+	hashes []stateHash
 }
 
 type stateHash struct{ index, hash uint64 }
@@ -72,26 +71,24 @@ func (r *Replica) report() *wire.Report {
 		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Existing:  r.cfg.Existing,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
-		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		DiskDelay: int64(r.walQueue.Delay(r.now)), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.group.Roster().Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
 		WantsCopies: r.wantsCopies(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		LinkQueues:  capacity.Link.Queues,
-		MemoryHolds: r.limits.StateBytes, OldestRead: r.oldestRead(), HistoryBytes: r.summary.HistoryBytes,
-		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.disks.Limit().NoPuts,
-		LogRoom:     r.logRoom(),
+		MemoryHolds: r.limits.StateBytes, OldestRead: r.readers.oldest(r.view()), HistoryBytes: r.summary.HistoryBytes,
 		RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
-		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)), LacksHistory: r.summary.LacksHistory,
+		UnreadWait: int64(r.cfg.Unread()), LacksHistory: r.summary.LacksHistory,
 	}
 	if p := r.group.Peer(r.leader); p != nil && r.now < p.ArrivingUntil {
 		report.AwaitsRest = r.term
 	}
 	report.StateDelay = int64(r.handoff.delay(r.now))
-	r.reportTickAge(report)
+	r.clock.Describe(r.view(), report)
+	r.disks.Describe(report)
 	r.describeLinks(report)
-	report.WantedLeases = r.summary.Expiries.Wanted
 	report.WantsDurable = r.farFromLeader()
 	r.rejoin.Describe(r.view(), report, r.walQueue.State().Whole)
 	report.NewestVersion = r.upgrade.newest
@@ -196,21 +193,21 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 			return
 		}
 		p.Restarted(m.Boot, r.now)
-		r.adoptReaders(p)
+		r.readers.adopt(p, r.now)
 		r.gossip.peers.Of(p).differs, r.gossip.peers.Of(p).packetsIn, r.gossip.urgent = false, packets, true
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.Report.SentAt {
 		return
 	}
 	if report.Importing && !p.Report.Importing {
-		r.adoptReaders(p)
+		r.readers.adopt(p, r.now)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.Report.Accusations)
 	p.TakeReport(m, r.incarnation, r.now)
 	r.countPackets(p, &r.gossip.peers.Of(p).packetsIn, packets)
 	r.noteLinks(p)
 	r.renewClaim(p)
-	r.noteTickAge(report)
+	r.clock.NoteReport(report, r.now)
 
 	attestation := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
@@ -231,7 +228,7 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
 			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause, LossInward: a.LossInward})
 	}
-	lag := r.lagOf(report.Applied)
+	lag := r.view().LagOf(report.Applied)
 	if report.Leading || r.leader == raft.None {
 		lag = 0 // there is nothing to be behind
 	}
@@ -270,11 +267,11 @@ func (r *Replica) assessHealth() {
 	// Probes wait behind the data that fills the link.
 	g.urgent = g.urgent || link.Full > 0 && link != g.capacity.Link
 	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(r.now), Link: link}
-	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
+	own := health.Testimony{DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	own.DiskBacklogged = r.diskBacklogged()
 	own.StateDelay = r.handoff.delay(r.now)
 	accusations, changed := r.health.Update(own, r.now)
-	r.watchUnread()
+	r.clock.NoteUnread(r.view(), r.cfg.Unread())
 	r.background.SetLeeway(r.health.Leeway())
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {
@@ -314,8 +311,8 @@ func (r *Replica) compareHash(p *group.Peer) {
 }
 
 func (r *Replica) diverge() {
-	if !r.gossip.diverged {
-		r.gossip.diverged, r.gossip.urgent = true, true
+	if !r.diverged {
+		r.diverged, r.gossip.urgent = true, true
 		r.log.Error(divergedAdvice, "index", r.applied())
 	}
 }

@@ -40,7 +40,7 @@ func (r *Replica) noteLaggards() {
 		lacksMuch := r.memLog.Total(r.commit)-r.memLog.Total(has+1) > much
 		was := r.links.Of(p).laggard
 		// One that is unfit may be unable to fetch.
-		r.links.Of(p).laggard = r.lagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
+		r.links.Of(p).laggard = r.view().LagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
 		if was && !r.links.Of(p).laggard && !p.Report.Unfit {
 			r.resumeAppends(p)
 		}
@@ -105,7 +105,7 @@ const sparedHeartbeatInterval = group.HeartbeatInterval / 5
 // one, and to answer them all would take most of a starved follower's time.
 func (r *Replica) sparesHeartbeat(p *group.Peer) bool {
 	isSoon := r.now-r.links.Of(p).heartbeatAt < sparedHeartbeatInterval
-	if isSoon && r.lagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.slowToReach(p.ID) {
+	if isSoon && r.view().LagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.view().SlowToReach(p.ID) {
 		return true
 	}
 	r.links.Of(p).heartbeatAt = r.now

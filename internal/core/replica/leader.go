@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -8,11 +9,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
-	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
@@ -27,28 +28,20 @@ type leaderState struct {
 	longWriteIndex uint64 // of the latest entry with one
 	longWriteUntil time.Duration
 
-	electedAt   time.Duration
 	heartbeatAt time.Duration
-	tickIndex   uint64 // of the latest tick proposed
-	tickedAt    time.Duration
-	ceiling     lease.Ceiling
-	firstTickAt time.Duration
-	ticks       int // how many have been proposed that count time
 	rejoinsAt   time.Duration
 	changes     changes
-
-	disks         disklimit.Limiter
-	warnOfDisksAt time.Duration
-	unblockedAt   time.Duration // see copyBlocksQuorum
 
 	readRounds readindex.Rounds
 	readAt     time.Duration // when the latest started
 }
 
 func (r *Replica) resetLeaderState() {
+	r.clock.NewTerm(r.now)
+	r.disks.NewTerm(r.now)
 	elider := fanout.NewElider()
 	r.leaderState = leaderState{
-		electedAt: r.now, readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
+		readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
 		proposer: proposer.New(proposer.Config{
 			WindowBytes: r.limits.WindowBytes, BatchBytes: r.limits.BatchBytes, Spacing: r.limits.BatchSpacing,
 			Seed: r.incarnation, IsChange: r.isChange, Elider: elider,
@@ -58,8 +51,11 @@ func (r *Replica) resetLeaderState() {
 
 // takeBatch queues a frontend's batch for the log, or drops it.
 func (r *Replica) takeBatch(f proposer.Forwarded) {
-	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() || r.awaitsRoom(f.Batch) {
+	if r.role != raft.StateLeader || r.fetcher.importing() || r.disks.Overwhelmed(r.applied()) {
 		return
+	}
+	if r.putsWait() && slices.ContainsFunc(f.Batch.Decode().GetCommands(), store.Adds) {
+		return // Its frontend will send the rest again without the puts.
 	}
 	changes := r.leaderState.proposer.Take(f, r.memLog.Last().Index+1, r.memLog.BytesAfter(r.applied()))
 	r.takeChanges(f.Batch.ID().Boot, changes)
@@ -86,16 +82,23 @@ func (r *Replica) stepLeader() {
 		}
 	}
 	r.noteLaggards()
-	r.stepDiskLimit()
+	if r.disks.Decide(r.view(), r.unfit()) {
+		r.gossip.urgent = true
+	}
 	if r.commit < o.longWriteIndex {
 		o.longWriteUntil = r.now + longWriteLingers
 	}
-	if r.resignForShortDisk() || r.stepHandOver() {
+	if r.disks.MustResign(r.view(), r.rejoin.Admitted()) {
+		r.adoptTerm(r.term + 1)
+		return
+	}
+	if r.stepHandOver() {
 		return
 	}
 	r.proposeUpkeep()
 	r.tendRoster()
-	if r.awaitsStateLoop() {
+	// A late state loop keeps ticks from being made. Until this leader is replaced, the cluster must not serve while its lease clock stands still.
+	if r.handoff.delay(r.now) > leaseclock.TickEvery {
 		return
 	}
 
@@ -130,7 +133,7 @@ func (r *Replica) heartbeatInterval() time.Duration {
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
-	r.limitEntry(e)
+	r.disks.LimitEntry(r.view(), e, r.putsWait())
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision
@@ -147,7 +150,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 // proposeUpkeep logs the passing of time, and the return of restarted replicas.
 func (r *Replica) proposeUpkeep() {
 	o := &r.leaderState
-	if r.diskOverwhelmed() || !r.view().CommittedInTerm() {
+	if r.disks.Overwhelmed(r.applied()) || !r.view().CommittedInTerm() {
 		return
 	}
 	e := wire.Entry{Tick: r.nextTick()}
@@ -165,20 +168,31 @@ func (r *Replica) proposeUpkeep() {
 	}
 	r.propose(&e)
 	if e.Tick != nil {
-		r.proposeExpiries(e.Tick)
+		for _, tick := range r.clock.ExpiryTicks(r.view(), e.Tick) {
+			r.propose(&wire.Entry{Tick: tick})
+		}
 	}
 	if r.drainRaft(); e.Tick != nil {
-		if o.tickIndex == 0 {
-			o.firstTickAt = r.now
-		}
-		o.tickIndex = r.memLog.Last().Index
-		o.ceiling.Proposed(o.tickIndex, e.Tick.FromMs+e.Tick.ElapsedMs, o.tickedAt)
-		r.tickOrigin.Proposed(lease.TickID{Term: r.term, Index: o.tickIndex}, r.now)
+		r.clock.Proposed(r.view(), e.Tick)
 	}
 }
 
+// nextTick returns a tick if one is due, with this leader's limits on the store.
+func (r *Replica) nextTick() *wire.Tick {
+	v := r.view()
+	tick := r.clock.NextTick(v, leaseclock.Needs{RenewalWait: r.frontend.RenewalWait(), Trimming: r.disks.HistoryMustShrink(v)})
+	if tick == nil {
+		return nil
+	}
+	tick.HistoryBytes, tick.QuotaBytes, tick.TrimTo = r.disks.HistoryLimit(), r.limits.QuotaBytes, r.readers.trimTo(v)
+	if !r.summary.Lineage.Named() {
+		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.leastNextVersion() >= version.Fourth
+	}
+	return tick
+}
+
 func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
-	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.leaderState.ceiling.At(r.commit, r.now)}
+	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.commit, r.now)}
 	if p := r.group.Peer(to.From); p != nil {
 		r.send(p, wire.Log, &wire.Message{ToBoot: to.Boot, ReadReply: reply})
 	} else if to.From == r.cfg.ID {

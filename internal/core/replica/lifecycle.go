@@ -35,7 +35,7 @@ func (r *Replica) lifecycle() lifecycle {
 		return lifeJoining
 	case r.leaving():
 		return lifeLeaving
-	case r.gossip.diverged:
+	case r.diverged:
 		return lifeDiverged
 	case r.forks.MayBeAbandoned(r.view()):
 		return lifeAbandoned

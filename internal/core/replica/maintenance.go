@@ -81,12 +81,7 @@ func (r *Replica) stepExports() {
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move
 // it should wait, or a series of them could stop that clock: each change loses a moment, and all of a term that has no tick.
 func (r *Replica) NewInOffice(now time.Duration) bool {
-	o := &r.leaderState
-	hasTicked := o.tickIndex != 0 && r.applier.tickAt >= o.firstTickAt && now >= o.firstTickAt+tickEvery
-	// A first tick that counts a slow election spares leases for twice as long, so only the second ends any.
-	hasTickedTwice := o.ticks > 2 || o.ticks == 2 && r.applied() >= o.tickIndex
-	isSparing := !hasTickedTwice && r.timekeeper.Grace(now) > 0
-	return r.role == raft.StateLeader && !r.unfit() && (!hasTicked || isSparing)
+	return r.role == raft.StateLeader && !r.unfit() && !r.clock.Settled(r.applied(), now)
 }
 
 // MoveLeader makes one attempt to hand over to another member. Raft's own way stops all writes

@@ -12,12 +12,12 @@ func TestHugeReadsTakeHalfOfABusyLoopAndAllOfAnIdleOne(t *testing.T) {
 	for busy, want := range map[bool]int{true: steps / 2, false: steps} {
 		r, got := &Replica{now: time.Second, background: background.New(100<<20, 1, 1)}, 0
 		for range steps {
-			if r.now, r.wakeAt = r.now+stepTakes, time.Hour; busy {
+			if r.now, r.timer.At = r.now+stepTakes, time.Hour; busy {
 				r.gossip.busyAt = r.now
 			}
 			if !r.hugeReadsRest() {
 				got++
-			} else if r.wakeAt > r.now+time.Millisecond {
+			} else if r.timer.At > r.now+time.Millisecond {
 				t.Fatal("nothing would end the rest")
 			}
 		}

@@ -46,7 +46,7 @@ func (r *Replica) stepRejoin() {
 		}
 	}
 	r.obey(r.rejoin.PassMarks(r.view()))
-	r.obey(r.rejoin.Step(r.view(), r.applier.tickAt))
+	r.obey(r.rejoin.Step(r.view(), r.clock.TickAt()))
 }
 
 // restartRaftUnder takes this replica back to the term of a leader of an earlier epoch.

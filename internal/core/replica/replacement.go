@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,7 +22,7 @@ func (r *Replica) replacementView() replacement.View {
 	last := r.memLog.Last()
 	v := replacement.View{
 		Now: r.now, Role: r.role, Term: r.term, Leader: r.leader, LastTerm: last.Term, LastIndex: last.Index,
-		Roster: r.group.Roster(), Quorum: r.group.Quorum(), DiskDelay: r.diskDelay(),
+		Roster: r.group.Roster(), Quorum: r.group.Quorum(), DiskDelay: r.walQueue.Delay(r.now),
 		Votes: r.group.Votes(), Confirmed: r.rejoin.Confirmed(), Unfit: r.unfit(),
 		SlowLinks: r.routes.Slow(), NarrowPeers: r.routes.Narrow(r.now),
 	}
@@ -66,17 +65,5 @@ func (r *Replica) fenced(term uint64) bool { return r.replacement.Fenced(term, r
 
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.leaving() || r.gossip.diverged || r.fetcher.importing() || r.diskBarsLeading() || r.stateLoopStuck()
-}
-
-func (r *Replica) diskBarsLeading() bool {
-	return r.backlogIsFull() || r.checkpoints.Overdue(r.applied()) && (!r.checkpoints.WaitsBriefly(r.now) || r.aPeerHasMoreDisk())
-}
-
-// aPeerHasMoreDisk reports whether some voter's disk is so much larger that its log need not wait for bases.
-func (r *Replica) aPeerHasMoreDisk() bool {
-	return slices.ContainsFunc(r.group.Peers(), func(p *group.Peer) bool {
-		holds := p.Report.GetDiskHolds()
-		return !p.Learner && p.PresentVoter(r.now) && (holds == 0 || holds > r.checkpoints.DiskHolds()*5/4)
-	})
+	return r.stopping || r.leaving() || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || r.stateLoopStuck()
 }

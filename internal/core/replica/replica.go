@@ -21,7 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/group"
-	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
@@ -53,7 +53,7 @@ type Replica struct {
 
 	startedAt time.Duration
 	now       time.Duration
-	wakeAt    time.Duration // when Step next has work to do
+	timer     group.Timer // when Step next has work to do
 
 	stateLoop *state.Loop // only stateloop.go uses it
 	handoff   handoff
@@ -79,15 +79,12 @@ type Replica struct {
 	filler        *fanout.Filler
 	direct        direct.Tally
 	applier       applier
-	timekeeper    lease.Timekeeper
-	relays        lease.Relays
-	tickOrigin    lease.Origin
-	horizon       lease.Horizon
+	clock         *leaseclock.Clock
 	gossip        gossip
 	fetcher       fetcher
 	checkpoints   *checkpointer.Checkpointer
-	rations       disklimit.Rations
-	adopted       adoptedReaders
+	disks         *disklimit.Governor
+	readers       readers
 	donor         *catchup.Donor
 	archive       *catchup.Archive
 	maintenance   maintenance
@@ -102,6 +99,7 @@ type Replica struct {
 	staleness    staleness
 
 	folderUnaltered bool // as in datadir.Recovered
+	diverged        bool // as in group.View
 	stopping        bool
 	serving         bool
 	cutOff          bool
@@ -126,7 +124,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 		cfg.Stopwatch = func() time.Duration { return 0 }
 	}
 	r := &Replica{
-		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, wakeAt: now,
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, timer: group.Timer{At: now},
 		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
 	}
 	r.group = group.New(cfg.ID, r.incarnation)
@@ -144,11 +142,11 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
 	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
-	r.resetLeaderState()
-	r.restartTicks(now)
+	r.clock = leaseclock.New(r.limits.CallTimeout, now)
 	r.gossip.busyAt = group.LongAgo
 	r.startWALQueue(from)
 	r.startCheckpoints(from)
+	r.resetLeaderState()
 	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
@@ -233,7 +231,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.advance(now)
 	r.postRequests()
-	r.wakeAt = now + r.limits.IdleProbeEvery
+	r.timer.At = now + r.limits.IdleProbeEvery
 	r.drainRaft()
 
 	r.assessHealth()
@@ -268,7 +266,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	if invariant.Enabled {
 		r.assertStepped()
 	}
-	return r.wakeAt
+	return r.timer.At
 }
 
 // Stop makes the replica refuse new calls and hand over its leadership. It goes on working.
@@ -294,33 +292,28 @@ func (r *Replica) Close() {
 func (r *Replica) view() group.View {
 	return group.View{
 		Group: r.group, Now: r.now, Role: r.role, Leader: r.leader, Term: r.term, Commit: r.commit, Log: &r.memLog,
-		Store: &r.summary, Applied: r.applied(), Copying: r.fetcher.importing(),
+		Store: &r.summary, Applied: r.applied(), Copying: r.fetcher.importing(), Diverged: r.diverged,
+		Health: r.health, Timer: &r.timer,
 	}
 }
 
 // advance moves the clock, and notes whether the loop has been kept waiting.
 func (r *Replica) advance(now time.Duration) {
-	if late := now - max(r.now, r.wakeAt); late > 0 {
+	if late := now - max(r.now, r.timer.At); late > 0 {
 		r.noteLoopDelay(late, now)
 	}
 	r.now = max(r.now, now)
-	r.timekeeper.Running(r.now)
-	r.timekeeper.Hearing(!r.cutOff, r.now)
+	r.clock.Advance(!r.cutOff, r.now)
 }
 
 // due reports whether the time has come, and otherwise asks for a Step when it does.
-func (r *Replica) due(at time.Duration) bool {
-	if r.now < at {
-		r.wakeAt = min(r.wakeAt, at)
-	}
-	return r.now >= at
-}
+func (r *Replica) due(at time.Duration) bool { return r.timer.Due(at, r.now) }
 
 // mayWork reports whether a background job may do its next piece, and otherwise asks for a Step when it may.
 func (r *Replica) mayWork(job background.Job) bool { return r.due(r.background.ReadyAt(job, r.now)) }
 
 // again asks for another Step at once.
-func (r *Replica) again() { r.wakeAt = r.now }
+func (r *Replica) again() { r.timer.At = r.now }
 
 func (r *Replica) jitter(upTo time.Duration) time.Duration {
 	return time.Duration(r.cfg.Rand.Int64N(int64(upTo) + 1))

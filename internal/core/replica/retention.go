@@ -19,41 +19,43 @@ func (l *Limits) historyCeiling(footprint int64) int64 {
 	return l.HistoryBytes + max(l.StateBytes-footprint, 0)/2
 }
 
+// readers knows the oldest revision that a paged read may still ask for. Beside this replica's own readers, it adopts
+// those of peers that have forgotten them, by a restart or a copy of the state.
+type readers struct {
+	adopted int64
+	until   time.Duration
+}
+
+// adopt takes over the readers of a peer's last report.
+func (r *readers) adopt(p *group.Peer, now time.Duration) {
+	if until := p.HeardAt + mvcc.ReaderTimeout; p.Report.OldestRead != 0 && now < until {
+		*r = readers{mvcc.OlderRead(r.adoptedAt(now), p.Report.OldestRead), max(r.until, until)}
+	}
+}
+
+func (r *readers) adoptedAt(now time.Duration) int64 {
+	if now >= r.until {
+		return 0
+	}
+	return r.adopted
+}
+
+// oldest is what this replica reports.
+func (r *readers) oldest(v group.View) int64 {
+	return mvcc.OlderRead(v.Store.Horizon.Read, r.adoptedAt(v.Now))
+}
+
 // trimTo is the revision before which no replica wants the history. A peer's readers still count after it
 // falls silent, since their next pages will come to another.
-func (r *Replica) trimTo() int64 {
-	read := r.oldestRead()
-	for _, p := range r.group.Peers() {
-		if r.now-p.HeardAt < mvcc.ReaderTimeout {
+func (r *readers) trimTo(v group.View) int64 {
+	read := r.oldest(v)
+	for _, p := range v.Peers() {
+		if v.Now-p.HeardAt < mvcc.ReaderTimeout {
 			read = mvcc.OlderRead(read, p.Report.OldestRead)
 		}
 	}
-	if rev := max(r.summary.Horizon.TrimTo(read), r.summary.ShedBefore); rev > max(r.summary.Compacted, 1) {
+	if rev := max(v.Store.Horizon.TrimTo(read), v.Store.ShedBefore); rev > max(v.Store.Compacted, 1) {
 		return rev
 	}
 	return 0
-}
-
-// adoptedReaders are those of peers that have forgotten them, by a restart or a copy of the state.
-type adoptedReaders struct {
-	oldest int64
-	until  time.Duration
-}
-
-// adoptReaders takes over those of a peer's last report.
-func (r *Replica) adoptReaders(p *group.Peer) {
-	if until := p.HeardAt + mvcc.ReaderTimeout; p.Report.OldestRead != 0 && r.now < until {
-		r.adopted = adoptedReaders{mvcc.OlderRead(r.adopted.at(r.now), p.Report.OldestRead), max(r.adopted.until, until)}
-	}
-}
-
-func (a adoptedReaders) at(now time.Duration) int64 {
-	if now >= a.until {
-		return 0
-	}
-	return a.oldest
-}
-
-func (r *Replica) oldestRead() int64 {
-	return mvcc.OlderRead(r.summary.Horizon.Read, r.adopted.at(r.now))
 }

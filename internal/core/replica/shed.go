@@ -5,7 +5,7 @@ import "github.com/quarrystone/steadyhand/internal/core/store"
 const misreadAdvice = "a command has read history that this replica lacks, as after a start with less memory: first try one restart"
 
 func (r *Replica) divergeIfMisread() {
-	if r.summary.Misread && !r.gossip.diverged {
+	if r.summary.Misread && !r.diverged {
 		r.log.Error(misreadAdvice)
 		r.diverge()
 	}

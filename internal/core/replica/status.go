@@ -25,10 +25,10 @@ const leftBehindAfter = 1500 * time.Millisecond
 func (r *Replica) noteLeftBehind() {
 	switch {
 	case r.leftBehindAt == 0:
-		if r.diskOverwhelmed() && r.view().OthersHaveItAll() {
+		if r.disks.Overwhelmed(r.applied()) && r.view().OthersHaveItAll() {
 			r.leftBehindAt = r.now
 		}
-	case r.applier.tickAt > r.leftBehindAt || r.view().QuorumApplied() <= r.memLog.Last().Index:
+	case r.clock.TickAt() > r.leftBehindAt || r.view().QuorumApplied() <= r.memLog.Last().Index:
 		r.leftBehindAt = 0
 	}
 }
@@ -55,7 +55,7 @@ func (r *Replica) updateServing() {
 
 // stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
 func (r *Replica) stalled() bool {
-	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.applier.tickAt, r.election.leaderKnownAt) >= stalledAfter
+	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.clock.TickAt(), r.election.leaderKnownAt) >= stalledAfter
 }
 
 // troubles says what is wrong that needs no verdict. There is none when a majority has the same fault.
@@ -117,7 +117,7 @@ func (r *Replica) Status() *service.Status {
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
-	if s.Leader == raft.None && r.group.Self() != nil && !r.stopping && !r.gossip.diverged && !r.forks.MayBeAbandoned(r.view()) {
+	if s.Leader == raft.None && r.group.Self() != nil && !r.stopping && !r.diverged && !r.forks.MayBeAbandoned(r.view()) {
 		_, obstacle := r.unanimousVoters()
 		if obstacle != "" && forks.ConflictingVoters(r.view()) > 0 {
 			s.Waiting = r.forks.Describe(r.view()) + "; meanwhile " + obstacle

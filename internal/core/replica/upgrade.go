@@ -22,7 +22,7 @@ func (r *Replica) Outdated() error { return r.upgrade.outdated }
 func (r *Replica) meetVersion(cluster uint32) bool {
 	if err := version.CheckCluster(cluster, r.upgrade.newest); err != nil {
 		r.upgrade.outdated = err
-		r.gossip.diverged = true // Its state is no longer one to answer from, to save or to give away.
+		r.diverged = true // Its state is no longer one to answer from, to save or to give away.
 		r.again()
 	}
 	return r.upgrade.outdated == nil

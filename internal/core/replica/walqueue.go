@@ -84,5 +84,3 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.walQueue.Release(r.sendRaft)
 	r.announceDurable()
 }
-
-func (r *Replica) diskDelay() time.Duration { return r.walQueue.Delay(r.now) }

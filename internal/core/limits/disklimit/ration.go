@@ -9,50 +9,41 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 )
 
-const (
-	// roomLasts is how long the room that is left would last at the rate that it allows. That rate falls with the room.
-	roomLasts = 30 * time.Minute
-	// A burst may take so much of a ration at once.
-	burstLasts = 2 * time.Minute
-	// StayAway is how long a sender should wait after a refusal.
-	StayAway = time.Second
-)
-
-// LogRoom returns what the logs of a quorum can take while puts are refused. If a quorum has room for
+// logRoom returns what the logs of a quorum can take while puts are refused. If a quorum has room for
 // a base, one of those disks is hung, so it is the most that any other has.
-func (v View) LogRoom() int64 {
+func (d disks) logRoom() int64 {
 	rooms := make([]int64, 0, 8)
-	for _, voter := range v.Voters {
-		if voter.Present && voter.LogRoom > 0 { // An older program does not say.
-			rooms = append(rooms, voter.LogRoom)
+	for _, v := range d.Voters {
+		if v.Present && v.LogRoom > 0 { // An older program does not say.
+			rooms = append(rooms, v.LogRoom)
 		}
 	}
 	if len(rooms) == 0 {
 		return math.MaxInt64
 	}
 	slices.Sort(rooms)
-	needed := min(max(v.Quorum-v.survey(false).withRoom, 1), len(rooms))
+	needed := min(max(d.Quorum-d.survey(false).withRoom, 1), len(rooms))
 	return rooms[len(rooms)-needed]
 }
 
-// A Write is a command that wants some of the log's room.
-type Write struct {
+// A write is a command that wants some of the log's room.
+type write struct {
 	Bytes  int
 	Adds   bool // so it will be refused
 	Sender share.Holder
 }
 
-// Rations keep one frontend's writes from using up the log's room. The zero value is full.
+// rations keep one frontend's writes from using up the log's room. The zero value is full.
 //
 // Nobody can tell beforehand which writes will free anything. So the last ration is for senders that
 // have not just been refused, which no flood can take, whatever its commands.
-type Rations struct {
+type rations struct {
 	adding, other, patient ration
 	hastyUntil             [4096]time.Duration // by a hash of the sender
 }
 
-// Take reports whether a write may be logged, given the frontend's share of the room.
-func (r *Rations) Take(w Write, room int64, now time.Duration) bool {
+// take reports whether a write may be logged, given the frontend's share of the room.
+func (r *rations) take(w write, room int64, now time.Duration) bool {
 	if w.Adds {
 		return r.adding.take(w.Bytes, room, now)
 	}
@@ -61,7 +52,7 @@ func (r *Rations) Take(w Write, room int64, now time.Duration) bool {
 	}
 	hastyUntil := &r.hastyUntil[splitmix.Hash(uint64(w.Sender.Tenant), w.Sender.Client)%uint64(len(r.hastyUntil))]
 	hasWaited := now >= *hastyUntil
-	*hastyUntil = now + StayAway
+	*hastyUntil = now + stayAway
 	return hasWaited && r.patient.take(w.Bytes, room, now)
 }
 

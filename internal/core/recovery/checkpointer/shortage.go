@@ -3,7 +3,7 @@ package checkpointer
 // In a shortage no base fits, so only deletes can help. They have to be logged, and a base has to follow them.
 //
 //   - While puts are taken, the log and the chain may use half of the room that was left. The rest is the reserve.
-//   - While puts are refused, the frontends ration the reserve: see disklimit.Rations.
+//   - While puts are refused, the frontends ration the reserve: see disklimit.Governor.Ration.
 //   - Increments free the log meanwhile. Each repeats the small state, so one that holds little else is replaced by the next.
 
 func (c *Checkpointer) shortage() bool { return !c.disk.baseMayFit || c.disk.ranOut }

@@ -32,6 +32,8 @@ type Log struct {
 	// recovered is the last index whose entry came from the disk when this process began.
 	recovered uint64
 
+	applied []appliedMark // the oldest first
+
 	initial *raftpb.HardState
 	voters  *raftpb.ConfState
 }
