@@ -348,7 +348,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B131](bugs/b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
 - [B132](bugs/b132-future-notice.md): A relay announced a revision that did not exist.
 - [B133](bugs/b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
-- [B140](bugs/b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line (partly open).
+- [B140](bugs/b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line. It proves that a candidate's key must stay.
 - [B141](bugs/b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
 - [B142](bugs/b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
 - [B143](bugs/b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.

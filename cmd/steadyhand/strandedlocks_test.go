@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -60,22 +59,35 @@ func TestACallWhoseWriteIsNeverAnsweredCannotReleaseItsRetrysLock(t *testing.T) 
 
 func TestAWaiterWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
 	t.Parallel()
-	must(t, lockBehindAKilledWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
+	cli, _ := killWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
 		return failure(v3lockpb.NewLockClient(conn).Lock(patient(t), req))
-	}))
+	})
+	must(t, lockSoon(t, cli))
 }
 
-func TestACandidateWhoseReplicaIsKilledLeavesNoKey(t *testing.T) {
+// To the cluster, this candidate is just like one that has left for good. So neither's key may go.
+func TestACandidateWhoseReplicaIsKilledCanLeadByARead(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B140", "DeadlineExceeded", lockBehindAKilledWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
+	cli, lease := killWaiter(t, func(conn *grpc.ClientConn, req *v3lockpb.LockRequest) error {
 		return failure(v3electionpb.NewElectionClient(conn).Campaign(patient(t), &v3electionpb.CampaignRequest{Name: req.Name, Lease: req.Lease}))
-	}))
+	})
+	line, err := cli.Get(patient(t), "l/", clientv3.WithFirstCreate()...) // as concurrency.Election.Leader does
+	if must(t, err); len(line.Kvs) != 1 || line.Kvs[0].Lease != lease {
+		t.Fatalf("the candidate does not lead: %v", line.Kvs)
+	}
+	if err := lockSoon(t, cli); status.Code(err) != codes.DeadlineExceeded {
+		t.Fatalf("while it leads, a rival's call ended with %v", err)
+	}
+	leader := &v3electionpb.LeaderKey{Key: line.Kvs[0].Key, Rev: line.Kvs[0].CreateRevision}
+	must(t, failure(v3electionpb.NewElectionClient(cli.ActiveConnection()).Resign(patient(t), &v3electionpb.ResignRequest{Leader: leader})))
+	must(t, lockSoon(t, cli))
 }
 
-func lockBehindAKilledWaiter(t *testing.T, wait func(*grpc.ClientConn, *v3lockpb.LockRequest) error) error {
+// killWaiter kills the replica of a waiting call, and then frees its line. It returns a client of the others, and the call's lease.
+func killWaiter(t *testing.T, wait func(*grpc.ClientConn, *v3lockpb.LockRequest) error) (_ *clientv3.Client, lease int64) {
 	c := localtest.Start(t, 3)
 	ctx, cli := patient(t), connect(t, c.Endpoints()[1:]...)
-	doomed, other := connectGRPC(t, c.Endpoints()[0]), v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[1]))
+	doomed := connectGRPC(t, c.Endpoints()[0])
 	must(t, failure(cli.Put(ctx, "l/holder", "")))
 	req, ended := lockRequest(t, cli), make(chan error)
 	go func() { ended <- wait(doomed, req) }()
@@ -83,10 +95,15 @@ func lockBehindAKilledWaiter(t *testing.T, wait func(*grpc.ClientConn, *v3lockpb
 	c.Kill(0)
 	<-ended
 	must(t, failure(cli.Delete(ctx, "l/holder")))
+	return cli, req.Lease
+}
+
+// lockSoon waits for the lock for twice as long as a key may miss its turn.
+func lockSoon(t *testing.T, cli *clientv3.Client) error {
 	next := lockRequest(t, cli)
-	brief, cancel := context.WithTimeout(ctx, 6*time.Second)
+	brief, cancel := context.WithTimeout(patient(t), 6*time.Second)
 	defer cancel()
-	return failure(other.Lock(brief, next))
+	return failure(v3lockpb.NewLockClient(connectGRPC(t, cli.Endpoints()[0])).Lock(brief, next))
 }
 
 // A heldUpCall runs a function before one of a call's steps, and then takes as long as a fault of the network would.

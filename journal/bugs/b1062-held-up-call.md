@@ -18,3 +18,25 @@ So there a call also fails, with `Unavailable`, if it has lasted 0.2 s and its k
 
 **Test.** `steadyhand.TestACampaignThatWasHeldUpLeavesWhatItsCallerHasDoneSince`, of which six cases fail without the fix, and `TestALockRequestThatArrivesAheadOfItsCancellationLeavesNoKey`.
 On real processes none of 90 is undone, in one run each of six cases: with JSON and gRPC, at a replica and a relay, and with a pause.
+
+## Why no server can see past a proxy
+
+A client makes two Lock calls with one lease, X and Y, through a proxy. Y returns, and the client unlocks. Then X reaches the proxy, and so the server. Take two runs.
+
+1. The client sent X first, gave it up, and sent Y on another connection. X and its cancellation were held up between the client and the proxy. X should have no effect.
+2. The client sent X after its Unlock, to take the lock again, as any loop does. X must get the lock.
+
+A request has only a name and a lease, and gRPC's timeout is relative, so X has the same bytes in both. The proxy answers PINGs, opens windows and acknowledges segments by itself, and etcd's API has no message by which a client confirms an answer.
+So until the cancellation comes, the server sees the same in both runs, and the network may hold that back for longer than any wait. The second run needs an answer after a finite time. The first then gets the same one.
+
+That is not a wrong answer. X ended for its caller with an unknown outcome, and such a write may take effect later, as a held-up Put does here and on etcd.
+
+None of these was built, since each fails one of the runs:
+
+| Attempt | Why it fails |
+|---|---|
+| Refuse a Lock whose key was unlocked lately | It fails the second run, which is the usual use of a session. |
+| Wait some time for a cancellation | It rests on a clock, slows every call behind a proxy, and only moves the moment. |
+| Withdraw if the cancellation comes after the answer | The stream has ended by then, so a proxy has nothing to pass it on to. |
+| Wait for the lease's next renewal, as an echo from end to end | It may come by another connection, or another process, and so shows nothing about X. |
+| A header with the request's age or identity | No client of etcd sends one. A client that can be changed can as well revoke the lease, after which X fails with "requested lease not found". |

@@ -1,4 +1,4 @@
-# B140: a Lock whose write ran, but timed out, left its key in the line (partly open)
+# B140: a Lock whose write ran, but timed out, left its key in the line
 
 **Found by** reading the code that mended [B11](b11-late-join.md).
 
@@ -82,7 +82,7 @@ But a relay built between the tickets and the claims lost its holders' keys. So 
 
 A second independent attempt found two leaders. A candidate whose Campaign had broken was named by Leader, and went on with `concurrency.ResumeElection`. Its key was evicted 3 s later.
 That is a proper use of etcd's API, and a read leaves no trace in the log. So the cluster cannot tell a candidate that leads from one that has left, and eviction is undone for Campaign.
-`TestACandidateWhoseReplicaIsKilledLeavesNoKey` is expected to fail. A lock has no such way to resume, but for a Mutex's, which is logged.
+A test that wanted its key gone was expected to fail, until [the proof below](#why-no-rule-can-remove-a-candidate). A lock has no such way to resume, but for a Mutex's, which is logged.
 
 It also found that an evicted waiter failed at a full quota. No key is now evicted while puts are refused (`store.TestNoKeyIsEvictedWhileItCouldNotBePutBack`).
 
@@ -110,3 +110,23 @@ On three real replicas, each frozen in turn, with callers over HTTP/1.1:
 | Calls that took the lock after their line was deleted | 30 of 30 | 0 |
 | Calls that took it with a lease that was granted anew | 30 of 30 | 0 |
 | Pairs of calls of which one failed | 60 of 60 | 0 |
+
+## Why no rule can remove a candidate
+
+Candidate C waits behind the leader L, and C's server is killed. C gets an error, and goes on renewing its lease, which other keys may share. L resigns. Take two runs.
+
+1. C has given up. Its key should go, or the election has no active leader.
+2. C reads the line, sees that it is first, and leads by `concurrency.ResumeElection`. Its key must stay, or two lead.
+
+In the first run, let any other client make the same read, as an observer does. A read has no lease, and without users no name. So every replica gets the same messages at the same times in both runs, and must do the same.
+The key must stay in the second, so it stays in the first, as on etcd. That is a limit of the API, and not a bug that is waiting for a fix.
+
+| Attempt | Result |
+|---|---|
+| Evict candidates as waiters are | Built again, as a change of one line. `TestACandidateWhoseReplicaIsKilledCanLeadByARead`, which is the second run, then fails: a rival wins while C leads. |
+| Have the service's Leader and Observe log a claim | Not built. `concurrency.Election.Leader` is a plain Range, and its Observe a plain watch. |
+| Log a claim for every read or event that shows the key | Not built. Any observer would keep the key in the first run too. And C can know that it leads from an older read and L's own word, with no call at all. |
+| Evict it before it is first, once its server has been silent for seconds | Safe, but not built. It needs a logged heartbeat from each replica and relay, and a pause would cost all of a server's candidates their places, which etcd does not do. A kill just before the turn would remain. |
+| Keep a waiting candidate out of the keys | Not built. The `concurrency` package could no longer stand in the same line. |
+
+The caller's remedy is the same as after any unknown outcome: ask again with the same lease, or revoke it.
