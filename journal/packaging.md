@@ -9,7 +9,7 @@ that are waiting, and a budget of two evictions in five leaves nothing to spare,
 |---|---|---|
 | What builds the image | Buildah, from a Containerfile that runs nothing, so it needs no emulator. Two builds gave the same SHA-256. | A program on go-containerregistry: one tool fewer to install, but code of our own where people expect a Containerfile. |
 | The runtime folder | An `emptyDir` in memory, with a host path as an option. | A host path by default. Pod Security forbids it, and `DirectoryOrCreate` makes a folder that only root can write, so every restart would count as a reboot. |
-| `--initial-cluster-state` | The value `founded`. | `existing` at any Helm upgrade: an install with a mistyped image could then never be founded. |
+| `--initial-cluster-state` | The value `founded`, and later [a hook](bugs/b1504-one-id-two-histories.md#the-chart-founds-once). | `existing` at any Helm upgrade: an install with a mistyped image could then never be founded. |
 | Relays | A StatefulSet, for a name each. | A Deployment behind one address, across which no client can hedge. |
 | Changing `replicas` or the scheme | Refused. | Hooks that call `member add`, which could not be tested without a kubelet. |
 

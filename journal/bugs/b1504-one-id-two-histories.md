@@ -25,6 +25,23 @@ A replica that forwards calls while it copies takes the ID from its leader.
 
 **Cost.** A cluster has two numbers, and logs show the other one. A relay or a Go client of the last release puts the flags' ID in its headers.
 
+## The chart founds once
+
+The chart's pods could found a cluster until an operator upgraded the release with `founded=true`, a step that was easy to forget.
+
+| Option | Verdict |
+|---|---|
+| `new` at the install, and `existing` at any upgrade | A release that is never upgraded stays open, and one with a mistyped image can never be founded. |
+| A hook that runs `init` on each volume | It would bind each volume to a node before the replicas' spreading rules apply. |
+| A ConfigMap that allows founding, which a later hook deletes | It takes two manifests with one name, which tools that apply `helm template`'s output may merge or refuse. |
+| **A hook waits until the cluster serves, and the next makes a ConfigMap that says `existing`** | Chosen. Each container reads it as it starts, so no pod is replaced. A later upgrade puts the flag in the pods themselves. |
+
+The hook runs `steadyhand wait`, because `status` needs a user, and an install over old volumes may have authentication on.
+`packaging.TestTheInstallEndsTheFoundingOnceTheClusterServes` runs the hook's container under runc, and then empties every volume.
+
+Helm's part takes an API server, and has no automatic test. It was tried on kube-apiserver 1.34.3, with the Job marked complete by hand: an install that timed out, the upgrade that finished it,
+a later upgrade, a second install after an uninstall, and an upgrade from the last release's chart. Each left the ConfigMap and the flag as intended. No kubelet ran.
+
 ## What it cannot do
 
 - Founders that are all empty and have no records are a first start, so they found a cluster with no users. `--initial-cluster-state existing` prevents that.

@@ -4,7 +4,8 @@ imagePullSecrets: []
 
 # 3, 5 or 7, or 1 for development. Five stay fast with two slow or dead. It cannot be changed after the install.
 replicas: 5
-# Set this once the cluster has served. Replicas that have all lost their volumes then wait, and found no empty cluster.
+# Helm founds the cluster only at the install. Set this to forbid even that. A tool that renders every update
+# as an install, as `helm template` does, should set it once the cluster has served.
 founded: false
 # Give a new one to found a cluster afresh under a name that has been used. By default, the namespace and the name.
 # It cannot be changed after the install.

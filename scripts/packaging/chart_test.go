@@ -61,11 +61,16 @@ func TestOnlyAControllerThatWaitsForEveryPodRollsAnUpdate(t *testing.T) {
 	}
 }
 
-// install lints and renders the chart with two relays, and adds its pods to the network.
-func install(t *testing.T, n *network, values string, given folders) (replicas, relays []*container) {
+// render lints and renders the chart with two relays.
+func render(t *testing.T, values string, more ...string) []manifest {
 	flags := []string{"--namespace", "team", "--kube-version", "1.37.2", "--set", "image=steadyhand:check,relays.count=2," + values}
 	run(t, "helm", append([]string{"lint", "--strict", chart}, flags...)...)
-	all := parse(t, run(t, "helm", append([]string{"template", "steadyhand", chart}, flags...)...))
+	return parse(t, run(t, "helm", slices.Concat([]string{"template", "steadyhand", chart}, flags, more)...))
+}
+
+// install adds the chart's pods to the network.
+func install(t *testing.T, n *network, values string, given folders) (replicas, relays []*container) {
+	all := render(t, values)
 	replicas, relays = podsOf(t, all, "steadyhand-replica", given), podsOf(t, all, "steadyhand-relay", given)
 	n.add(t, slices.Concat(replicas, relays)...)
 	return replicas, relays
@@ -114,6 +119,49 @@ func TestAFoundedClusterIsNotFoundedAgainOnEmptyVolumes(t *testing.T) {
 	expectWaiting(t, replicas...)
 }
 
+func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {
+	_, given := secrets(t)
+	n, values := newNetwork(t), withTLS+",replicas=3,tls.clientCertAuth=true"
+	all := render(t, values)
+	replicas := podsOf(t, all, "steadyhand-replica", given)
+	pod := find(t, all, "Job", "steadyhand-founding").Spec.Template.Spec
+	job := pod.container(t, "founding", "", pod.volumes(t, given))
+	n.add(t, append(replicas, job)...)
+
+	start(t, job, replicas[0], replicas[1])
+	hook, ended := job.running, make(chan error, 1)
+	job.running = nil // It ends by itself.
+	go func() { ended <- hook.Wait() }()
+	expectWaiting(t, replicas[:2]...)
+	if len(ended) > 0 {
+		t.Fatalf("the hook ended before the founding: %s", read(t, job.logFile()))
+	}
+	start(t, replicas[2])
+	must(t, <-ended)
+
+	t.Log("Every volume is lost, and each new container reads the ConfigMap.")
+	for _, c := range replicas {
+		must(t, c.stop(t, "TERM"))
+		c.empty(t, dataVolume)
+		c.empty(t, runtimeVolume)
+		for _, v := range find(t, all, "StatefulSet", "steadyhand-replica").Spec.Template.Spec.Containers[0].Env {
+			if ref := v.From["configMapKeyRef"]; ref != nil {
+				c.env = append(c.env, v.Name+"="+find(t, all, "ConfigMap", ref["name"]).Data[ref["key"]])
+			}
+		}
+		n.configure(t, c)
+	}
+	start(t, replicas...)
+	expectWaiting(t, replicas...)
+}
+
+func TestAnUpgradeFoundsNothing(t *testing.T) {
+	replicas := podsOf(t, render(t, "replicas=3", "--is-upgrade"), "steadyhand-replica", nil)
+	newNetwork(t).add(t, replicas...)
+	start(t, replicas...)
+	expectWaiting(t, replicas...)
+}
+
 func TestAFoundedClusterOutlivesALostVolumeAndThenALostMember(t *testing.T) {
 	ca, given := secrets(t)
 	n := newNetwork(t)
@@ -128,7 +176,7 @@ func TestAFoundedClusterOutlivesALostVolumeAndThenALostMember(t *testing.T) {
 	must(t, lost.stop(t, "TERM"))
 	lost.empty(t, dataVolume)
 	lost.empty(t, runtimeVolume)
-	lost.args[slices.Index(lost.args, "--initial-cluster-state=new")] = "--initial-cluster-state=existing"
+	lost.args = append(lost.args, "--initial-cluster-state=existing")
 	n.configure(t, lost)
 	start(t, lost)
 	awaitReady(t, lost)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 type manifest struct {
 	Kind     string
 	Metadata struct{ Name, Namespace string }
+	Data     map[string]string // of a ConfigMap
 	Spec     struct {
 		Pod      podSpec `yaml:",inline"`
 		Replicas int
@@ -95,14 +97,18 @@ func parse(t *testing.T, text string) []manifest {
 	}
 }
 
+func find(t *testing.T, all []manifest, kind, name string) manifest {
+	i := slices.IndexFunc(all, func(m manifest) bool { return m.Kind == kind && m.Metadata.Name == name })
+	if i < 0 {
+		t.Fatalf("there is no %s %s", kind, name)
+	}
+	return all[i]
+}
+
 // podsOf makes the containers of a StatefulSet. The tests start and name them all at once, so it must ask for that.
 func podsOf(t *testing.T, all []manifest, name string, given folders) []*container {
-	byName := map[string]manifest{}
-	for _, m := range all {
-		byName[m.Kind+"/"+m.Metadata.Name] = m
-	}
-	set := byName["StatefulSet/"+name]
-	if set.Spec.Policy != "Parallel" || !byName["Service/"+set.Spec.Service].Spec.PublishesUnready {
+	set := find(t, all, "StatefulSet", name)
+	if set.Spec.Policy != "Parallel" || !find(t, all, "Service", set.Spec.Service).Spec.PublishesUnready {
 		t.Fatalf("the pods of %s would wait for each other to be ready", name)
 	}
 	if set.Spec.Updates.Rolling["partition"] != 0 {
@@ -148,6 +154,8 @@ func (p podSpec) container(t *testing.T, name, host string, volumes map[string]s
 	for _, v := range spec.Env {
 		if v.From["fieldRef"]["fieldPath"] == "metadata.name" {
 			v.Value = name
+		} else if v.From["configMapKeyRef"]["optional"] == "true" {
+			continue // No hook has run.
 		}
 		c.env = append(c.env, v.Name+"="+v.Value)
 		references = append(references, "$("+v.Name+")", v.Value)

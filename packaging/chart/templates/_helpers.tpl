@@ -10,7 +10,27 @@ http{{ if .Values.tls.secret }}s{{ end }}
 {{ .Values.clusterToken | default (printf "%s.%s" .Release.Namespace .Release.Name) }}
 {{- end }}
 
-{{/* The rest take a list of the chart's context and a component, which is "replica" or "relay". */}}
+{{/* Whether replicas may found a cluster: at the install, and at an upgrade of an install that has never served. */}}
+{{- define "steadyhand.founds" -}}
+{{- $set := lookup "apps/v1" "StatefulSet" .Release.Namespace (include "steadyhand.set" (list . "replica")) }}
+{{- $marked := lookup "v1" "ConfigMap" .Release.Namespace (include "steadyhand.set" (list . "founding")) }}
+{{- $served := or $marked (dig "status" "readyReplicas" 0 $set) (contains "--initial-cluster-state=existing" (toJson $set.spec)) }}
+{{- if and (not .Values.founded) (or .Release.IsInstall (and $set (not $served))) }}true{{ end }}
+{{- end }}
+
+{{- define "steadyhand.commandEnv" -}}
+- name: ETCDCTL_ENDPOINTS
+  value: {{ include "steadyhand.endpoints" (list . "replica") }}
+{{- if .Values.tls.secret }}
+- {name: ETCDCTL_CACERT, value: /etc/steadyhand/tls/ca.crt}
+{{- end }}
+{{- if .Values.tls.clientCertAuth }}
+- {name: ETCDCTL_CERT, value: /etc/steadyhand/tls/tls.crt}
+- {name: ETCDCTL_KEY, value: /etc/steadyhand/tls/tls.key}
+{{- end }}
+{{- end }}
+
+{{/* The rest take a list of the chart's context and a component: "replica", "relay", or for the hooks "founding". */}}
 
 {{/* The name of a component's StatefulSet, headless Service and disruption budget. */}}
 {{- define "steadyhand.set" -}}

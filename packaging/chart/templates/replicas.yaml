@@ -4,6 +4,7 @@
 {{- $scheme := include "steadyhand.scheme" . }}
 {{- $tls := .Values.tls }}
 {{- $token := include "steadyhand.token" . }}
+{{- $founds := include "steadyhand.founds" . }}
 {{- /* A sole member whose peer port others can reach would wait for `steadyhand init`. */}}
 {{- $alone := eq (int .Values.replicas) 1 }}
 {{- $peerURL := printf "%s://%s:2380" $scheme (ternary "127.0.0.1" (print "$(POD_NAME)." $domain) $alone) }}
@@ -60,7 +61,9 @@ spec:
             - --advertise-client-urls={{ $scheme }}://$(POD_NAME).{{ $domain }}:2379
             - --initial-advertise-peer-urls={{ $peerURL }}
             - --initial-cluster={{ join "," $members }}
-            - --initial-cluster-state={{ ternary "existing" "new" .Values.founded }}
+            {{- if not $founds }}
+            - --initial-cluster-state=existing
+            {{- end }}
             - {{ print "--initial-cluster-token=" $token | quote }}
             {{- if $tls.secret }}
             - --cert-file=/etc/steadyhand/tls/tls.crt
@@ -83,16 +86,13 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            {{- if $founds }}
+            - name: ETCD_INITIAL_CLUSTER_STATE
+              valueFrom:
+                configMapKeyRef: {name: {{ include "steadyhand.set" (list . "founding") }}, key: state, optional: true}
+            {{- end }}
             # The rest are for commands such as `kubectl exec POD -- steadyhand status`.
-            - name: ETCDCTL_ENDPOINTS
-              value: {{ include "steadyhand.endpoints" $replica }}
-            {{- if $tls.secret }}
-            - {name: ETCDCTL_CACERT, value: /etc/steadyhand/tls/ca.crt}
-            {{- end }}
-            {{- if $tls.clientCertAuth }}
-            - {name: ETCDCTL_CERT, value: /etc/steadyhand/tls/tls.crt}
-            - {name: ETCDCTL_KEY, value: /etc/steadyhand/tls/tls.key}
-            {{- end }}
+            {{- include "steadyhand.commandEnv" . | nindent 12 }}
           ports:
             - {name: client, containerPort: 2379}
             - {name: peer, containerPort: 2380}
