@@ -13,7 +13,7 @@ import (
 func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
 	reader := p.files.Log.NewReader()
 	return func(span wal.Span, done func([]*raftpb.Entry, error)) {
-		p.onDisk(p.Fsync, &p.logHungUntil, func() {
+		p.onDisk(max(p.Fsync, p.readsHungUntil-p.c.now), &p.logHungUntil, func() {
 			entries, err := reader.Read(span)
 			if p.c.cfg.UnreadableLogs {
 				entries, err = nil, syscall.EIO

@@ -64,6 +64,9 @@ type Machine struct {
 
 	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
+	readsHungUntil time.Duration // of its log, while writes and syncs go on
+	withholds      withholding
+
 	listenFirst time.Duration // as in replica.Config
 
 	record   []byte // in its memory

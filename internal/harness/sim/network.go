@@ -31,6 +31,8 @@ type Link struct {
 	// BulkBytesASecond, if not zero, is its bandwidth for catching up.
 	BulkBytesASecond int
 
+	followerBytesASecond int // like BulkBytesASecond, but only while the sender does not lead
+
 	distance    time.Duration         // a delay that no healing ends
 	conns       [wire.Lanes]*nic.Conn // see UseTCP
 	lastArrival [wire.Lanes]time.Duration
@@ -85,6 +87,11 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if l.BulkBytesASecond > 0 && lane == wire.Bulk {
 		arrival = c.trickle(from, to, max(arrival, l.lastArrival[lane]), len(data), l.BulkBytesASecond)
 	}
+	if l.followerBytesASecond > 0 && lane == wire.Bulk && !from.leads() {
+		// Nothing waits behind it, or the sender would be no better a donor once it led.
+		c.agenda.add(c.trickle(from, to, arrival, len(data), l.followerBytesASecond), deliver)
+		return
+	}
 	if to.BytesASecond > 0 && lane == wire.Bulk {
 		to.bulkUntil = c.trickle(from, to, max(arrival, to.bulkUntil), len(data), to.BytesASecond)
 		arrival, to.bulkBytes = to.bulkUntil, to.bulkBytes+len(data)
@@ -112,6 +119,9 @@ func (c *Cluster) deliver(from, to *Machine, data []byte) {
 	received := new(wire.Message)
 	if err := received.UnmarshalVTUnsafe(data); err != nil {
 		panic(err)
+	}
+	if c.withheld(from, to, received) {
+		return
 	}
 	if c.overhear != nil {
 		c.overhear(from, to, received)

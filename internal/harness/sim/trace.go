@@ -22,7 +22,7 @@ func (t logTap) WithGroup(string) slog.Handler              { return t }
 func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	c, path, line := t.m.c, r.Message, r.Message
 	for a := range r.Attrs {
-		if a.Key == "resource" || a.Value.Kind() == slog.KindBool {
+		if a.Key == "resource" || a.Key == "fault" || a.Value.Kind() == slog.KindBool {
 			path += ", " + a.String()
 		}
 		line += " " + a.String()
@@ -35,6 +35,9 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 		return nil // it rightly tells of two histories
 	}
 	if t.m.rightlyUntraced(line) {
+		return nil
+	}
+	if c.Reached[chunkDamaged] > 0 && strings.Contains(line, "bad checksum") {
 		return nil
 	}
 	// A copy that fails the store's own checks is made again, which would hide the bug.

@@ -8,6 +8,7 @@
 //   - All the chunks of one copy are of one era.
 //   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
 //     slow or gone costs it next to nothing.
+//   - No donor is asked for ever: one that gives nothing is left, and the leader is the last resort.
 //   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more.
 //
 // The package does no I/O and reads no clock. Any message may be lost, repeated or overtaken.
@@ -33,6 +34,7 @@ type Limits struct {
 // A Peer is another replica. The owner keeps one for each, and brings its exported fields up to date for each View.
 type Peer struct {
 	ID      uint64
+	Name    string
 	Report  *wire.Report // its latest
 	Lineage lineage.Lineage
 	Present bool
@@ -41,11 +43,11 @@ type Peer struct {
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration
 
-	unableUntil time.Duration // it has lately been unable to serve a fetch
+	yield yield
 
-	yield   yield
-	served  *outStream // the answer to its latest fetch
-	reading bool       // the disk has been asked for entries for it
+	served    *outStream // the answer to its latest fetch
+	reading   bool       // the disk has been asked for entries for it
+	readBegan time.Duration
 }
 
 // A View is what a Fetcher may know of its replica, for the length of one call.

@@ -7,34 +7,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// This file chooses the donor.
-
-const (
-	// A donor is timed over probeLasts, or over probeRoundTrips, in which its window has time to grow.
-	// The result stands for probeStands times as long.
-	probeLasts      = 250 * time.Millisecond
-	probeRoundTrips = 16
-	probeStands     = 20
-	// A donor that gives under one part in poorPart of the idle pace is held up by more than its own load.
-	poorPart = 16
-	// refusalStands is how long a peer that was unable is the last resort.
-	refusalStands = time.Second
-)
-
-// A probe measures the throughput of a donor of state. One that is in good standing can still be a poor donor,
-// behind a link that carries the log but little more, and nothing but trying it shows that.
-type probe struct {
-	donor  *Peer
-	since  time.Duration
-	bytes  int
-	better *Peer // the donor to go on with, once nothing is on its way
-}
-
-// A yield is the result of a peer's latest probe.
-type yield struct {
-	bytesASecond float64
-	until        time.Duration
-}
+// This file chooses the donor. The order is: a healthy follower that has not failed its trial (see trial.go), then the leader,
+// then any other peer that has not failed, and last those that have. So no peer is asked for ever, whatever its reports say.
 
 // refusals are the peers that have called the entries after one index too old.
 type refusals struct {
@@ -53,16 +27,18 @@ func (r *refusals) note(p *Peer, after uint64) {
 
 func (r *refusals) include(p *Peer) bool { return slices.Contains(r.peers, p.ID) }
 
-// worthLeaving reports whether to give up what the donor has under way.
+// worthLeaving reports whether the reports call for giving up what the donor has under way.
 func (f *Fetcher) worthLeaving(v *View) bool {
-	return !f.donor.Present || (!f.suitable(v, f.donor) && f.suitable(v, f.nextDonor(v)))
+	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v)))
 }
 
 // suitable is false for a peer that should be asked only for want of anyone better, and for nil.
 func (f *Fetcher) suitable(v *View, p *Peer) bool {
-	if p == nil || !p.Present {
-		return false
-	}
+	return p != nil && !p.yield.failed && f.eligible(v, p)
+}
+
+// eligible reports whether p would be a good donor, to judge by the reports.
+func (f *Fetcher) eligible(v *View, p *Peer) bool {
 	needed := f.Applied(v.Summary)
 	if v.Leader != nil {
 		leader := v.Leader.Report
@@ -71,22 +47,20 @@ func (f *Fetcher) suitable(v *View, p *Peer) bool {
 			needed = max(needed, v.Commit+1) // likewise, while the leader withholds entries that it still has
 		}
 	}
-	healthy := !p.Report.Unfit && !p.Slow && !p.Report.LacksHistory && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
-	return healthy && p.Report.Applied >= needed && f.ofUse(v, p) && (!p.Report.Leading || f.needsLeader(v, p))
+	return p.inService() && !p.Slow && !p.Report.LacksHistory &&
+		p.Report.Applied >= needed && f.ofUse(v, p) && (!p.Report.Leading || f.needsLeader(v))
 }
 
-// needsLeader reports whether a catch-up cannot spare it, since every follower is unsuitable or has given next to nothing.
-// Commits are then waiting for those followers too. A leader that does better is kept.
-func (f *Fetcher) needsLeader(v *View, leader *Peer) bool {
-	poor := float64(f.limits.CopyBytesASecond) / poorPart
-	doesBetter := leader == f.donor && v.Now < leader.yield.until && leader.yield.bytesASecond >= poor
-	onlySlow := func(p *Peer) bool {
-		return p.Slow && p.Present && !p.Report.Unfit && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
-	}
-	return (f.Copying() || slices.ContainsFunc(v.Peers, onlySlow)) && !slices.ContainsFunc(v.Peers, func(p *Peer) bool {
-		timed := v.Now < p.yield.until || doesBetter && p.yield.until > f.copy.course.began
-		return !p.Report.Leading && f.suitable(v, p) && (!timed || p.yield.bytesASecond >= poor)
-	})
+func (p *Peer) inService() bool {
+	return p.Present && !p.Report.Unfit && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
+}
+
+// needsLeader reports whether a catch-up cannot spare the leader, since no follower is suitable. For entries, some follower
+// must also be slow or have failed: near the end of the log, every follower's last report often seems to offer nothing new.
+func (f *Fetcher) needsLeader(v *View) bool {
+	atFault := func(p *Peer) bool { return p.inService() && (p.Slow || p.yield.failed) }
+	wouldDo := func(p *Peer) bool { return !p.Report.Leading && f.suitable(v, p) }
+	return (f.Copying() || slices.ContainsFunc(v.Peers, atFault)) && !slices.ContainsFunc(v.Peers, wouldDo)
 }
 
 // ofUse is false if p could offer only state while the leader has the entries, only state that would start
@@ -124,31 +98,30 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 	return fallback
 }
 
-// outranks compares two peers that are not suitable.
+// outranks compares two peers that are not suitable. Of those that have failed, it prefers one that is due for
+// another trial, and then the one that gave most. If they gave nothing, they take turns.
 func (p *Peer) outranks(other *Peer, now time.Duration) bool {
-	if able := now >= p.unableUntil; able != (now >= other.unableUntil) {
-		return able
+	a, b := p.yield, other.yield
+	switch {
+	case a.failed != b.failed:
+		return b.failed
+	case !a.failed:
+		return p.Report.Applied > other.Report.Applied
+	case a.stands(now) != b.stands(now):
+		return b.stands(now)
+	case a.stands(now) && p.worth() != other.worth():
+		return p.worth() > other.worth()
 	}
-	return p.Report.Applied > other.Report.Applied
+	return a.at < b.at
 }
 
-// timeDonor is told of each piece of state. It leaves a donor that has fallen short of the idle pace for one that is untried or was faster.
-func (f *Fetcher) timeDonor(v *View, bytes int) {
-	t := &f.probe
-	if t.donor != f.donor {
-		*t = probe{donor: f.donor, since: f.stream.openedAt}
+// worth discounts the leader's yield, since every quorum waits for the leader's link. When this replica's own
+// link or processor is the limit, all donors yield about the same, and a follower should do the work.
+func (p *Peer) worth() float64 {
+	if p.Report.Leading {
+		return p.yield.bytesASecond / 2
 	}
-	t.bytes += bytes
-	lasts := max(probeLasts, probeRoundTrips*f.donor.Path.RoundTrip())
-	if v.Now-t.since < lasts || t.better != nil {
-		return
-	}
-	rate := float64(t.bytes) / (v.Now - t.since).Seconds()
-	f.donor.yield = yield{rate, v.Now + probeStands*lasts}
-	*t = probe{donor: f.donor, since: v.Now}
-	if rate < 0.9*float64(f.limits.CopyBytesASecond) {
-		t.better = f.fasterDonor(v, 1.25*rate) // a change costs a few round trips
-	}
+	return p.yield.bytesASecond
 }
 
 // fasterDonor returns a peer that is untried, or else the one that has most exceeded a rate, or nil.
@@ -157,7 +130,7 @@ func (f *Fetcher) fasterDonor(v *View, toBeat float64) (best *Peer) {
 		tooFar := toBeat*p.Path.RoundTrip().Seconds() > float64(f.limits.FetchBytes) // for a socket's buffer
 		switch {
 		case tooFar || !f.suitable(v, p):
-		case v.Now >= p.yield.until:
+		case !p.yield.stands(v.Now):
 			return p
 		case p.yield.bytesASecond > toBeat:
 			best = p

@@ -47,6 +47,7 @@ type stateCopy struct {
 	afresh bool        // empty the store, and copy everything
 	rebase bool        // copy everything, for a new base file, but keep the store
 	final  store.Chunk // while sweeping; it is written once the state has been checked
+	donors []*Peer     // those that have given chunks to this attempt
 
 	// Of the latest chunk.
 	lineage    lineage.Lineage
@@ -204,7 +205,8 @@ func (f *Fetcher) startReceiving(v *View) {
 		f.startJob(&state.Rewind{Empty: c.afresh})
 	}
 	c.phase = Receiving
-	f.probe = probe{}
+	f.trial = trial{}
+	c.donors = nil
 	c.course = course{began: v.Now, steppedAt: v.Now, loggedAt: v.Now}
 	if !c.afresh {
 		c.course.sweptBefore = v.Summary.Swept
@@ -220,12 +222,14 @@ func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 		f.restartCopy(v, true)
 		return
 	}
+	if !slices.Contains(c.donors, donor) {
+		c.donors = append(c.donors, donor)
+	}
 	c.lineage = donor.Lineage
 	c.donorTerm = piece.Term
 	c.importedAt = v.Now
 	c.course.stateBytes = max(c.course.stateBytes, piece.StateBytes)
 	f.startJob(&state.Import{Data: piece.Chunk})
-	f.timeDonor(v, len(piece.Chunk))
 }
 
 func (c *stateCopy) ofAnotherEra(p *Peer) bool {
@@ -283,6 +287,7 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 		return
 	}
 	c.phase = Sweeping
+	f.trial = trial{}
 	c.final = chunk
 	c.course.receivedAt = v.Now
 	f.closeStream(v.Now)
@@ -312,8 +317,12 @@ func (f *Fetcher) takeSweep(v *View, job *state.Sweep) {
 	}
 }
 
+// reject fails all the attempt's donors, since a wrong hash at the end does not show whose chunk was wrong.
 func (f *Fetcher) reject(v *View, err error) {
 	f.log.Warn("copied state does not fit; starting again from nothing", "error", err)
+	for _, p := range f.copy.donors {
+		f.fail(v, p, "its state was rejected", v.Now-f.copy.course.began)
+	}
 	f.restartCopy(v, true)
 }
 

@@ -121,12 +121,18 @@ func (d *Donor) sendEntries(s *outStream, applied uint64) {
 	d.sendPiece(s, entries, term, applied)
 }
 
-// readEntries keeps no other stream waiting, since the disk may hang.
+// readEntries keeps no other stream waiting, since the disk may hang. A peer has one read at a time. Once that has
+// taken leastDrain the log is as good as gone, and the peer is told so, since the state can be copied without the disk.
 func (d *Donor) readEntries(s *outStream) {
 	if s.to.reading {
-		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+		end := wire.Piece_END_UNABLE
+		if d.spare.now-s.to.readBegan >= leastDrain {
+			end = wire.Piece_END_TOO_OLD
+		}
+		d.send(s, &wire.Piece{End: end})
 		return
 	}
+	s.to.readBegan = d.spare.now
 	s.to.reading = d.source.ReadEntries(s.to, s.after, s.pieceBytes, func(entries []*wire.LogEntry, term uint64) {
 		s.to.reading = false
 		switch applied, sound := d.source.Applied(); {

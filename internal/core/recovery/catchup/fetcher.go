@@ -20,7 +20,7 @@ type Fetcher struct {
 	inbox inbox
 
 	donor    *Peer
-	probe    probe
+	trial    trial
 	refusals refusals
 	stream   inStream
 	askAt    time.Duration // when the next stream may be opened
@@ -28,6 +28,8 @@ type Fetcher struct {
 	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
 	patience, tiedPatience time.Duration
 	grace                  grace
+	// drain is how long a donor that has failed is awaited, once leastDrain has proved too short.
+	drain time.Duration
 }
 
 // An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the
@@ -41,6 +43,7 @@ type inbox struct {
 
 type heldPiece struct {
 	*wire.Piece
+	donor *Peer
 	// lineage is its donor's. With no leader heard, nobody could check it on arrival.
 	lineage lineage.Lineage
 }
@@ -71,6 +74,8 @@ func (f *Fetcher) stepEntries(v *View) {
 		f.copy.installed = false
 		f.patience = 0
 		f.grace = grace{}
+		f.drain = 0
+		f.forgive(v)
 	}
 	switch {
 	case v.Leading || v.Diverged || follows:
@@ -80,12 +85,15 @@ func (f *Fetcher) stepEntries(v *View) {
 	case v.Leader != nil && v.MayAppend:
 		f.followLeader(v)
 		f.stepStream(v)
+	default:
+		f.trial = trial{} // The wait is not the donor's.
 	}
 }
 
 // dropEntries gives up those that have been asked for, or have come.
 func (f *Fetcher) dropEntries(v *View) {
 	f.inbox = inbox{}
+	f.trial = trial{}
 	if f.stream.open {
 		f.closeStream(v.Now)
 	}
@@ -102,6 +110,7 @@ func (f *Fetcher) followLeader(v *View) {
 // appendEntries passes on the oldest piece, if it can. The view is then out of date.
 func (f *Fetcher) appendEntries(v *View) {
 	if v.Leader == nil || !v.MayAppend {
+		f.trial = trial{}
 		return
 	}
 	f.followLeader(v)
@@ -116,6 +125,7 @@ func (f *Fetcher) appendEntries(v *View) {
 	in.bytes -= piece.SizeVT()
 	foreign := lineage.Compare(v.Leader.Lineage, piece.lineage) != lineage.None
 	if foreign || !f.host.Append(piece.Piece) {
+		f.fail(v, piece.donor, "its entries were rejected", 0)
 		f.dropEntries(v)
 		f.askAt = v.Now + fetchBackoff
 	}
@@ -130,7 +140,10 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	case f.Copying():
 		f.takeChunk(v, from, piece)
 	default:
-		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from.Lineage})
+		if piece.End == wire.Piece_END_HEAD && (len(piece.Entries) > 0 || piece.After >= f.stream.leaderApplied) {
+			f.pass(v)
+		}
+		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from, from.Lineage})
 		f.inbox.bytes += piece.SizeVT()
 		f.appendEntries(v)
 	}
@@ -139,14 +152,11 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 // takeRefusal goes on from a fetch that the donor could not serve.
 func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
 	unable := why == wire.Piece_END_UNABLE
-	if unable {
-		f.donor.unableUntil = v.Now + refusalStands
-	}
 	switch {
 	case unable && f.orphaned(v, f.donor):
 		f.restartCopy(v, true)
 	case unable || f.Copying() || v.Leader == nil || v.leaderCanSend(): // Only entries can be too old.
-		f.donor = f.nextDonor(v)
+		f.moveOn(v, "it refused")
 	default:
 		f.askAnotherOrCopy(v)
 	}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestEntriesThatCameWithNoLeaderHeardAreAppendedOnlyUnderTheirOwn(t *testing
 		donor.Path = new(netpath.Estimate)
 		v := &View{Summary: new(state.Summary), Peers: []*Peer{leader, donor}, Leader: leader, MayAppend: true}
 		host := new(countingHost)
-		f := NewFetcher(Limits{PieceBytes: 1000, FetchBytes: 4000}, host, roomyDisk{}, nil)
+		f := NewFetcher(Limits{PieceBytes: 1000, FetchBytes: 4000}, host, roomyDisk{}, slog.New(slog.DiscardHandler))
 		f.Step(v)
 
 		v.Leader = nil

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func newRefusedLaggard() *refusedLaggard {
 		l.view.Peers = append(l.view.Peers, &Peer{ID: id + 1, Present: true, Slow: id == 1, Report: report, Path: new(netpath.Estimate)})
 	}
 	l.view.Leader = l.view.Peers[0]
-	l.fetcher = NewFetcher(Limits{PieceBytes: 1000, FetchBytes: 4000}, l, roomyDisk{}, nil)
+	l.fetcher = NewFetcher(Limits{PieceBytes: 1000, FetchBytes: 4000}, l, roomyDisk{}, slog.New(slog.DiscardHandler))
 	return l
 }
 

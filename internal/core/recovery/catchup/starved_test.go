@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestAStarvedReceiverDrawsNoLargeBursts(t *testing.T) {
 	donor.Path.Timed(2*time.Millisecond, false, 0)
 	v := &View{Summary: new(state.Summary), Peers: []*Peer{leader, donor}, Leader: leader, MayAppend: true, Starved: true}
 	host := new(creditHost)
-	f := NewFetcher(Limits{PieceBytes: pieceBytes, FetchBytes: 8 << 20, CopyBytesASecond: 100 << 20}, host, roomyDisk{}, nil)
+	f := NewFetcher(Limits{PieceBytes: pieceBytes, FetchBytes: 8 << 20, CopyBytesASecond: 100 << 20}, host, roomyDisk{}, slog.New(slog.DiscardHandler))
 	for ; v.Now < 2*time.Second; v.Now += period {
 		donor.Path.Timed(period, false, v.Now)
 	}

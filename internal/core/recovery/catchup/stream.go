@@ -7,7 +7,7 @@ import (
 )
 
 // This file is the receiving end of a stream of pieces. The receiver keeps the donor in credit for a window that
-// follows the path, as far as it has room. It gives a stream up when no bytes come, and never because a piece is long.
+// follows the path, as far as it has room. It gives a stream up when no bytes come, or when its donor fails a trial.
 
 const (
 	// maxSilence is the longest that a donor is awaited, however often donors have been silent, unless the grace is longer.
@@ -27,6 +27,7 @@ type inStream struct {
 	openedAt      time.Duration
 	nextPiece     uint64
 	spent, credit int64
+	leaderApplied uint64 // when it was opened. A donor that ends short of this, with nothing, has made no progress.
 
 	heardAt    time.Duration // when any peer's bulk lane last brought bytes, or else the stream was opened
 	donorHeard bool          // those were the donor's
@@ -87,8 +88,13 @@ func (f *Fetcher) stepStream(v *View) {
 	if f.stream.open {
 		f.reviewDonor(v)
 	}
+	if f.room() <= 0 {
+		f.pass(v)
+		return
+	}
+	f.reviewTrial(v)
+	f.followTrial(v)
 	switch {
-	case f.room() <= 0:
 	case f.stream.open:
 		f.grantCredit(v)
 	case f.copy.jobs == 0 && f.host.Due(f.askAt):
@@ -99,9 +105,6 @@ func (f *Fetcher) stepStream(v *View) {
 // reviewDonor closes the stream if another peer would do better.
 func (f *Fetcher) reviewDonor(v *View) {
 	s := &f.stream
-	if f.copy.tied() {
-		f.probe.better = nil
-	}
 	silent := s.outstanding() > 0 && f.host.Due(f.deadline())
 	// On a narrow link, the donor's reports wait behind its own pieces.
 	hidden := !f.donor.Present && s.donorHeard && v.Now-s.heardAt < f.donor.Path.Patience()
@@ -112,11 +115,10 @@ func (f *Fetcher) reviewDonor(v *View) {
 			f.tiedPatience = f.patience // or the same silence could cut every attempt short
 		}
 		f.abandonStream(v)
+		f.moveOn(v, "it was silent")
 	case !hidden && f.worthLeaving(v) && f.host.Due(s.openedAt+f.grace.lasts):
 		f.abandonStream(v)
-	case f.probe.better != nil && s.outstanding() == 0 && f.copy.jobs == 0:
-		f.closeStream(v.Now)
-		f.donor = f.probe.better
+		f.donor = f.nextDonor(v)
 	}
 }
 
@@ -127,7 +129,6 @@ func (f *Fetcher) abandonStream(v *View) {
 		f.grace.noteWasted(f.stream.number)
 	}
 	f.closeStream(v.Now)
-	f.donor = f.nextDonor(v)
 }
 
 // deadline is when the donor has been silent for too long.
@@ -148,9 +149,11 @@ func (f *Fetcher) openStream(v *View) {
 		return
 	}
 	f.copy.course.fetches++
-	f.probe.better = nil
 	f.donor.Path.Resume(v.Now)
 	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
+	if v.Leader != nil {
+		f.stream.leaderApplied = v.Leader.Report.Applied
+	}
 	request := &wire.Fetch{After: v.Commit}
 	if f.Copying() {
 		request.State = true
@@ -172,7 +175,7 @@ func (f *Fetcher) grantCredit(v *View) {
 	s := &f.stream
 	idle := s.outstanding() == 0
 	worthAMessage := idle || f.window(v)-s.outstanding() >= f.leastWindow()/4
-	if !worthAMessage || f.probe.better != nil {
+	if !worthAMessage || f.trial.next != nil && !f.copy.tied() {
 		return
 	}
 	if idle {
@@ -208,6 +211,10 @@ func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 		return false
 	}
 	from.Path.Carried(int(piece.Spent-s.spent), v.Now)
+	f.trial.bytes += len(piece.Chunk)
+	for _, e := range piece.Entries {
+		f.trial.bytes += e.SizeVT()
+	}
 	s.spent = piece.Spent
 	s.nextPiece++
 	if piece.End != wire.Piece_END_NONE {

@@ -1,0 +1,145 @@
+package catchup
+
+import "time"
+
+// This file judges a donor by what it gives. There is one rule: a donor makes progress, or the fetcher moves on.
+//
+// The donor is always on trial, and trials follow one another by the clock, whether or not anything arrives. A donor fails if it
+// gives next to nothing in one, for any reason. Silence, a refusal and rejected data only end the trial early. A failure is
+// forgiven when it is old and the catch-up is going well, so a round of useless followers always ends at the leader.
+//
+// For example, large packets are lost between this replica and both other followers. Each is silent and fails, and the leader
+// gives the log. Some seconds later the followers are forgiven and asked again, in case the leader can be spared.
+
+const (
+	// A trial takes trialLasts, or trialRoundTrips, in which the window has time to grow.
+	trialLasts      = 250 * time.Millisecond
+	trialRoundTrips = 16
+	// A result stands for trialStands times as long as it took to get, so a useless donor wastes little of a catch-up's time.
+	trialStands = 20
+	// A donor that gives under one part in poorPart of the idle pace is held up by more than its own load.
+	poorPart = 16
+	// leastDrain is how long a donor that has failed may take to deliver what it was asked for. To ask another sooner would
+	// have those bytes cross twice, and the narrow link may be this replica's own.
+	leastDrain = 2 * time.Second
+)
+
+// A trial counts what the donor has given since some time.
+type trial struct {
+	donor *Peer // nil while the fetcher is not waiting for any
+	since time.Duration
+	bytes int
+
+	next    *Peer         // the donor to go on with, once nothing is on its way
+	leaveAt time.Duration // when to stop waiting for that
+}
+
+// A yield is the result of a peer's latest trial.
+type yield struct {
+	bytesASecond float64
+	failed       bool
+	at, until    time.Duration
+}
+
+func (y yield) stands(now time.Duration) bool { return now < y.until }
+
+// reviewTrial judges the donor if its time is up. It is called only while the fetcher has room for more.
+func (f *Fetcher) reviewTrial(v *View) {
+	t := &f.trial
+	if f.donor == nil || t.donor == f.donor && t.next != nil {
+		return
+	}
+	lasts := max(trialLasts, trialRoundTrips*f.donor.Path.RoundTrip())
+	if paused := v.Now-t.since > 2*lasts; paused || t.donor != f.donor { // This replica's own pause is no fault of the donor.
+		*t = trial{donor: f.donor, since: v.Now}
+	}
+	if !f.host.Due(t.since + lasts) {
+		return
+	}
+	var next *Peer
+	switch y := f.scoreTrial(v); {
+	case y.failed:
+		next = f.nextDonor(v)
+	case f.Copying() && !f.copy.tied() && y.bytesASecond < 0.9*float64(f.limits.CopyBytesASecond):
+		next = f.fasterDonor(v, 1.25*y.bytesASecond) // a change costs a few round trips
+	}
+	if next == nil || next == f.donor {
+		*t = trial{donor: f.donor, since: v.Now}
+		return
+	}
+	t.next = next
+	t.leaveAt = v.Now + max(leastDrain, f.drain, f.grace.lasts)
+}
+
+// scoreTrial records what the donor has given in the trial so far.
+func (f *Fetcher) scoreTrial(v *View) yield {
+	took := v.Now - f.trial.since
+	rate := float64(f.trial.bytes) / took.Seconds()
+	if rate == 0 || rate < float64(f.limits.CopyBytesASecond)/poorPart {
+		f.fail(v, f.donor, "it gave too little", took)
+	} else {
+		f.donor.yield = yield{at: v.Now, until: v.Now + trialStands*took}
+		f.forgive(v)
+	}
+	f.donor.yield.bytesASecond = rate
+	return f.donor.yield
+}
+
+// followTrial leaves the donor if a trial has decided so. It waits for what is on its way, and for the end of the small state, which
+// another donor would begin again. Once every peer has failed the wait doubles each time, so any piece can cross in the end.
+func (f *Fetcher) followTrial(v *View) {
+	t := &f.trial
+	if t.next == nil || t.donor != f.donor || f.copy.jobs > 0 {
+		return
+	}
+	wasteful := f.stream.outstanding() > 0 || f.copy.tied()
+	if wasteful && !f.host.Due(t.leaveAt) {
+		return
+	}
+	if f.donor.yield.failed && !f.scoreTrial(v).failed || wasteful && !f.donor.yield.failed {
+		f.trial = trial{} // It has done well enough after all.
+		return
+	}
+	if wasteful {
+		f.copy.course.abandoned++
+	}
+	if wasteful && t.next.yield.failed {
+		f.drain = 2 * max(leastDrain, f.drain)
+	}
+	f.closeStream(v.Now)
+	f.donor = t.next
+	f.trial = trial{}
+}
+
+// pass ends a trial whose donor has given all that the fetcher can use for now.
+func (f *Fetcher) pass(v *View) {
+	if f.trial.donor != nil {
+		f.trial.donor.yield.failed = false
+		f.forgive(v)
+	}
+	f.trial = trial{}
+}
+
+// fail records that p has taken some time to give nothing of use.
+func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
+	if !p.yield.failed {
+		f.log.Info("a donor is passed over", "donor", p.Name, "fault", why)
+	}
+	p.yield = yield{failed: true, at: v.Now, until: v.Now + trialStands*max(wasted, trialLasts/5)}
+}
+
+// moveOn fails the donor without waiting for the end of its trial, and chooses another.
+func (f *Fetcher) moveOn(v *View, why string) {
+	f.fail(v, f.donor, why, min(v.Now-f.stream.heardAt, maxSilence))
+	f.donor = f.nextDonor(v)
+	f.trial = trial{}
+}
+
+// forgive makes the peers whose failures are old suitable again. Amid the small state, to go back to one would lose that.
+func (f *Fetcher) forgive(v *View) {
+	for _, p := range v.Peers {
+		if !p.yield.stands(v.Now) && !f.copy.tied() {
+			p.yield.failed = false
+		}
+	}
+}
