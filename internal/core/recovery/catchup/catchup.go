@@ -35,6 +35,7 @@ type Limits struct {
 type Peer struct {
 	ID      uint64
 	Name    string
+	Boot    uint64       // its incarnation
 	Report  *wire.Report // its latest
 	Lineage lineage.Lineage
 	Present bool

@@ -25,6 +25,7 @@ type inStream struct {
 	number        uint64
 	open          bool
 	openedAt      time.Duration
+	donorBoot     uint64
 	nextPiece     uint64
 	spent, credit int64
 	leaderApplied uint64 // when it was opened. A donor that ends short of this, with nothing, has made no progress.
@@ -109,6 +110,9 @@ func (f *Fetcher) reviewDonor(v *View) {
 	// On a narrow link, the donor's reports wait behind its own pieces.
 	hidden := !f.donor.Present && s.donorHeard && v.Now-s.heardAt < f.donor.Path.Patience()
 	switch {
+	case silent && f.donor.Boot != s.donorBoot: // The stream ended with the donor's last process, and this one has had no trial.
+		f.abandonStream(v)
+		f.donor = f.nextDonor(v)
 	case silent:
 		f.patience = 2 * (f.deadline() - s.heardAt)
 		if f.copy.tied() {
@@ -151,6 +155,7 @@ func (f *Fetcher) openStream(v *View) {
 	f.copy.course.fetches++
 	f.donor.Path.Resume(v.Now)
 	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
+	f.stream.donorBoot = f.donor.Boot
 	if v.Leader != nil {
 		f.stream.leaderApplied = v.Leader.Report.Applied
 	}
@@ -202,6 +207,7 @@ func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s := &f.stream
 	f.Arriving(from, v.Now)
+	f.trial.flowing = true
 	f.grace.notePiece(piece.Fetch, s.number, from.Path.Patience())
 	if !s.open || from != f.donor || piece.Fetch != s.number || piece.Number < s.nextPiece {
 		return false

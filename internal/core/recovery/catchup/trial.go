@@ -17,10 +17,10 @@ const (
 	trialRoundTrips = 16
 	// A result stands for trialStands times as long as it took to get, so a useless donor wastes little of a catch-up's time.
 	trialStands = 20
-	// A donor that gives under one part in poorPart of the idle pace is held up by more than its own load.
+	// A donor that gives under one part in poorPart of its best rate is held up by more than its own load.
 	poorPart = 16
-	// leastDrain is how long a donor that has failed may take to deliver what it was asked for. To ask another sooner would
-	// have those bytes cross twice, and the narrow link may be this replica's own.
+	// A donor that has failed may still deliver what it was asked for: for leastDrain, or for maxSilence once a piece has come.
+	// To ask another sooner would have those bytes cross twice, and the narrow link may be this replica's own.
 	leastDrain = 2 * time.Second
 )
 
@@ -29,9 +29,11 @@ type trial struct {
 	donor *Peer // nil while the fetcher is not waiting for any
 	since time.Duration
 	bytes int
+	// flowing says that some piece has come, even of an abandoned stream, behind which the donor's may be waiting.
+	flowing bool
 
-	next    *Peer         // the donor to go on with, once nothing is on its way
-	leaveAt time.Duration // when to stop waiting for that
+	next      *Peer // the donor to go on with, once nothing is on its way
+	decidedAt time.Duration
 }
 
 // A yield is the result of a peer's latest trial.
@@ -68,14 +70,14 @@ func (f *Fetcher) reviewTrial(v *View) {
 		return
 	}
 	t.next = next
-	t.leaveAt = v.Now + max(leastDrain, f.drain, f.grace.lasts)
+	t.decidedAt = v.Now
 }
 
 // scoreTrial records what the donor has given in the trial so far.
 func (f *Fetcher) scoreTrial(v *View) yield {
 	took := v.Now - f.trial.since
 	rate := float64(f.trial.bytes) / took.Seconds()
-	if rate == 0 || rate < float64(f.limits.CopyBytesASecond)/poorPart {
+	if rate == 0 || rate < f.bestRate(f.donor)/poorPart {
 		f.fail(v, f.donor, "it gave too little", took)
 	} else {
 		f.donor.yield = yield{at: v.Now, until: v.Now + trialStands*took}
@@ -83,6 +85,11 @@ func (f *Fetcher) scoreTrial(v *View) yield {
 	}
 	f.donor.yield.bytesASecond = rate
 	return f.donor.yield
+}
+
+// bestRate is the idle pace, or less if the window cannot carry that over p's distance.
+func (f *Fetcher) bestRate(p *Peer) float64 {
+	return min(float64(f.limits.CopyBytesASecond), float64(f.limits.FetchBytes)/p.Path.Distance().Seconds())
 }
 
 // followTrial leaves the donor if a trial has decided so. It waits for what is on its way, and for the end of the small state, which
@@ -93,7 +100,11 @@ func (f *Fetcher) followTrial(v *View) {
 		return
 	}
 	wasteful := f.stream.outstanding() > 0 || f.copy.tied()
-	if wasteful && !f.host.Due(t.leaveAt) {
+	drain := max(leastDrain, f.drain, f.grace.lasts)
+	if t.flowing {
+		drain = max(drain, maxSilence)
+	}
+	if wasteful && !f.host.Due(t.decidedAt+drain) {
 		return
 	}
 	if f.donor.yield.failed && !f.scoreTrial(v).failed || wasteful && !f.donor.yield.failed {
@@ -104,7 +115,7 @@ func (f *Fetcher) followTrial(v *View) {
 		f.copy.course.abandoned++
 	}
 	if wasteful && t.next.yield.failed {
-		f.drain = 2 * max(leastDrain, f.drain)
+		f.drain = 2 * drain
 	}
 	f.closeStream(v.Now)
 	f.donor = t.next
