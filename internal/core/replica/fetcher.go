@@ -47,6 +47,8 @@ func (r *Replica) fetcherView() *catchup.View {
 	for _, p := range r.group.Peers() {
 		d := &p.CatchUp
 		d.ID = p.ID
+		d.Name = p.Name
+		d.Boot = p.Incarnation
 		d.Report = p.Report
 		d.Lineage = p.Lineage
 		d.Present = p.Present(r.now)
