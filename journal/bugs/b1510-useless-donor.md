@@ -1,0 +1,31 @@
+# B1510: a returning replica asked one useless follower for ever
+
+**Found by** an independent test with unusual faults, on real processes.
+
+**How it showed.** One read of a follower's log hung while its writes went on, or packets over 1,400 bytes were lost between followers. A replica that had restarted then stayed out for as long as that lasted,
+though its link to the leader was sound. With two others of five down, no write completed in 30 s and every keep-alive ended.
+
+**Cause.** The donor was chosen by its reports, and four separate rules noted what it really gave: a refusal stood for a second, but only among last resorts; "too old" was counted; a copy's rate was timed,
+but only when a piece arrived; and silence or rejected data was not noted at all. A follower that looked healthy and gave nothing passed all four, and so the leader was never needed.
+
+**Fix** (`catchup/trial.go`). There is one record for each peer, the result of its last *trial*. Trials run by the clock, for entries as for state, and a donor that gives under a sixteenth of what its path could carry has failed.
+Silence, a refusal and rejected data only end a trial early. Followers that have failed come after the leader, and when all have failed they take turns, or the best is kept.
+A failure is forgiven only while the catch-up is going well. So a round of useless followers ends at the leader however long each one takes to fail.
+
+Two smaller things follow. A donor whose read of its log has hung for 2 s answers "too old", so that the state is copied even if every disk hangs. And a rejected copy fails every donor that gave to it, since a wrong hash at the end names none.
+
+**What failed on the way.**
+
+| Tried | Result |
+|---|---|
+| Failures that lapse by time alone | Not built. The wait for a silent donor doubles, so with six followers the first has lapsed before the last has failed, and the leader is never reached. |
+| One threshold, a sixteenth of the idle pace | A follower 500 ms away failed each donor during TCP's slow start, and did not catch up in 30 s (16 s before, and now). The threshold now allows for the window and the distance. |
+| Leaving a failed donor after 2 s, whatever is on its way | Behind its own link of 2 kB/s, a replica abandoned each stream, whose bytes then delayed the next. It had applied 1 entry of 518 after 30 s. While any piece arrives it now waits up to 10 s, which gives the same progress as before. |
+| Doubling that wait at each change | Three trickling followers took 14.9 s to get past. It now doubles only once all have failed: 6.9 s. |
+| Counting the silence of a donor that had restarted | The replica went to the leader for entries, where it used to copy, and a test with a full disk failed. That silence is not the new process's fault, and is not counted. |
+
+**Cost.** A replica whose own link or processor is the limit fails every donor. It then tries the leader for about a twentieth of the time, and keeps it only if it gives twice as much as a follower.
+A donor that trickles costs 2.25 s, or about 10 s if whole pieces arrive, before the next is asked.
+
+**Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 6.9 s, with a trickle, and most take under 2.5 s.
+`sim.TestSeedsWithUselessDonors` has such donors among the random faults, and never mends them.
