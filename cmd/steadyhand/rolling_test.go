@@ -133,7 +133,7 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 		must(t, err)
 		for _, endpoint := range c.Endpoints() {
 			st, path := backedUp(t, "--endpoints", endpoint)
-			_, held := st.Holder(int64(lease.ID))
+			_, held := st.LeaseView().Holder(int64(lease.ID))
 			said, err := exec.CommandContext(patient(t), older, "snapshot", "verify", path).CombinedOutput()
 			if !held || (err != nil) != finalized || strings.Contains(string(said), "has format 12") != finalized {
 				t.Fatalf("finalized: %t, holder: %t, and the older program says: %v\n%s", finalized, held, err, said)
@@ -251,7 +251,7 @@ func TestOnlyRootFinalizesAndEveryWayInNamesTheHolder(t *testing.T) {
 	st, _ := backedUp(t, endpointsFlag(c), "--user=root:secret")
 	seen := map[string]bool{} // The relay's own address would come twice.
 	for _, lease := range leases {
-		holder, _ := st.Holder(lease)
+		holder, _ := st.LeaseView().Holder(lease)
 		if holder.User != "worker" || !strings.HasPrefix(holder.Client, "127.0.0.1:") || seen[holder.Client] {
 			t.Errorf("lease %x is held by %+v", lease, holder)
 		}

@@ -70,7 +70,7 @@ func fill(ctx context.Context, db *bbolt.DB, st *store.Store, progress func(byte
 	})
 	st.TidyAll()
 	writeChanges(w, st)
-	writeLeases(w, maps.Collect(st.LeaseTTLs()))
+	writeLeases(w, maps.Collect(st.LeaseView().TTLs()))
 	writeAuth(w, st.Auth())
 	w.commit()
 	return w.err

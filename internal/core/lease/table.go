@@ -54,6 +54,9 @@ func NewTable(clock int64) *Table {
 // Len is the number of leases.
 func (t *Table) Len() int { return int(t.records.len) }
 
+// Clock is the logged time, in milliseconds.
+func (t *Table) Clock() int64 { return t.clock }
+
 // Keyed is the number that have keys.
 func (t *Table) Keyed() int { return t.keyed }
 

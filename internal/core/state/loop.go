@@ -154,7 +154,7 @@ func (l *Loop) serve(now time.Duration, deliver func(Results)) (next time.Durati
 	commands := l.applier.step(now)
 	l.flush(deliver)
 
-	if l.store.ExpiryBacklogged() && l.store.Leases() < leases {
+	if l.store.LeaseView().Backlogged() && l.store.Leases() < leases {
 		l.watched.Next(l.watches, watchedKeysBudget, l.store.WantKeys)
 	}
 	unsifted := l.store.SiftLeases(siftBudget + commands)

@@ -81,7 +81,7 @@ func (l *Loop) Summary() Summary { return summarize(l.store, l.applier.sparedMil
 func summarize(s *store.Store, sparedMillis int64) Summary {
 	index, term := s.Applied()
 	return Summary{
-		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.Expired(),
+		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.LeaseView().ExpiredInAll(),
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), ShortJumpDue: s.ShortJumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
@@ -108,5 +108,5 @@ func expiriesOf(s *store.Store, sparedMillis int64) Expiries {
 		return Expiries{}
 	}
 	idleFrom := sort.Search(lease.LongestUnreadMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
-	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), Wanted: s.WantedLeases(), idleFrom: int64(idleFrom)}
+	return Expiries{Behind: s.LeaseView().Behind(), Due: s.LeaseView().Due(sparedMillis), Wanted: s.LeaseView().Wanted(), idleFrom: int64(idleFrom)}
 }

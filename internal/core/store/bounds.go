@@ -15,12 +15,6 @@ const (
 	// Commands are charged these for a record in the history, and for a new key in a full store. They decide
 	// results, which old logs must repeat, so they do not follow the layout.
 	recordCharge, keyCharge = 96, 200
-	// leaseOverhead is the same for a lease, which lives on the Go heap.
-	leaseOverhead = 160
-	// It may take a little more, and one that has keys, or an owner, is in more indexes. The first uncountedLeaseBytes of those, which
-	// is enough for 40,000 leases, are part of the program's own memory.
-	moreLeaseBytes, keyedLeaseBytes, ownedLeaseBytes = 8, 128, 72
-	uncountedLeaseBytes                              = 8 << 20
 )
 
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike
@@ -30,12 +24,7 @@ func (s *Store) Footprint() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.LongBounds() + s.leasesFootprint()
-}
-
-func (s *Store) leasesFootprint() int64 {
-	more := s.leases.Len()*moreLeaseBytes + s.leases.Keyed()*keyedLeaseBytes + s.leases.Owned()*ownedLeaseBytes + s.holdersBytes(holderOverhead)
-	return int64(s.leases.Len()*leaseOverhead + max(more-uncountedLeaseBytes, 0))
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.LongBounds() + s.leases.Footprint()
 }
 
 // ExportBytes estimates a whole export, history aside, and errs on the large side.
@@ -50,8 +39,7 @@ func (s *Store) ExportBytes() int64 {
 
 // SmallStateBytes is the same for the leases, sessions and kept results, which end an export.
 func (s *Store) SmallStateBytes() int64 {
-	const leaseBytes = 40
-	return int64(s.leaseRecords()*leaseBytes + s.holdersBytes(holderPrefix) + s.sessions.ExportBytes())
+	return int64(s.leases.ExportBytes() + s.sessions.ExportBytes())
 }
 
 // KeptResultBytes is the part of that which an entry can limit.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
 
 func TestAWriteCoversOnlySoManyKeys(t *testing.T) {
@@ -159,9 +160,9 @@ func TestTheFootprintCoversWhatLeasesTake(t *testing.T) {
 	before := heap()
 	for id := range int64(leases) {
 		s.attached.Set(id+1, attachment{keys: 1})
-		s.startLease(lease.Lease{ID: id + 1, TTL: 60, Owner: 1})
+		s.leases.Grant(lease.Lease{ID: id + 1, TTL: 60, Owner: 1}, true)
 	}
-	if taken := heap() - before; taken > s.Footprint()+uncountedLeaseBytes {
+	if taken := heap() - before; taken > s.Footprint()+lessor.UncountedBytes {
 		t.Errorf("they take %d bytes, and count as %d", taken, s.Footprint())
 	}
 }

@@ -56,7 +56,7 @@ func (s *Store) versionedStages() codec.Stages {
 	if s.runs(version.Fourth) {
 		head = s.departures.withdrawn.export(head)
 	}
-	return append(codec.Stages{codec.BytesStage(&head)}, s.holdersStages()...)
+	return append(codec.Stages{codec.BytesStage(&head)}, s.leases.HoldersStages()...)
 }
 
 func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
@@ -69,7 +69,7 @@ func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
 		if format >= version.FourthState {
 			s.departures.withdrawn = restoreEvictions(d)
 		}
-		s.importHolders(d)
+		s.leases.ImportHolders(d)
 	}
 	return !d.Short()
 }

@@ -143,8 +143,8 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 	}{{2999, maxExpiriesPerTick + 10, false}, {1, 10, true}, {1, 0, false}} {
 		elapse(s, step.millis)
 		listed := must[*pb.LeaseLeasesResponse](t, s, &pb.LeaseLeasesRequest{}).Leases
-		if s.Leases() != step.leases || len(listed) != step.leases || s.Overdue() != step.overdue {
-			t.Errorf("at %d ms: %d leases, overdue %v", s.Clock(), s.Leases(), s.Overdue())
+		if s.Leases() != step.leases || len(listed) != step.leases || s.OverdueAfter(0) != step.overdue {
+			t.Errorf("at %d ms: %d leases, overdue %v", s.Clock(), s.Leases(), s.OverdueAfter(0))
 		}
 	}
 }
@@ -177,8 +177,8 @@ func TestExpiryCountsKeysToo(t *testing.T) {
 			must[proto.Message](t, s, &pb.PutRequest{Key: keyName(3*i + id), Lease: lease})
 		}
 	}
-	if elapse(s, 3000); s.Leases() != 1 || !s.Overdue() {
-		t.Errorf("one tick left %d leases, overdue %v", s.Leases(), s.Overdue())
+	if elapse(s, 3000); s.Leases() != 1 || !s.OverdueAfter(0) {
+		t.Errorf("one tick left %d leases, overdue %v", s.Leases(), s.OverdueAfter(0))
 	}
 }
 

@@ -95,7 +95,7 @@ func TestALargeDeletionPassesTheLimitAndIsWrittenInSlices(t *testing.T) {
 	if d.unwritten() != last-first {
 		t.Fatalf("the command left %d markers to be written", d.unwritten())
 	}
-	for ticks := 0; sliced.Overdue(); ticks++ {
+	for ticks := 0; sliced.OverdueAfter(0); ticks++ {
 		before := d.unwritten()
 		instantTick(sliced)
 		if before-d.unwritten() > slice || ticks > (last-first)/slice {

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"iter"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -58,20 +57,8 @@ func (s *Store) LoadLease(id, ttl int64) error {
 	if s.leases.Has(id) || id == 0 || ttl > maxLeaseSeconds {
 		return fmt.Errorf("lease %x, of %d seconds, is repeated or invalid", id, ttl)
 	}
-	s.startLease(lease.Lease{ID: id, TTL: max(ttl, minLeaseSeconds), Scaled: true})
+	s.leases.Grant(lease.Lease{ID: id, TTL: max(ttl, minLeaseSeconds), Scaled: true}, s.hasKeys(id))
 	return nil
-}
-
-// LeaseTTLs yields each lease's ID and granted seconds, in no particular order.
-func (s *Store) LeaseTTLs() iter.Seq2[int64, int64] {
-	return func(yield func(id, ttl int64) bool) {
-		leases := s.leases.Snapshot()
-		for i := range leases.Len() {
-			if l := leases.At(i); !yield(l.ID, l.TTL) {
-				return
-			}
-		}
-	}
 }
 
 // TidyAll leaves Tidy nothing to do.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
 
 func moveTo(s *Store, cluster uint32) {
@@ -41,11 +42,11 @@ func TestHoldersBeginAtOneEntryAndEndWithTheirLeases(t *testing.T) {
 	s.Refound() // It drops the roster, and must keep the version.
 	transfer(t, s, copied, at, 256)
 	for lease := int64(-99); lease < 100; lease += 2 {
-		if got, _ := copied.Holder(lease); got != (Holder{Client: addressOf(lease).String()}) {
+		if got, _ := copied.LeaseView().Holder(lease); got != (lessor.Holder{Client: addressOf(lease).String()}) {
 			t.Fatalf("lease %d is held by %+v", lease, got)
 		}
 	}
-	if got, found := copied.Holder(1000); found || copied.ClusterVersion() != version.LeaseHolders {
+	if got, found := copied.LeaseView().Holder(1000); found || copied.ClusterVersion() != version.LeaseHolders {
 		t.Errorf("at version %d, the older lease is held by %+v", copied.ClusterVersion(), got)
 	}
 	chunk, _ := s.Export(nil, nil)
@@ -55,8 +56,8 @@ func TestHoldersBeginAtOneEntryAndEndWithTheirLeases(t *testing.T) {
 
 	must[*pb.LeaseRevokeResponse](t, s, &pb.LeaseRevokeRequest{ID: 1})
 	elapse(s, 10_000)
-	if s.Leases() != 0 || s.holdersBytes(1) != 0 {
-		t.Errorf("%d leases are left, and %d bytes of holders", s.Leases(), s.holdersBytes(1))
+	if holders, bytes := s.leases.Holders(); s.Leases() != 0 || holders+bytes != 0 {
+		t.Errorf("%d leases are left, and %d holders of %d bytes", s.Leases(), holders, bytes)
 	}
 }
 

@@ -6,7 +6,7 @@ import "github.com/quarrystone/steadyhand/internal/base/invariant"
 // time, and runs only if invariant.Enabled.
 func (s *Store) assertApplied(before counters) {
 	invariant.Ordered("the revision never falls", before.rev, s.rev)
-	invariant.Ordered("the clock moves forward, by a tick at most", before.clock, s.clock, before.clock+s.longestTick())
+	invariant.Ordered("the clock moves forward, by a tick at most", before.clock, s.clock, before.clock+longestTick(s.rules))
 	invariant.Ordered("compaction is never undone", before.compacted, s.compacted)
 	invariant.Ordered("clients' compaction <= compacted <= revision", s.explicit, s.compacted, s.rev)
 	invariant.Ordered("each new revision has a record", s.rev-before.rev, int64(s.nextSeq-before.nextSeq))

@@ -12,9 +12,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
-	"github.com/quarrystone/steadyhand/internal/core/store/codec"
-	"github.com/quarrystone/steadyhand/internal/core/store/index"
-	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // This file joins the table of leases to the keys, the users and the log.
@@ -28,16 +25,6 @@ const (
 	leaseBytes = 32
 	// setCheckCost is the most that the check of permissions may cost for a lease in a set: about a dozen keys' worth.
 	setCheckCost = 4096
-
-	// An export puts a lease's owner above the ttlBits of its TTL, and then flags, where older formats have zeros.
-	ttlBits      = 34
-	scaledBit    = 58
-	chosenBit    = 59
-	displacedBit = 60 // the record is only a stamp
-	reprievedBit = 61 // the number of reprieves follows the record
-	stallBit     = 62 // the record is only a lease.Stall
-	// stampsFormat is the first format of the state that has each lease's latest renewal.
-	stampsFormat = 10
 )
 
 // Renewed is the outcome of one set of renewals.
@@ -67,25 +54,10 @@ func (r Renewed) Cost(from, to int) int64 {
 // Leases is the number of leases.
 func (s *Store) Leases() int { return s.leases.Len() }
 
-// LeasesDue counts those that ran out at least so many milliseconds ago.
-func (s *Store) LeasesDue(ago int64) int { return s.leases.Due(s.clock - ago) }
-
-// Overdue reports whether expired leases, or a deletion, are waiting for the next tick.
-func (s *Store) Overdue() bool { return s.OverdueAfter(0) }
-
-// OverdueAfter is Overdue for a tick that spares leases for so many milliseconds.
+// OverdueAfter reports whether expired leases, or a deletion, are waiting for a tick that spares leases for so many milliseconds.
 func (s *Store) OverdueAfter(spared int64) bool {
 	return s.leases.AnyDue(s.clock-spared) || len(s.deletions) > 0
 }
-
-// Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
-func (s *Store) Behind() bool { return s.leases.AnyDue(s.clock - lease.SlackMillis) }
-
-// ExpiryBacklogged reports whether the last tick left leases that it could have ended.
-func (s *Store) ExpiryBacklogged() bool { return s.leases.Backlogged() }
-
-// WantedLeases returns those of that backlog that this replica's clients have asked about, for a tick to name.
-func (s *Store) WantedLeases() []int64 { return s.leases.Wanted() }
 
 // WantKeys is told of a key or range that a client is watching. The store itself notices those that are read or compared.
 // A range counts only if it is as small as a lock's line, and leaves room for the keys that are asked about singly.
@@ -112,8 +84,6 @@ func (r *Reading) Expecting(ceiling int64) *Reading {
 	return r
 }
 
-func (s *Store) startLease(l lease.Lease) { s.leases.Grant(l, s.attached.Get(l.ID).keys > 0) }
-
 func (w *writer) grant(owner uint32, id, ttl int64) error {
 	switch {
 	case ttl > maxLeaseSeconds:
@@ -133,8 +103,11 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 	if w.rules < 2 {
 		owner = 0
 	}
-	w.startLease(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3, Chosen: chosen && w.rules >= 3})
-	w.recordHolder(id)
+	w.leases.Grant(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3, Chosen: chosen && w.rules >= 3}, w.hasKeys(id))
+	if w.runs(version.LeaseHolders) {
+		user, _ := w.auth.Identify(w.running.GetCredential()) // The command was let in by it.
+		w.leases.RecordHolder(id, user.Name(), api.HolderOf(w.running.GetBody()))
+	}
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 	return nil
 }
@@ -252,18 +225,9 @@ func (s *Store) endLease(id int64) {
 	s.deleteEntries(entries)
 }
 
-// advanceClock counts a tick's time.
-func (s *Store) advanceClock(millis int64) {
-	millis = min(max(millis, 0), s.longestTick())
-	s.clock += millis
-	s.leases.Advance(millis)
-	if s.runs(version.Third) {
-		s.leases.NoteTick(s.clock-millis, s.clock)
-	}
-}
-
-func (s *Store) longestTick() int64 {
-	if s.rules < 3 {
+// longestTick is the most that a tick counts for, under the rules of its entry.
+func longestTick(rules uint32) int64 {
+	if rules < 3 {
 		return lease.UsualTickMillis
 	}
 	return lease.LongestTickMillis
@@ -290,106 +254,11 @@ func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
 		if s.leases.Reprieve(id, t.SilentRelays, lag) {
 			continue
 		}
-		s.noteExpiry(id)
+		keys, first := s.firstKeyOf(id)
+		s.leases.NoteExpiry(id, s.index, keys, first)
 		s.endLease(id)
 		if s.nextSeq >= lastSeq {
 			return
 		}
 	}
-}
-
-// prefetchFirstKeys asks for the entry of one key of each of a window of leases, and appends those entries.
-func (s *Store) prefetchFirstKeys(entries []ref, ids []int64) []ref {
-	for _, id := range ids {
-		s.attached.Prefetch(id)
-	}
-	for _, id := range ids {
-		if e := s.attached.Get(id).first; e != 0 {
-			index.PrefetchEntry(&s.arena, e)
-			entries = append(entries, e)
-		}
-	}
-	return entries
-}
-
-// prefetchEnds asks for all that deleting those keys will touch.
-func (s *Store) prefetchEnds(ids []int64) {
-	entries := s.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
-	for _, e := range entries {
-		index.PrefetchRecord(&s.arena, s.entry(e).Head)
-	}
-	s.byKey.PrefetchPlaces(entries)
-}
-
-// timeToLive returns the response without the lease's keys, and whether there is such a lease.
-func (s *Store) timeToLive(id, ceiling int64) (_ []byte, found bool) {
-	b := appendInt(appendHeader(nil, s.rev), 2, id)
-	l, found := s.leases.Get(id)
-	if !found {
-		return appendInt(b, 3, -1), false
-	}
-	s.leases.Want(id)
-	// The slack covers one usual tick that is still to come.
-	b = appendInt(b, 3, l.SecondsLeft(max(s.clock, ceiling-lease.UsualTickMillis)))
-	return appendInt(b, 4, l.TTL), true
-}
-
-// leaseRecords is how many records leasesStage encodes.
-func (s *Store) leaseRecords() int { return s.leases.Len() + s.leases.Displaced() + s.leases.Stalls() }
-
-// leasesStage encodes the leases for an export, then the displaced stamps, and then the stalls.
-func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
-	next, records := 0, leases.Len()+leases.Displaced()
-	return func(b []byte, limit int) (_ []byte, done bool) {
-		for ; next < leases.Len() && len(b) < limit; next++ {
-			l := leases.At(next)
-			packed := boolInt(l.Chosen)<<chosenBit | boolInt(l.Scaled)<<scaledBit | int64(l.Owner)<<ttlBits | l.TTL
-			packed |= boolInt(l.Reprieves > 0) << reprievedBit
-			b = codec.AppendNumbers(b, l.ID, packed, l.Deadline, int64(l.Renewal.Sender), int64(l.Renewal.Sequence))
-			if l.Reprieves > 0 {
-				b = codec.AppendNumbers(b, int64(l.Reprieves))
-			}
-		}
-		for ; next < records && len(b) < limit; next++ {
-			d := leases.DisplacedAt(next - leases.Len())
-			b = codec.AppendNumbers(b, d.Lease, 1<<displacedBit, 0, int64(d.Sender), int64(d.Sequence))
-		}
-		if next < records {
-			return b, false
-		}
-		for _, stall := range leases.Stalls {
-			b = codec.AppendNumbers(b, stall.From, 1<<stallBit, stall.To, 0, 0)
-		}
-		return b, true
-	}
-}
-
-// importLeases replaces the leases, once the clock has been imported.
-func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
-	s.leases = lease.NewTable(s.clock)
-	for n := d.Count(); n > 0; n-- {
-		id, packed, deadline := d.Int(), d.Int(), d.Int()
-		l := lease.Lease{
-			ID: id, TTL: packed & (1<<ttlBits - 1), Deadline: deadline,
-			Owner:  uint32(packed>>ttlBits) & session.OwnerMask,
-			Scaled: packed>>scaledBit&1 != 0, Chosen: packed>>chosenBit&1 != 0,
-		}
-		if format >= stampsFormat {
-			l.Renewal = lease.Stamp{Sender: d.Uint(), Sequence: d.Uint()}
-		}
-		if packed>>reprievedBit&1 != 0 {
-			l.Reprieves = uint8(d.Int())
-		}
-		switch {
-		case packed>>displacedBit&1 != 0:
-			s.leases.AddDisplaced(lease.Displaced{Lease: id, Stamp: l.Renewal})
-		case packed>>stallBit&1 != 0:
-			s.leases.NoteTick(id, deadline)
-		case d.Short() || id == 0 || s.leases.Has(id):
-			return false
-		default:
-			s.leases.Add(l, s.attached.Get(id).keys > 0)
-		}
-	}
-	return true
 }

@@ -72,7 +72,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 		ticksAmid := func(crowd int) (ticks int) {
 			for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
 				must[proto.Message](t, s, ask(crowd/2))
-				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.WantedLeases()}})
+				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.LeaseView().Wanted()}})
 			}
 			return ticks
 		}
@@ -86,7 +86,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 func TestALeaseThatNobodyAsksAboutEndsInTime(t *testing.T) {
 	ticksAmid := func(crowd int) (ticks int) {
 		for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
-			apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.WantedLeases()}})
+			apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.LeaseView().Wanted()}})
 		}
 		return ticks
 	}
@@ -154,7 +154,7 @@ func TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock(t *testing.T) {
 			instantTick(s)
 			instantTick(copied)
 		}
-		if held := s.leases.Has(lock); held || !s.Overdue() || s.Hash() != copied.Hash() {
+		if held := s.leases.Has(lock); held || !s.OverdueAfter(0) || s.Hash() != copied.Hash() {
 			t.Errorf("%s leases: the lock is held: %v; %d leases are left, and %d in a copy", name, held, s.Leases(), copied.Leases())
 		}
 	}

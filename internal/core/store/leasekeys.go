@@ -5,7 +5,9 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
 // fewLeaseKeys is the most keys that a lease has without an ordered index of them.
@@ -65,4 +67,38 @@ func (t *table) indexDetached(e ref, lease, keys int64) {
 	} else if index := t.largeLeases[lease]; index != nil {
 		index.entries.Delete(e)
 	}
+}
+
+func (t *table) hasKeys(lease int64) bool { return t.attached.Get(lease).keys > 0 }
+
+// firstKeyOf returns how many keys a lease has, and one of them, or nil. That is valid until the next write.
+func (t *table) firstKeyOf(lease int64) (keys int64, first []byte) {
+	a := t.attached.Get(lease)
+	if a.first != 0 {
+		first = t.entry(a.first).Key()
+	}
+	return a.keys, first
+}
+
+// prefetchFirstKeys asks for the entry of one key of each of a window of leases, and appends those entries.
+func (t *table) prefetchFirstKeys(entries []ref, ids []int64) []ref {
+	for _, id := range ids {
+		t.attached.Prefetch(id)
+	}
+	for _, id := range ids {
+		if e := t.attached.Get(id).first; e != 0 {
+			index.PrefetchEntry(&t.arena, e)
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// prefetchEnds asks for all that deleting those keys will touch.
+func (t *table) prefetchEnds(ids []int64) {
+	entries := t.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
+	for _, e := range entries {
+		index.PrefetchRecord(&t.arena, t.entry(e).Head)
+	}
+	t.byKey.PrefetchPlaces(entries)
 }

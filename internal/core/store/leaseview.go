@@ -2,94 +2,57 @@ package store
 
 import (
 	"bytes"
+	"iter"
 	"strconv"
-	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
 
-// This file describes leases to operators. Nothing in it is replicated state, and no command's result depends on it.
-
-const (
-	maxExpiries = 1024
-	// expiredKeyBytes is the length at which an expired lease's key is cut off.
-	expiredKeyBytes = 128
-)
-
-// expiries is a ring of the leases that have expired last.
-type expiries struct {
-	ring  []expiry
-	total uint64
-}
-
-type expiry struct {
-	id, ttl            int64
-	renewedAt, endedAt int64
-	index              uint64
-	holder             string // encoded
-	keys               int64
-	keyBytes           int // before the cut
-	key                [expiredKeyBytes]byte
-}
-
-// noteExpiry is told of a lease that is about to be ended for want of a renewal.
-func (s *Store) noteExpiry(id int64) {
-	past := &s.expiries
-	if len(past.ring) < maxExpiries {
-		past.ring = append(past.ring, expiry{})
-	}
-	e := &past.ring[past.total%maxExpiries]
-	past.total++
-
-	l, _ := s.leases.Get(id)
-	attached := s.attached.Get(id)
-	*e = expiry{id: id, ttl: l.TTL, renewedAt: l.RenewedAt(), endedAt: s.clock, index: s.index, holder: s.leases.Holder(id), keys: attached.keys}
-	if attached.first != 0 {
-		key := s.entry(attached.first).Key()
-		e.keyBytes = len(key)
-		copy(e.key[:], key)
-	}
-}
-
-// Expired counts the leases that this store has seen expire since it was last reset.
-func (s *Store) Expired() uint64 { return s.expiries.total }
-
-// A LeaseView only reads a store. Its results share no memory with that.
+// A LeaseView describes the leases to operators, and to the leader that plans the ticks. It only reads the store, and its results share no memory with that.
 type LeaseView struct{ s *Store }
 
-// LeaseView may be used only while the store is whole.
+// LeaseView returns a view, which may name keys only while the store is whole.
 func (s *Store) LeaseView() LeaseView { return LeaseView{s} }
 
+// Due counts the leases that ran out at least so many milliseconds ago.
+func (v LeaseView) Due(ago int64) int { return v.s.leases.Due(v.s.clock - ago) }
+
+// Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
+func (v LeaseView) Behind() bool { return v.s.leases.AnyDue(v.s.clock - lease.SlackMillis) }
+
+// Backlogged reports whether the last tick left leases that it could have ended.
+func (v LeaseView) Backlogged() bool { return v.s.leases.Backlogged() }
+
+// Wanted returns those of that backlog that this replica's clients have asked about, for a tick to name.
+func (v LeaseView) Wanted() []int64 { return v.s.leases.Wanted() }
+
+// ExpiredInAll counts the leases that this store has seen expire since it was last reset.
+func (v LeaseView) ExpiredInAll() uint64 { return v.s.leases.ExpiredInAll() }
+
 // Expired returns the leases that have expired last, newest first.
-func (v LeaseView) Expired() []*api.LeaseReport {
-	past := &v.s.expiries
-	reports := make([]*api.LeaseReport, len(past.ring))
-	for i := range reports {
-		e := &past.ring[(past.total-1-uint64(i))%maxExpiries]
-		holder := decodeHolder(e.holder)
-		reports[i] = &api.LeaseReport{
-			Id: e.id, Ttl: e.ttl, User: []byte(holder.User), Client: []byte(holder.Client),
-			RenewedAgo: v.since(e.renewedAt), ExpiredAgo: v.since(e.endedAt), ExpiredIndex: e.index,
-			Keys: e.keys, Key: bytes.Clone(e.key[:min(e.keyBytes, expiredKeyBytes)]), KeyCut: e.keyBytes > expiredKeyBytes,
-		}
-	}
-	return reports
-}
+func (v LeaseView) Expired() []*api.LeaseReport { return v.s.leases.Expired() }
+
+// Holder returns who was granted a lease.
+func (v LeaseView) Holder(id int64) (_ lessor.Holder, found bool) { return v.s.leases.HolderOf(id) }
 
 // Describe gives only the ID, if there is no such lease.
 func (v LeaseView) Describe(id int64) *api.LeaseReport {
-	l, found := v.s.leases.Get(id)
-	if !found {
-		return &api.LeaseReport{Id: id}
-	}
-	holder, _ := v.s.Holder(id)
-	return &api.LeaseReport{
-		Id: id, Ttl: l.TTL, User: []byte(holder.User), Client: []byte(holder.Client),
-		RenewedAgo: v.since(l.RenewedAt()), Keys: v.s.attached.Get(id).keys,
-	}
+	return v.s.leases.Describe(id, v.s.attached.Get(id).keys)
 }
 
-func (v LeaseView) since(at int64) int64 { return max(v.s.clock-at, 0) * int64(time.Millisecond) }
+// TTLs yields each lease's ID and granted seconds, in no particular order.
+func (v LeaseView) TTLs() iter.Seq2[int64, int64] {
+	return func(yield func(id, ttl int64) bool) {
+		leases := v.s.leases.Snapshot()
+		for i := range leases.Len() {
+			if l := leases.At(i); !yield(l.ID, l.TTL) {
+				return
+			}
+		}
+	}
+}
 
 // FindLocks returns NAME for each key NAME/LEASE, in about budget leases and keys, and of a lease's first few keys only.
 // The search begins at 0, and has ended when next is 0 again. It may miss a lease if others end between two calls.

@@ -9,10 +9,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
 
 func TestTheLastExpiriesAreRememberedButNoRevocation(t *testing.T) {
-	const renewed, revoked, leases = 1, 2, 2 * maxExpiries
+	const renewed, revoked, leases = 1, 2, 2 * lessor.MaxExpiries
 	s := newStore(t)
 	moveTo(s, version.LeaseHolders)
 	for lease := range int64(leases) {
@@ -25,10 +26,10 @@ func TestTheLastExpiriesAreRememberedButNoRevocation(t *testing.T) {
 	elapse(s, 20_000)
 
 	expired := s.LeaseView().Expired()
-	if len(expired) != maxExpiries || s.Expired() != leases-1 {
-		t.Fatalf("%d of %d are remembered", len(expired), s.Expired())
+	if len(expired) != lessor.MaxExpiries || s.LeaseView().ExpiredInAll() != leases-1 {
+		t.Fatalf("%d of %d are remembered", len(expired), s.LeaseView().ExpiredInAll())
 	}
-	if l := expired[0]; l.Id != renewed || string(l.Client) != addressOf(renewed).String() || len(l.Key) != expiredKeyBytes || !l.KeyCut ||
+	if l := expired[0]; l.Id != renewed || string(l.Client) != addressOf(renewed).String() || len(l.Key) != lessor.ExpiredKeyBytes || !l.KeyCut ||
 		time.Duration(l.RenewedAgo) != 20*time.Second || time.Duration(l.ExpiredAgo) != 14*time.Second {
 		t.Errorf("the last is %v", l)
 	}

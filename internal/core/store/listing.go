@@ -23,7 +23,13 @@ type listing struct {
 
 // newKeyListing begins a LeaseTimeToLive. The keys stay in memory for as long as any reading of this revision.
 func (s *Store) newKeyListing(id int64, withKeys bool, ceiling int64) *longRead {
-	head, found := s.timeToLive(id, ceiling)
+	head := appendInt(appendHeader(nil, s.rev), 2, id)
+	left, granted, found := s.leases.SecondsLeft(id, ceiling)
+	if found {
+		head = appendInt(appendInt(head, 3, left), 4, granted)
+	} else {
+		head = appendInt(head, 3, -1)
+	}
 	if withKeys {
 		s.releaseHidden(id)
 	}

@@ -51,7 +51,7 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 	s := x.from
 	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport()}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
-		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leaseRecords()))
+		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leases.Records()))
 	rest := x.appendFloorsAndSkips(s.exportLineage(nil))
 	rest = s.alarms.export(s.exportRoster(s.exportDeletions(rest)))
 	if s.auth != nil {
@@ -62,7 +62,7 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
 	e.stages = append(e.stages, s.withdrawable.stage(s.runs(version.Third)))
-	e.stages = append(e.stages, codec.BytesStage(&head), leasesStage(s.leases.Snapshot()))
+	e.stages = append(e.stages, codec.BytesStage(&head), s.leases.Stage())
 	e.stages = append(e.stages, s.versionedStages()...)
 	e.stages = append(e.stages, e.sessions.Append, codec.BytesStage(&rest))
 	return e

@@ -23,7 +23,7 @@ import (
 func fleetStore(t testing.TB, workers, resultBytes int) *Store {
 	s := newStore(t)
 	for i := range workers {
-		s.startLease(lease.Lease{ID: int64(i + 1), TTL: 10})
+		s.leases.Grant(lease.Lease{ID: int64(i + 1), TTL: 10}, false)
 		admitted, _ := s.sessions.Admit(&api.Command{Session: uint64(i + 1), Sequence: 1}, 0, nil, 0, 0)
 		s.sessions.Keep(admitted, 1, 0, session.Result{Body: make([]byte, resultBytes)})
 	}
@@ -40,7 +40,7 @@ func churn(s *Store, rng *rand.Rand, steps int) {
 			if s.leases.Has(int64(id)) {
 				s.leases.Remove(int64(id))
 			}
-			s.startLease(lease.Lease{ID: int64(id), TTL: int64(2 + rng.IntN(100))})
+			s.leases.Grant(lease.Lease{ID: int64(id), TTL: int64(2 + rng.IntN(100))}, false)
 		default:
 			uses := ss.Digest().Uses
 			c := &api.Command{Session: id, Sequence: uses + 1, LowestUnanswered: uint64(rng.IntN(2)) * uses}

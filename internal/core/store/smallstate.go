@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 
-	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
@@ -27,7 +26,7 @@ func (m *Importer) takeSmallState(chunk *Parsed) {
 	if chunk.before.Bytes == 0 {
 		m.arriving = codec.Decoder{}
 		m.into.sessions.Reset()
-		m.into.leases = lease.NewTable(m.into.clock)
+		m.into.leases.Clear(m.into.clock)
 	}
 	m.arriving.Add(chunk.smallState)
 }
@@ -50,7 +49,7 @@ func (m *Importer) restoreSmallState(d *codec.Decoder, format uint8) error {
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.Int(), d.Int(), d.Uint()
 	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.Int(), d.Int(), d.Int(), d.Uint()
 
-	ok := s.importLeases(d, format) && s.importVersioned(d, format) &&
+	ok := s.leases.Import(d, format, s.clock, s.hasKeys) && s.importVersioned(d, format) &&
 		s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)

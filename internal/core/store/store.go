@@ -106,7 +106,6 @@ type Store struct {
 
 	omissions []Omission
 	observer  func(Place, *api.Command)
-	expiries  expiries
 	position  uint64 // of the latest command, in its entry
 	skipping  bool   // that command is not to be run
 
@@ -178,7 +177,7 @@ func (s *Store) Reset() {
 	s.importer = Importer{into: s}
 	s.shedder = Shedder{from: s}
 	s.resetTable()
-	s.leases = lease.NewTable(0)
+	s.leases.Clear(0)
 	s.sessions.Reset()
 	s.withdrawable = newWithdrawableSet()
 }
@@ -289,7 +288,9 @@ func ExpiryLag(t *wire.Tick) int64 {
 }
 
 func (s *Store) tick(t *wire.Tick) {
-	s.advanceClock(t.ElapsedMs)
+	millis := min(max(t.ElapsedMs, 0), longestTick(s.rules))
+	s.clock += millis
+	s.leases.Tick(millis, s.runs(version.Third))
 	if t.HistoryBytes > 0 {
 		s.historyLimit = t.HistoryBytes
 	}

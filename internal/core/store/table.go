@@ -7,9 +7,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/idmap"
-	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
@@ -27,7 +27,7 @@ type table struct {
 	bySeq    index.BySeq            // records, in the order written
 	turnover *mvcc.Turnover         // of those records
 	attached *idmap.Map[attachment] // by lease
-	leases   *lease.Table
+	leases   lessor.Lessor
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
 

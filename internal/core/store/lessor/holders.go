@@ -1,10 +1,6 @@
-package store
+package lessor
 
-import (
-	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/version"
-	"github.com/quarrystone/steadyhand/internal/core/store/codec"
-)
+import "github.com/quarrystone/steadyhand/internal/core/store/codec"
 
 const (
 	// maxHolderName is the length at which a user's name, and a client's, are cut off.
@@ -19,9 +15,9 @@ type Holder struct {
 	Client string // as in api.HolderOf
 }
 
-// Holder returns that of a lease. One that was granted before version.LeaseHolders has none.
-func (s *Store) Holder(lease int64) (_ Holder, found bool) {
-	encoded := s.leases.Holder(lease)
+// HolderOf returns the holder of a lease. One that was granted before version.LeaseHolders has none.
+func (l *Lessor) HolderOf(lease int64) (_ Holder, found bool) {
+	encoded := l.Holder(lease)
 	return decodeHolder(encoded), encoded != ""
 }
 
@@ -30,29 +26,25 @@ func decodeHolder(encoded string) Holder {
 	return Holder{User: string(d.Blob()), Client: string(d.Blob())}
 }
 
-// recordHolder is for the lease that the running command has been granted.
-func (s *Store) recordHolder(lease int64) {
-	if !s.runs(version.LeaseHolders) {
-		return
-	}
-	user, _ := s.auth.Identify(s.running.GetCredential()) // The command was let in by it.
+// RecordHolder notes who has been granted a lease. It copies the names.
+func (l *Lessor) RecordHolder(lease int64, user, client []byte) {
 	encoded := make([]byte, 0, 2*(2+maxHolderName))
-	for _, name := range [...][]byte{user.Name(), api.HolderOf(s.running.GetBody())} {
+	for _, name := range [...][]byte{user, client} {
 		encoded = codec.AppendBlob(encoded, name[:min(len(name), maxHolderName)])
 	}
-	s.leases.SetHolder(lease, string(encoded))
+	l.SetHolder(lease, string(encoded))
 }
 
-func (s *Store) holdersBytes(overhead int) int {
-	count, bytes := s.leases.Holders()
+func (l *Lessor) holdersBytes(overhead int) int {
+	count, bytes := l.Holders()
 	return bytes + count*overhead
 }
 
-// holdersStages encode the holders as they are now.
-func (s *Store) holdersStages() codec.Stages {
-	count, _ := s.leases.Holders()
+// HoldersStages encode the holders as they are now.
+func (l *Lessor) HoldersStages() codec.Stages {
+	count, _ := l.Holders()
 	head := codec.AppendNumbers(nil, int64(count))
-	leases, next := s.leases.Snapshot(), 0
+	leases, next := l.Snapshot(), 0
 	return codec.Stages{codec.BytesStage(&head), func(b []byte, limit int) (_ []byte, done bool) {
 		for ; next < leases.Len() && len(b) < limit; next++ {
 			if encoded := leases.HolderAt(next); encoded != "" {
@@ -63,8 +55,9 @@ func (s *Store) holdersStages() codec.Stages {
 	}}
 }
 
-func (s *Store) importHolders(d *codec.Decoder) {
+// ImportHolders reads what HoldersStages wrote, once the leases have been imported.
+func (l *Lessor) ImportHolders(d *codec.Decoder) {
 	for range d.Count() {
-		s.leases.SetHolder(d.Int(), string(d.Blob()))
+		l.SetHolder(d.Int(), string(d.Blob()))
 	}
 }
