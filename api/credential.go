@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -77,7 +78,7 @@ func TokenOfReceipt(receipt []byte) []byte {
 	return receipt[:min(len(receipt), tokenBytes/3*4)]
 }
 
-// A Scope names what a Receipt serves for, besides watches. The zero Scope names nothing.
+// A Scope names what a Receipt serves for. The zero Scope names nothing, and only opens a stream of watches.
 type Scope [16]byte
 
 // ScopeOf returns the scope of a wait, given its key NAME/LEASE, or of the observation of a line, given NAME/.
@@ -94,6 +95,42 @@ func ScopeAt(revision int64) (s Scope) {
 
 // ScopeOfRenewals returns the scope of a LeaseKeepAlive stream, which may renew any lease that its user may.
 func ScopeOfRenewals() Scope { return Scope{1} }
+
+// watchScopeTag begins the scope of a watch, and the rest is a digest of its range.
+const watchScopeTag = "wtch"
+
+// ScopeOfWatch returns the scope of the watches of one range, given as in a request.
+func ScopeOfWatch(key, end []byte) Scope {
+	sum := sha256.Sum256(slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), key, end))
+	copy(sum[:], watchScopeTag)
+	return Scope(sum[:])
+}
+
+// IsOfWatch reports whether s came from ScopeOfWatch.
+func (s Scope) IsOfWatch() bool { return string(s[:len(watchScopeTag)]) == watchScopeTag }
+
+// ScopesThatWatch yields each scope whose Receipt lets an expired JWT watch a range: that of the range itself,
+// and that of every line NAME/ which the range is, or of which it is one key.
+func ScopesThatWatch(key, end []byte) iter.Seq[Scope] {
+	return func(yield func(Scope) bool) {
+		if !yield(ScopeOfWatch(key, end)) || len(key) > SmallFrameBytes {
+			return
+		}
+		if len(end) > 0 {
+			if name, isLine := bytes.CutSuffix(key, []byte("/")); isLine && string(end) == string(name)+"0" {
+				yield(ScopeOf(key))
+			}
+			return
+		}
+		prefix := sha256.New() // as ScopeOf, but in time that is linear in the key
+		for part := range bytes.SplitAfterSeq(key, []byte("/")) {
+			prefix.Write(part)
+			if !bytes.HasSuffix(part, []byte("/")) || !yield(Scope(prefix.Sum(nil))) {
+				return
+			}
+		}
+	}
+}
 
 // Revision undoes ScopeAt. It is 0 for any other scope.
 func (s Scope) Revision() int64 {

@@ -1206,7 +1206,8 @@ func (x *WatchControl) GetOwnCredential() bool {
 
 // A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
 // for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
-// serves for watches, and for the later steps of the one lasting call that its scope names (see api.Scope).
+// serves for the one watch, or the later steps of the one lasting call, that its scope names (see api.Scope). A frame that
+// creates a watch with an expired JWT must show such a receipt itself. Any receipt serves for a simple token's watches.
 // Whatever revokes the token voids it. It lapses after api.ReceiptLife. Until then, a frame that shows it may ask
 // for a new one, of the same scope. A simple token counts as in use until its receipt lapses.
 type Receipt struct {

@@ -32,7 +32,7 @@ func purposeOf(token string, scope api.Scope) purpose {
 	return purpose{strings.TrimSuffix(token, api.Unconfirmed), scope}
 }
 
-// streamsOf is the purpose that serves a token's watches and renewals.
+// streamsOf is the purpose that serves a token's renewals, and opens its streams of watches.
 func streamsOf(token string) purpose { return purposeOf(token, api.ScopeOfRenewals()) }
 
 // canWait reports whether a stream of keys will most likely be over before it needs its receipt.
@@ -73,6 +73,17 @@ func (rs *receipts) change(p purpose, edit func(*keptReceipt)) (isNew bool) {
 func (rs *receipts) get(p purpose) (encoded []byte) {
 	rs.change(p, func(kept *keptReceipt) { encoded = kept.encoded })
 	return encoded
+}
+
+// forWatch returns the receipt for w's range, which only a JWT has, or else the one for the token's streams.
+func (rs *receipts) forWatch(token string, w *watch) []byte {
+	if rs == nil {
+		return nil
+	}
+	if ofRange := rs.get(purposeOf(token, w.scope())); ofRange != nil {
+		return ofRange
+	}
+	return rs.get(streamsOf(token))
 }
 
 func (rs *receipts) purposes() []purpose {

@@ -98,7 +98,9 @@ func (w *watch) run(ctx context.Context) {
 	w.r.mu.Unlock()
 
 	_, release := w.r.outlast(w.token, api.ScopeOfRenewals())
+	_, releaseRange := w.r.outlast(w.token, w.scope())
 	last := w.follow(ctx, start)
+	releaseRange()
 	release()
 
 	w.r.mu.Lock()
@@ -333,13 +335,15 @@ func (w *watch) attach(l *link) error {
 	w.logins = w.r.account.logins
 	w.r.keepReceipt()
 	credential := w.r.account.credentialFor(w.token, time.Now())
-	open := &api.WatchControl{Open: true, Credential: credential, Receipt: w.r.account.receipts.get(streamsOf(string(credential)))}
+	open := &api.WatchControl{Open: true, Credential: credential, Receipt: w.r.account.receipts.forWatch(string(credential), w)}
 	err := w.send(open, w.cursor.Request(w.create))
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, watching.ProgressRequest)
 	}
 	return err
 }
+
+func (w *watch) scope() api.Scope { return api.ScopeOfWatch(w.create.Key, w.create.RangeEnd) }
 
 func (w *watch) detach() {
 	if w.link != nil {

@@ -164,7 +164,7 @@ func checkRenewalsOutliveToken(t *testing.T, flag string, newStreamGets error) {
 	}
 }
 
-func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedJWT(t *testing.T) {
+func TestTheLeaseOfThisModulesClientOutlivesAFixedJWT(t *testing.T) {
 	checkFixedToken(t, briefJWTs(t), rpctypes.ErrInvalidAuthToken)
 }
 
@@ -198,8 +198,8 @@ func checkFixedToken(t *testing.T, flag string, readGets error) {
 			if _, err := cli.KeepAliveOnce(ctx, lease.ID); err != nil {
 				t.Errorf("a renewal got %v", err)
 			}
-			if resp := <-cli.Watch(ctx, "k", clientv3.WithCreatedNotify()); resp.Err() != nil {
-				t.Errorf("a watch got %v", resp.Err())
+			if resp := <-cli.Watch(ctx, "k", clientv3.WithCreatedNotify()); (resp.Err() == nil) != (readGets == nil) {
+				t.Errorf("a new watch got %v", resp.Err())
 			}
 			if _, err := cli.Get(ctx, "k"); !errors.Is(err, readGets) {
 				t.Errorf("a read got %v", err)

@@ -32,14 +32,14 @@ type receipt struct {
 	due     queue.Slot // in Relay.receiptsDue; it may be early
 }
 
-// A purpose is what a receipt is for: a token's watches, or with a scope its streams of renewals, or one of its calls to
-// Lock, Campaign, Observe or RangeStream.
+// A purpose is what a receipt is for: a token's streams of watches, or with a scope one range that it watches, its streams of renewals,
+// or one of its calls to Lock, Campaign, Observe or RangeStream.
 type purpose struct {
 	token string
 	scope api.Scope
 }
 
-func (p purpose) forWatches() bool { return p.scope == api.Scope{} }
+func (p purpose) forWatches() bool { return p.scope == api.Scope{} || p.scope.IsOfWatch() }
 
 func (p purpose) forStreams() bool { return p.forWatches() || p.scope == api.ScopeOfRenewals() }
 
@@ -77,10 +77,19 @@ func (r *Relay) keepReceipt(credential []byte, scope api.Scope) {
 func (r *Relay) dropReceipt(credential []byte, scope api.Scope) {
 	p := purpose{string(credential), scope}
 	if kept := r.receipts[p]; kept != nil {
-		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && (kept.encoded == nil || !p.forStreams()) {
+		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && !r.mayLinger(p, kept) {
 			r.forgetReceipt(p, kept)
 		}
 	}
+}
+
+// mayLinger reports whether a receipt that nobody keeps any more waits for a stream that comes back.
+// A range's is of use only near or past its token's expiry, and there may be one for each watch that has been canceled.
+func (r *Relay) mayLinger(p purpose, kept *receipt) bool {
+	if token, _ := api.ParseToken([]byte(p.token)); p.scope.IsOfWatch() && (token.Expiry().Sub(r.now) > receiptMargin || len(r.receipts) > maxProven) {
+		return false
+	}
+	return kept.encoded != nil && p.forStreams()
 }
 
 func (r *Relay) forgetReceipt(p purpose, kept *receipt) {

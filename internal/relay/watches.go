@@ -19,11 +19,15 @@ func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder shar
 // A watchHost is a feeds.Host.
 type watchHost struct{ r *Relay }
 
-func (h watchHost) Post(do func())                   { h.r.inbox.Force(event{do: do}) }
-func (h watchHost) Now() time.Duration               { return h.r.clock() }
-func (h watchHost) Retain(credential []byte)         { h.r.keepReceipt(credential, api.Scope{}) }
-func (h watchHost) Release(credential []byte)        { h.r.dropReceipt(credential, api.Scope{}) }
-func (h watchHost) Receipt(credential []byte) []byte { return h.r.receiptFor(credential, api.Scope{}) }
+func (h watchHost) Post(do func())     { h.r.inbox.Force(event{do: do}) }
+func (h watchHost) Now() time.Duration { return h.r.clock() }
+
+func (h watchHost) Retain(credential []byte, scope api.Scope)  { h.r.keepReceipt(credential, scope) }
+func (h watchHost) Release(credential []byte, scope api.Scope) { h.r.dropReceipt(credential, scope) }
+
+func (h watchHost) Receipt(credential []byte, scope api.Scope) []byte {
+	return h.r.receiptFor(credential, scope)
+}
 
 func (h watchHost) Accepted(credential []byte) share.Tenant {
 	h.r.proven.add(credential)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -91,4 +92,26 @@ func HeadOfLine(name []byte) *pb.RangeRequest {
 		Key: slices.Concat(name, slash), RangeEnd: slices.Concat(name, []byte{'/' + 1}),
 		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
 	}
+}
+
+// IsExpiredJWT reports whether a credential that was believed when its stream began is a JWT that has since expired.
+// Such a stream goes on with its watches, and may begin none of another range.
+func IsExpiredJWT(credential []byte) bool {
+	token, _ := api.ParseToken(credential)
+	return token.IsJWT() && !time.Now().Before(token.Expiry())
+}
+
+// ExpiredWatchKey is both ends of the range that RefuseExpiredWatch asks for.
+const ExpiredWatchKey = "\x00steadyhand: the token has expired"
+
+// RefuseExpiredWatch returns what a server passes to b in place of a creation for which the token has expired.
+// Clients match answers to creations by their order, so the refusal must come through the stream, which may cross a relay.
+// The stand-in has an empty range, which every replica refuses, and its key tells the replica to give "invalid auth token" as the reason.
+// With authentication off no token matters, and the request is returned unchanged.
+func RefuseExpiredWatch(b Backend, request *pb.WatchRequest) *pb.WatchRequest {
+	if status, _ := b.Status(); status.Serving && !status.AuthEnabled {
+		return request
+	}
+	empty := &pb.WatchCreateRequest{Key: []byte(ExpiredWatchKey), RangeEnd: []byte(ExpiredWatchKey)}
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: empty}}
 }

@@ -331,6 +331,8 @@ func (st *Stream) refusal(w *watcher) (reason string) {
 	switch {
 	case w.start < 0:
 		return rpctypes.ErrCompacted.Error()
+	case w.key == service.ExpiredWatchKey && w.end == w.key:
+		return rpctypes.ErrGRPCInvalidAuthToken.Error()
 	case w.end != "" && w.end != unbounded && w.key >= w.end:
 		return reasonEmptyRange
 	case w.id != 0 && taken:

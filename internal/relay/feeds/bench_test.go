@@ -39,11 +39,11 @@ type bench struct {
 	outlets map[uint64]*outlet
 }
 
-func (b *bench) Post(do func())      { b.inbox = append(b.inbox, do) }
-func (b *bench) Now() time.Duration  { return b.now }
-func (*bench) Retain([]byte)         {}
-func (*bench) Release([]byte)        {}
-func (*bench) Receipt([]byte) []byte { return nil }
+func (b *bench) Post(do func())                 { b.inbox = append(b.inbox, do) }
+func (b *bench) Now() time.Duration             { return b.now }
+func (*bench) Retain([]byte, api.Scope)         {}
+func (*bench) Release([]byte, api.Scope)        {}
+func (*bench) Receipt([]byte, api.Scope) []byte { return nil }
 
 func (*bench) Accepted(credential []byte) share.Tenant {
 	token, _ := api.ParseToken(credential)

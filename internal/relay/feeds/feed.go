@@ -322,13 +322,16 @@ func (f *feed) probe() {
 func (f *feed) send(credential []byte, request *pb.WatchRequest) {
 	body, _ := proto.Marshal(request) // It has no strings.
 	if len(credential) > 0 && len(body) > api.SmallFrameBytes/2 {
-		f.link.Control(&api.WatchControl{Credential: credential, Receipt: f.set.host.Receipt(credential)})
+		f.link.Control(&api.WatchControl{Credential: credential, Receipt: f.set.host.Receipt(credential, api.Scope{})})
 	}
 	control := &api.WatchControl{Stream: f.id, Request: body}
 	if !bytes.Equal(credential, f.credential) {
 		control.OwnCredential = true
 		control.Credential = credential
-		control.Receipt = f.set.host.Receipt(credential)
+		control.Receipt = f.set.host.Receipt(credential, api.Scope{})
+	}
+	if ofRange := f.set.receiptToCreate(credential, request.GetCreateRequest()); ofRange != nil {
+		control.Receipt = ofRange
 	}
 	f.link.Control(control)
 }

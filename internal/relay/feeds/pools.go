@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
@@ -136,12 +135,6 @@ func (f *feed) mayShare() bool {
 	s := f.streams[0]
 	rests := len(f.queue)+len(f.moving)+len(f.creating)+len(f.held) == 0 && !s.full && now >= s.restUntil
 	return rests && f.weight <= joiningWeight && s.outlivesCredential() && f.topicsMayShare()
-}
-
-// outlivesCredential reports whether a replica will take the stream's watches again, even once its token has expired.
-func (s *stream) outlivesCredential() bool {
-	_, isToken := api.ParseToken(s.credential)
-	return !isToken || s.set.host.Receipt(s.credential) != nil
 }
 
 // topicsMayShare reports whether a stream's own topics have all caught up, come in whole responses, and differ.

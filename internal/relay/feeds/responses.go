@@ -151,6 +151,7 @@ func (f *feed) takeFirstCreation(w *watch, r *response) {
 		s.nextID = w.id + 1
 	}
 	s.watches[w.id] = w
+	s.forRange(w, s.set.host.Retain)
 	s.live++
 	f.addTopic(t)
 	f.confirm(t)

@@ -55,11 +55,11 @@ type Host interface {
 	Post(func())
 	// Now returns the time of this pass of the loop.
 	Now() time.Duration
-	// Retain and Release bracket a stream's use of a credential, which it may outlive if that is a token.
-	Retain(credential []byte)
-	Release(credential []byte)
+	// Retain and Release bracket a use of a credential, which may outlive it if that is a token. A stream's has the zero scope.
+	Retain(credential []byte, scope api.Scope)
+	Release(credential []byte, scope api.Scope)
 	// Receipt returns the api.Receipt for a retained token, or nil.
-	Receipt(credential []byte) []byte
+	Receipt(credential []byte, scope api.Scope) []byte
 	// Accepted is told that a replica has accepted a credential, and returns whose it is.
 	Accepted(credential []byte) share.Tenant
 }

@@ -68,7 +68,7 @@ type request struct {
 func (set *Set) Open(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	s := &stream{set: set, sink: sink, credential: bytes.Clone(credential), watches: map[int64]*watch{}, rest: firstRest}
 	s.holder.Store(&holder)
-	set.host.Post(func() { set.host.Retain(s.credential) })
+	set.host.Post(func() { set.host.Retain(s.credential, api.Scope{}) })
 	return s
 }
 
@@ -174,6 +174,7 @@ func (s *stream) forget(w *watch) {
 		s.finish()
 	}
 	delete(s.watches, w.id)
+	s.forRange(w, s.set.host.Release)
 	s.release(w.topic.spec.bytes(), 0)
 }
 
@@ -252,7 +253,7 @@ func (s *stream) close() {
 		s.feed.remove(s)
 	}
 	s.release(s.watchBytes, s.requestBytes)
-	s.set.host.Release(s.credential)
+	s.releaseReceipts()
 }
 
 // resumes reports whether the client will open another stream by itself, and go on from what it has last heard.

@@ -62,11 +62,17 @@ func (s *Server) pinCredential(ctx context.Context) context.Context {
 
 type scopeKey struct{}
 
+type lastingKey struct{}
+
+// isLasting reports whether a context came from outlast, so that its watches are the server's own steps, and not a client's.
+func isLasting(ctx context.Context) bool { return ctx.Value(lastingKey{}) != nil }
+
 // outlast lets the later steps of a call, made with the context that it returns, outlive their token until release
 // is called. At a replica a pinned credential is enough. At a relay the context ends while a JWT's last receipt still
 // serves, so that a waiter can give up its place.
 func (s *Server) outlast(ctx context.Context, scope api.Scope) (_ context.Context, release func()) {
 	credential := s.credentialOf(ctx)
+	ctx = context.WithValue(ctx, lastingKey{}, true)
 	keeper, ok := s.backend.(service.ReceiptKeeper)
 	if !ok {
 		return ctx, service.HoldToken(s.backend, credential)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -53,6 +54,9 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		}
 		resume := sink.release(sent)
 		if held != nil && !sink.isFull() {
+			if held.GetCreateRequest() != nil && !isLasting(ctx) && service.IsExpiredJWT(g.credentialOf(ctx)) {
+				held = service.RefuseExpiredWatch(g.backend, held)
+			}
 			source.Request(held)
 			held = nil
 		}

@@ -19,6 +19,9 @@ import (
 // readmitFor is how long after it has ended a stream a server does so.
 const readmitFor = time.Minute
 
+// maxWatchedRanges bounds what one connection's places remember, to about 400 KB. A later range is not resumed after its JWT's expiry.
+const maxWatchedRanges = 1 << 14
+
 // expiredToken returns a call's token, if that is well formed and has expired.
 func (s *Server) expiredToken(ctx context.Context) string {
 	token := strings.TrimSuffix(tokenOf(ctx), service.Unconfirmed)
@@ -39,12 +42,39 @@ type streamKind struct {
 type places struct {
 	mu      sync.Mutex // is taken under the connection's
 	kinds   map[streamKind]*placeCount
+	ranges  int // in all of them
 	sweptAt time.Time
 }
 
 type placeCount struct {
 	open    int
-	vacated []time.Time // oldest first
+	vacated []time.Time            // oldest first
+	watched map[api.Scope]struct{} // the ranges that were asked for before the expiry, if the token is a JWT
+}
+
+// noteWatch remembers a range for as long as its kind has a place. It does nothing if that has none.
+func (p *places) noteWatch(kind streamKind, scope api.Scope) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	count := p.kinds[kind]
+	if count == nil || p.ranges == maxWatchedRanges {
+		return
+	}
+	if count.watched == nil {
+		count.watched = map[api.Scope]struct{}{}
+	}
+	before := len(count.watched)
+	count.watched[scope] = struct{}{}
+	p.ranges += len(count.watched) - before
+}
+
+func (p *places) hasWatched(kind streamKind, scope api.Scope) (found bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if count := p.kinds[kind]; count != nil {
+		_, found = count.watched[scope]
+	}
+	return found
 }
 
 // find returns nil if a kind has no place left. It needs p.mu.
@@ -57,6 +87,7 @@ func (p *places) find(kind streamKind, now time.Time) *placeCount {
 	count.vacated = count.vacated[lapsed:]
 	if count.open == 0 && len(count.vacated) == 0 {
 		delete(p.kinds, kind)
+		p.ranges -= len(count.watched)
 		return nil
 	}
 	return count

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
@@ -161,10 +162,26 @@ func (w *watches) read() error {
 		w.requested = true
 		w.fromRevision = w.fromRevision || req.GetCreateRequest().GetStartRevision() > 0
 		w.pileUp.count(req)
-		w.source.Request(req)
+		w.source.Request(w.checkExpiry(req))
 		w.stream.Keep(0) // The backend counts it now.
 	}
 	return nil
+}
+
+// checkExpiry returns the request to pass on. Once the stream's JWT has expired it creates no watch, as in etcd,
+// unless its place (see readmit.go) has watched the same range in time.
+func (w *watches) checkExpiry(req *pb.WatchRequest) *pb.WatchRequest {
+	create, credential := req.GetCreateRequest(), w.credentialOf(w.ctx)
+	if token, _ := api.ParseToken(credential); create == nil || !token.IsJWT() {
+		return req
+	}
+	held, kind, scope := &visitOf(w.stream).places, streamKind{token: string(credential)}, api.ScopeOfWatch(create.Key, create.RangeEnd)
+	if !service.IsExpiredJWT(credential) {
+		held.noteWatch(kind, scope)
+	} else if !held.hasWatched(kind, scope) {
+		return service.RefuseExpiredWatch(w.backend, req)
+	}
+	return req
 }
 
 // considerLeaving returns an error if the stream must end now, for the server's sake.

@@ -5,12 +5,15 @@ import (
 	"crypto/subtle"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
 // credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
-// step of the call that the receipt was given for. The command is nil for a watch. At a relay a standIn does the same.
+// step of the call that the receipt was given for. The command is nil for a stream of watches: see checkWatch. At a relay a standIn does the same.
 func (c *conn) credential(presented, receipt, wantedScope []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(c.server.backend, presented)
 	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
@@ -23,15 +26,39 @@ func (c *conn) credential(presented, receipt, wantedScope []byte, command *api.C
 	if _, found := c.standInFor(presented, wantedScope, command); found {
 		return presented
 	}
-	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
-	if time.Now().Unix() >= lapses {
-		return credential
-	}
-	genuine := subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses, scope)) == 1
-	if genuine && (command == nil || service.MayOutlastToken(command, scope)) {
+	if scope, ok := c.server.checkReceipt(presented, receipt); ok && (command == nil || service.MayOutlastToken(command, scope)) {
 		return presented
 	}
 	return credential
+}
+
+// checkReceipt returns the scope of a receipt, if that is genuine, is for the token, and has not lapsed.
+func (s *Server) checkReceipt(token, receipt []byte) (_ api.Scope, ok bool) {
+	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
+	return scope, time.Now().Unix() < lapses && subtle.ConstantTimeCompare(receipt, s.receiptFor(token, lapses, scope)) == 1
+}
+
+// checkWatch returns the request to pass on, given the credential that it is judged by and the receipt in its frame.
+// An expired JWT can create a watch only with a receipt for that range.
+//
+// A member has checked its own clients. A relay leaves this to the replicas, to which it shows the receipts that it has.
+// Receipts name ranges from cluster version 4 on.
+func (c *conn) checkWatch(request *pb.WatchRequest, credential, receipt []byte) *pb.WatchRequest {
+	create, backend := request.GetCreateRequest(), c.server.backend
+	if _, isRelay := backend.(service.ReceiptKeeper); create == nil || isRelay || c.member != 0 || !service.IsExpiredJWT(credential) {
+		return request
+	}
+	if status, _ := backend.Status(); status.ClusterVersion < version.Fourth {
+		return request
+	}
+	if shown, ok := c.server.checkReceipt(credential, receipt); ok {
+		for scope := range api.ScopesThatWatch(create.Key, create.RangeEnd) {
+			if scope == shown {
+				return request
+			}
+		}
+	}
+	return service.RefuseExpiredWatch(backend, request)
 }
 
 // sendReceipt takes a credential that has been believed, and the receipt that came with it. If there

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
 // Receipt takes any token for genuine.
@@ -286,4 +287,36 @@ func TestTheReceiptsOfAJWTCannotBeRenewedForEver(t *testing.T) {
 func unsignedJWT(expires int64) []byte {
 	text, _ := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"username": "u", "exp": expires}).SigningString()
 	return []byte(text + ".")
+}
+
+func TestAnExpiredJWTWatchesOnlyTheRangeOfItsReceipt(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.mu.Lock()
+		r.status.AuthEnabled, r.status.ClusterVersion = true, version.Fourth
+		r.mu.Unlock()
+		now := time.Now().Unix()
+		token, c := unsignedJWT(now-1), &conn{server: r.server}
+		line, ofRange := api.ScopeOf([]byte("lock/")), api.ScopeOfWatch([]byte("a"), []byte("c"))
+		allowed := func(receipt []byte, key, end string) bool {
+			create := &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: []byte(end)}
+			request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+			return c.checkWatch(request, token, receipt) == request
+		}
+		for watch, needs := range map[[2]string]api.Scope{
+			{"a", "c"}: ofRange, {"lock/", "lock0"}: line, {"lock/1f", ""}: line, {"lock/inner/1f", ""}: line,
+			{"a", "d"}: {9}, {"ac", ""}: {9}, {"lock", ""}: {9}, {"lock/", "z"}: {9}, {"lock/1f", "\x00"}: {9}, {"locker/1f", ""}: {9},
+		} {
+			for _, scope := range []api.Scope{{}, api.ScopeOfRenewals(), api.ScopeAt(5), api.ScopeOf(contender), line, ofRange} {
+				if got := allowed(r.Receipt(token, now+1, scope), watch[0], watch[1]); got != (scope == needs) {
+					r.Errorf("%q with the scope %x: allowed is %v", watch, scope, got)
+				}
+			}
+		}
+		forged := append(r.Receipt(token, now+1, api.Scope{}), ofRange[:]...)
+		for _, wrong := range [][]byte{nil, forged, r.Receipt(token, now, ofRange), r.Receipt(unsignedJWT(now+9), now+1, ofRange)} {
+			if allowed(wrong, "a", "c") {
+				r.Errorf("the receipt %q served", wrong)
+			}
+		}
+	})
 }

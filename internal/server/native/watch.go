@@ -27,7 +27,9 @@ type stream struct {
 	id     uint64
 	holder share.Holder
 
-	releaseToken func() // the reader's; nil unless the stream keeps one in use
+	// The reader's.
+	credential   []byte // with which it was opened
+	releaseToken func() // nil unless the stream keeps one in use
 
 	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
 	source     service.WatchStream
@@ -86,9 +88,9 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		s.close()
 	} else if !ended {
 		if control.OwnCredential {
-			s.requestAs(credential, request)
+			s.requestAs(credential, c.checkWatch(request, credential, control.Receipt))
 		} else if len(control.Request) > 0 {
-			s.source.Request(request)
+			s.source.Request(c.checkWatch(request, s.credential, control.Receipt))
 		}
 		s.resume()
 	}
@@ -116,6 +118,7 @@ func (c *conn) openStream(id uint64, credential []byte, holder share.Holder, sha
 	if s == nil {
 		return err
 	}
+	s.credential = credential
 	source := c.server.backend.OpenWatch(s, credential, holder)
 	if !shared { // or it may outlast the user who opened it
 		s.releaseToken = service.HoldToken(c.server.backend, credential)

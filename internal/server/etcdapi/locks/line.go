@@ -177,6 +177,8 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		p.lease = granted.ID
 	}
 	p.key = fmt.Appendf(nil, "%s/%x", p.name, p.lease)
+	_, releaseLine := s.Outlast(ctx, api.ScopeOf(service.HeadOfLine(p.name).Key)) // for watching the keys that are ahead
+	defer releaseLine()
 	ctx, release := s.Outlast(ctx, api.ScopeOf(p.key))
 	defer release()
 
