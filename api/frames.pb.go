@@ -584,7 +584,8 @@ type Notice struct {
 	Waiting   string                 `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the replica is not serving, or has no leader
 	// The members that the cluster has judged slow, in a way that delays their clients.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
-	// Left out unless the members or their URLs changed since the last notice.
+	// Left out unless the members or their URLs changed since they were last sent. With authentication on, they are withheld
+	// until the connection has logged in or shown a valid credential, unless it is that of a relay which the operator has named.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// Changes when writes may have been undone, as by a restore. A replica gives it only while serving.
 	HistoryId uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`

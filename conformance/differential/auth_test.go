@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -57,6 +59,9 @@ func (s *authSide) do(ctx context.Context, user string, c authCall) string {
 		_ = stream.CloseSend()
 	}
 	if err := stream.RecvMsg(resp); err != nil {
+		if strings.HasSuffix(err.Error(), "password was given for no password user") { // etcd's, which tells that the user exists
+			err = rpctypes.ErrGRPCAuthFailed
+		}
 		return fmt.Sprint(status.Code(err), ": ", status.Convert(err).Message())
 	}
 	switch r := resp.(type) {

@@ -26,7 +26,7 @@ const stuckAfter = 2 * time.Second
 
 // addDiagnostics adds what both the client URLs and the metrics URLs serve.
 func (n *node) addDiagnostics(mux *http.ServeMux) {
-	mux.Handle("GET /metrics", metrics.Handler(n))
+	mux.Handle("GET /metrics", n.forUsers(metrics.Handler(n), metrics.Handler(nameless{n})))
 	if n.cfg.EnablePprof {
 		addProfiles(mux)
 	}
@@ -43,8 +43,9 @@ func (n *node) serveConsole() (stop func(), err error) {
 	if len(n.cfg.ListenMetricsURLs) == 0 {
 		return func() {}, nil
 	}
-	board, mux := new(console.Board), http.NewServeMux()
-	board.Register(mux, "")
+	board, pages, mux := new(console.Board), http.NewServeMux(), http.NewServeMux()
+	board.Register(pages, "")
+	mux.Handle("/", n.forUsers(pages, http.HandlerFunc(askForPassword)))
 	(&console.ActivityPanel{Ask: n.publicActivity}).Register(mux)
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)

@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -96,12 +95,9 @@ func (c *Caller) Credential(b Backend, presented []byte) []byte {
 	return badToken
 }
 
-// ErrNoPassword has etcd's code and text.
-var ErrNoPassword = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
-
 var denials = []error{
 	rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
-	rpctypes.ErrGRPCAuthFailed, rpctypes.ErrGRPCAuthNotEnabled, ErrNoPassword,
+	rpctypes.ErrGRPCAuthFailed, rpctypes.ErrGRPCAuthNotEnabled,
 }
 
 // IsDenial reports whether an error rests on the users and roles, so that newer ones might not give it.

@@ -83,9 +83,6 @@ func (u *User) PasswordHash() []byte {
 	return u.record.Password
 }
 
-// HasNoPassword reports whether the user was made to be known only by a certificate.
-func (u *User) HasNoPassword() bool { return u != nil && u.record.Options.GetNoPassword() }
-
 type role struct {
 	record      *authpb.Role
 	encoded     []byte

@@ -40,7 +40,7 @@ func (g *generation) servingStatus(ctx context.Context) (*service.Status, error)
 }
 
 func notServing(st *service.Status) error {
-	return status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
+	return status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.PublicWaiting())
 }
 
 // statusWithRevision is servingStatus for a response that has a revision. A relay has none of its

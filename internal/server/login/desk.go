@@ -259,17 +259,12 @@ func (d *Authenticator) authenticate(ctx context.Context, call *service.Call) {
 	// etcd's clients get past a replica that is cut off only by a login that a quorum has confirmed.
 	deadline, _ := ctx.Deadline()
 	state, current, err := d.state(ctx, call.Holder(), max(catchUpWait, time.Until(deadline)/2))
-	user := state.User(request.Name)
 	switch {
 	case err != nil:
 	case !state.Enabled():
 		err = rpctypes.ErrGRPCAuthNotEnabled
-	case user.HasNoPassword():
-		err = service.ErrNoPassword
-	case user.PasswordHash() == nil:
-		err = rpctypes.ErrGRPCAuthFailed
 	default:
-		err = d.passwords.check(ctx, call, user, request.Password)
+		err = d.passwords.check(ctx, call, state, request.Name, request.Password)
 	}
 	var token string
 	if err == nil {

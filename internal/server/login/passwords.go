@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -124,8 +126,15 @@ func (p *passwords) hash(ctx context.Context, holder share.Holder, password stri
 	return hash, err
 }
 
-func (p *passwords) check(ctx context.Context, call *service.Call, u *auth.User, password string) error {
-	digest := uses.DigestOf(u.PasswordHash(), password)
+// check fails alike, and after the same work and the same wait, whether the password is wrong, the user has none, or there is no such user.
+func (p *passwords) check(ctx context.Context, call *service.Call, users *auth.State, name, password string) error {
+	u := users.User(name)
+	hash := u.PasswordHash()
+	isDecoy := hash == nil
+	if isDecoy {
+		hash = p.decoy(users)
+	}
+	digest := uses.DigestOf(hash, password)
 	if p.right.Has(u.ID(), digest) {
 		return nil
 	}
@@ -136,12 +145,28 @@ func (p *passwords) check(ctx context.Context, call *service.Call, u *auth.User,
 		if p.right.Has(u.ID(), digest) { // from whoever was ahead in the queue
 			return nil
 		}
-		if bcrypt.CompareHashAndPassword(u.PasswordHash(), []byte(password)) != nil {
+		if bcrypt.CompareHashAndPassword(hash, []byte(password)) != nil || isDecoy {
 			return rpctypes.ErrGRPCAuthFailed
 		}
 		p.right.Add(u.ID(), digest, time.Now())
 		return nil
 	})
+}
+
+// decoy returns a hash of no password, with the cost of root's. Users that were imported, or made before the flag
+// was changed, do not have the configured cost, and root's is the best guess at theirs.
+func (p *passwords) decoy(users *auth.State) []byte {
+	const saltAndSumBytes = 53
+	cost, err := bcrypt.Cost(users.User(auth.Root).PasswordHash())
+	if err != nil {
+		cost = p.cost
+	}
+	return fmt.Appendf(nil, "$2a$%02d$%s", cost, strings.Repeat(".", saltAndSumBytes))
+}
+
+// CheckPassword is for the pages that ask for a user. It judges by the users that this replica has, and needs neither its loop nor a quorum.
+func (d *Authenticator) CheckPassword(ctx context.Context, from share.Tenant, name, password string) error {
+	return d.passwords.check(ctx, &service.Call{Tenant: from}, d.replica.RecentAuth(), name, password)
 }
 
 // RightPasswords is the table that the desk shares with the other replicas' desks.

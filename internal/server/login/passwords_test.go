@@ -21,12 +21,12 @@ func TestAFloodOfGuessesIsBounded(t *testing.T) {
 	login := new(service.Call)
 	anyone := login.Holder()
 	p, ctx := newPasswords(bcrypt.MinCost), t.Context()
-	userWith := func(password string) *auth.User {
+	userWith := func(password string) *auth.State {
 		hash, err := p.hash(ctx, anyone, password)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return auth.Import(true, 1, []*authpb.User{{Name: []byte("u"), Password: hash}}, nil).User("u")
+		return auth.Import(true, 1, []*authpb.User{{Name: []byte("u"), Password: hash}}, nil)
 	}
 	expect := func(what string, got, want error) {
 		t.Helper()
@@ -35,21 +35,21 @@ func TestAFloodOfGuessesIsBounded(t *testing.T) {
 		}
 	}
 	user, changed := userWith("right"), userWith("new")
-	expect("the password", p.check(ctx, login, user, "right"), nil)
-	expect("a guess", p.check(ctx, login, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
+	expect("the password", p.check(ctx, login, user, "u", "right"), nil)
+	expect("a guess", p.check(ctx, login, user, "u", "wrong"), rpctypes.ErrGRPCAuthFailed)
 	unwanted := &service.Call{Unwanted: func() bool { return true }}
-	expect("a guess that nobody waits for", p.check(ctx, unwanted, user, "wrong"), context.DeadlineExceeded)
-	expect("a remembered password that has been changed", p.check(ctx, login, changed, "right"), rpctypes.ErrGRPCAuthFailed)
+	expect("a guess that nobody waits for", p.check(ctx, unwanted, user, "u", "wrong"), context.DeadlineExceeded)
+	expect("a remembered password that has been changed", p.check(ctx, login, changed, "u", "right"), rpctypes.ErrGRPCAuthFailed)
 
 	p.mu.Lock()
 	p.idle -= runtime.GOMAXPROCS(0)
 	p.mu.Unlock()
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
-	expect("a guess while all are busy", p.check(ended, login, user, "wrong"), context.Canceled)
+	expect("a guess while all are busy", p.check(ended, login, user, "u", "wrong"), context.Canceled)
 	p.waiting.Force(anyone, maxWaiting)
-	expect("a guess while too many wait", p.check(ctx, login, user, "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
-	expect("the password meanwhile", p.check(ctx, login, user, "right"), nil)
+	expect("a guess while too many wait", p.check(ctx, login, user, "u", "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
+	expect("the password meanwhile", p.check(ctx, login, user, "u", "right"), nil)
 }
 
 func TestALoginGetsThroughAFloodFromElsewhere(t *testing.T) {
@@ -97,5 +97,33 @@ func TestGuessesGetLessTimeThanLogins(t *testing.T) {
 				t.Errorf("%d checks in a second gave %v; want %d", runs, result, want)
 			}
 		})
+	}
+}
+
+// A login that needs no processor is answered while bcrypt has none, so its time would tell it from a wrong password.
+func TestALoginOfNoUserTakesTheSameStepsAsAWrongPassword(t *testing.T) {
+	const rootsCost = bcrypt.MinCost + 1
+	hash, err := bcrypt.GenerateFromPassword([]byte("right"), rootsCost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	users := auth.Import(true, 1, []*authpb.User{
+		{Name: []byte(auth.Root), Password: hash}, {Name: []byte("certified"), Options: &authpb.UserAddOptions{NoPassword: true}},
+	}, nil)
+	idle, busy := newPasswords(bcrypt.MinCost), newPasswords(bcrypt.MinCost)
+	busy.idle = 0
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, password := range map[string]string{auth.Root: "wrong", "certified": "", "nobody": "right"} {
+		if err := idle.check(t.Context(), new(service.Call), users, name, password); err != rpctypes.ErrGRPCAuthFailed {
+			t.Errorf("%s got %v", name, err)
+		}
+		if err := busy.check(ended, new(service.Call), users, name, password); err != context.Canceled {
+			t.Errorf("%s did not wait for a processor, and got %v", name, err)
+		}
+	}
+	decoy := idle.decoy(users)
+	if cost, _ := bcrypt.Cost(decoy); cost != rootsCost || bcrypt.CompareHashAndPassword(decoy, nil) != bcrypt.ErrMismatchedHashAndPassword {
+		t.Errorf("bcrypt does not do the work of root's hash for %s", decoy)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -55,7 +56,7 @@ type conn struct {
 	// The reader's.
 	checker   api.FrameChecker
 	request   api.Request // scratch space
-	proof     []byte      // the latest credential that was valid
+	proof     []byte      // the latest credential that was valid; changed only under the mutex
 	renewer   renewer
 	inspected bool         // it has had its free request for the status
 	owner     share.Tenant // see identify; changed only under the mutex
@@ -63,6 +64,8 @@ type conn struct {
 	sentRevocations uint64 // also the reader's: their digest
 
 	standIns standIns
+
+	knowsMembers atomic.Bool // it has been sent the present ones; changed only under the mutex
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
 	mu               sync.Mutex
@@ -78,6 +81,7 @@ type conn struct {
 	chargedBytes     int64 // of those, to its share
 	// Only the newest notice matters, so notices replace each other instead of queueing.
 	fullNotice, briefNotice []byte
+	loginToken              []byte // of its latest login
 	verdictChanges          uint64 // the server's, when it last added a hint
 	streams                 map[uint64]*stream
 	offers                  map[uint64]offer     // by the ID of the request
@@ -451,6 +455,9 @@ func (call *call) done(a service.Answer) {
 	c.calls -= call.places
 	c.callBytes -= call.bytes
 	delete(c.logins, call.id)
+	if call.command.Op == api.Op_OP_AUTHENTICATE && a.Err == nil {
+		c.loggedIn(a.Body)
+	}
 	if !call.offer(a) {
 		call.answer(a)
 	}
@@ -546,7 +553,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		current, _ := c.server.backend.Status()
 		described := Describe(current)
 		if party == share.Unauthenticated && len(described.Members) > 0 {
-			described.Members, described.MembersWithheld = nil, true
+			described.Members, described.MembersWithheld, described.Waiting = nil, true, current.PublicWaiting()
 		}
 		if !described.MembersWithheld {
 			described.DataDir = current.DataDir

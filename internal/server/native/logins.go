@@ -1,5 +1,10 @@
 package native
 
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
 // A relay's connection outlasts its clients, so it says which of their logins nobody waits for. Each is still answered.
 
 // trackLogin needs c.mu, as does forgoLogin.
@@ -18,5 +23,14 @@ func (c *conn) trackLogin(login *call) {
 func (c *conn) forgoLogin(id uint64) {
 	if login := c.logins[id]; login != nil {
 		login.forgone = true
+	}
+}
+
+// loggedIn takes the response to a login, which entitles the connection to the members before it has made any call. It needs c.mu.
+func (c *conn) loggedIn(response []byte) {
+	var login pb.AuthenticateResponse
+	if proto.Unmarshal(response, &login) == nil {
+		c.loginToken = []byte(login.Token)
+		c.tellMembers()
 	}
 }

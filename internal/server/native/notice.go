@@ -2,11 +2,13 @@ package native
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -81,15 +83,15 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 		audience, s.announced = s.turns[:], status
 	}
 	s.relaysToSpare = s.listed.review(time.Now())
-	frame := s.noticeFrame(status, withMembers)
-	s.latest.Store(&frame)
+	frames := s.noticeFrames(status)
+	s.latest.Store(frames)
 	if slow := slowMembers(status); !slices.Equal(slow, s.slow) {
 		s.slow = slow
 		s.verdictChanges.Add(1)
 	}
 	for _, conns := range audience {
 		for c := range conns {
-			c.notify(frame, withMembers)
+			c.notify(frames, withMembers)
 			if c.isOfRemovedMember(status) {
 				c.close()
 			}
@@ -138,40 +140,84 @@ func slowMembers(s *service.Status) []uint64 {
 // It needs c.mu.
 func (c *conn) addHint() {
 	if changes := c.server.verdictChanges.Load(); changes != c.verdictChanges {
-		c.briefNotice, c.verdictChanges = *c.server.latest.Load(), changes
+		c.briefNotice, c.verdictChanges = c.server.latest.Load().brief, changes
 	}
 }
 
 // acknowledge tells a client at once that its hedge or ping has reached a replica that is running. It needs c.mu.
 func (c *conn) acknowledge() {
 	if notice := c.server.latest.Load(); notice != nil {
-		c.briefNotice = *notice
+		c.briefNotice = notice.brief
 		c.wakeWriter(poll.Prompt)
 	}
 }
 
-// noticeFrame needs s.mu.
-func (s *Server) noticeFrame(status *service.Status, withMembers bool) []byte {
-	n := noticeOf(status, withMembers)
-	n.RelaysToSpare = s.relaysToSpare
-	_, n.Revocations = s.revocations()
-	return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
+// notices are one status as it is sent without the members, and with them.
+type notices struct {
+	brief []byte
+	full  func() []byte
 }
 
-func noticeOf(s *service.Status, withMembers bool) *api.Notice {
+// noticeFrames needs s.mu.
+func (s *Server) noticeFrames(status *service.Status) *notices {
+	n := noticeOf(status)
+	n.RelaysToSpare = s.relaysToSpare
+	_, n.Revocations = s.revocations()
+	return &notices{api.AppendFrame(nil, api.Kind_KIND_NOTICE, n), sync.OnceValue(func() []byte {
+		for _, m := range status.Members {
+			n.Members = append(n.Members, wireMember(m))
+		}
+		return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
+	})}
+}
+
+// notify queues a notice. It has the members if c has yet to be sent them as they are now, and may know them.
+//
+// With authentication on, that takes a relay that the operator has named, or a credential that is still valid.
+// So a client gets them with the answer to its login or its first call, and any other relay with that of a client's call.
+func (c *conn) notify(frames *notices, membersChanged bool) {
+	check := membersChanged || !c.knowsMembers.Load()
+	entitled := check && (c.relay || c.hasValidCredential())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if check {
+		c.knowsMembers.Store(entitled)
+	}
+	if entitled {
+		c.fullNotice, c.briefNotice = frames.full(), nil
+	} else {
+		c.briefNotice = frames.brief
+	}
+	c.wakeWriter(poll.Background)
+}
+
+// hasValidCredential is always true while authentication is off. It takes c.mu.
+func (c *conn) hasValidCredential() bool {
+	c.mu.Lock()
+	shown := [][]byte{slices.Clone(c.proof), c.loginToken}
+	c.mu.Unlock()
+	return slices.ContainsFunc(shown, func(credential []byte) bool {
+		return c.server.backend.Tenant(credential, c.address) != share.Unauthenticated
+	})
+}
+
+// tellMembers sends them ahead of the queue, unless c has them already. Its client has just proved to be a user. It needs c.mu.
+func (c *conn) tellMembers() {
+	if latest := c.server.latest.Load(); latest != nil && !c.knowsMembers.Swap(true) {
+		c.fullNotice, c.briefNotice = latest.full(), nil
+		c.wakeWriter(poll.Background)
+	}
+}
+
+func noticeOf(s *service.Status) *api.Notice {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, HeaderClusterId: s.HeaderClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
-		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
+		Applied: s.Applied, Serving: s.Serving, Waiting: s.PublicWaiting(), HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
 		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled, TokenSeconds: uint32(s.TokenLife / time.Second),
 	}
 	for _, a := range s.Alarms {
 		if !slices.Contains(n.Alarms, int32(a.Type)) {
 			n.Alarms = append(n.Alarms, int32(a.Type))
-		}
-	}
-	for _, m := range s.Members {
-		if withMembers {
-			n.Members = append(n.Members, wireMember(m))
 		}
 	}
 	return n

@@ -82,9 +82,9 @@ type Server struct {
 	listed                         relayList
 
 	idle           atomic.Pointer[idle.Gate]
-	unsentBytes    atomic.Int64           // over all connections
-	latest         atomic.Pointer[[]byte] // the newest notice
-	verdictChanges atomic.Uint64          // raised after latest has the change
+	unsentBytes    atomic.Int64            // over all connections
+	latest         atomic.Pointer[notices] // the newest
+	verdictChanges atomic.Uint64           // raised after latest has the change
 
 	mu            sync.Mutex
 	turns         [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
@@ -170,10 +170,11 @@ func (s *Server) add(c *conn) bool {
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
 	c.verdictChanges = s.verdictChanges.Load()
+	c.knowsMembers.Store(true) // so that identify leaves them to the first notice
 	c.identify(c.caller.Credential(s.backend, nil))
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.statusForClients()
-	c.notify(s.noticeFrame(status, true), true)
+	c.notify(s.noticeFrames(status), true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wakeWriter(poll.Prompt)

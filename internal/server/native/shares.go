@@ -73,8 +73,11 @@ func (c *conn) identify(credential []byte) share.Tenant {
 	if party == share.Unauthenticated {
 		return party
 	}
-	if !bytes.Equal(credential, c.proof) {
+	if !bytes.Equal(credential, c.proof) || !c.knowsMembers.Load() {
+		c.mu.Lock()
 		c.proof = append(c.proof[:0], credential...)
+		c.tellMembers()
+		c.mu.Unlock()
 	}
 	switch c.owner {
 	case party, c.address:

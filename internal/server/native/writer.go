@@ -66,18 +66,6 @@ func (c *conn) enqueue(o outgoing) {
 	}
 }
 
-// notify has an encoded notice sent ahead of the queue.
-func (c *conn) notify(frame []byte, withMembers bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if withMembers {
-		c.fullNotice, c.briefNotice = frame, nil
-	} else {
-		c.briefNotice = frame
-	}
-	c.wakeWriter(poll.Background)
-}
-
 // wakeWriter sees to it that what is queued gets sent. It needs c.mu.
 func (c *conn) wakeWriter(u poll.Urgency) {
 	switch {

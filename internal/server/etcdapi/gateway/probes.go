@@ -172,7 +172,7 @@ func (p prober) notSlow(context.Context) error {
 
 func (p prober) read(ctx context.Context, serializable bool) error {
 	if st, _ := p.Status(); !st.Serving || !serializable && st.Leader == 0 {
-		return errors.New(cmp.Or(st.Waiting, "there is no leader"))
+		return errors.New(cmp.Or(st.PublicWaiting(), "there is no leader"))
 	} else if !serializable && st.Stalled { // Reads need no disk, so one would pass.
 		return errors.New("no write has completed for several seconds")
 	} else if !serializable && st.Shedding {
