@@ -711,3 +711,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1504 and B1507](bugs/b1504-one-id-two-histories.md): a second founding passed for the first, and a second recovery lowered the term under one cluster ID.
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.
 - [B1523](bugs/b1523-strangers-get-members.md): callers without a credential were told the members, and which users exist.
+- [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.

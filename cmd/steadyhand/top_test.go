@@ -240,7 +240,7 @@ func TestOnlyRootSeesWhoCallsByEachProtocol(t *testing.T) {
 	for path, want := range map[string]string{
 		"/activity.json": "withheld: authentication is on", "/metrics": `steadyhand_busiest_work_ratio{kind="user"} 0.`, "/console.json": "report",
 	} {
-		if _, page := overHTTP(t, http.MethodGet, console+path, ""); !strings.Contains(page, want) || strings.Contains(page, "secret") {
+		if _, page := overHTTP(t, http.MethodGet, users[0]+":"+users[0]+"@"+console+path, ""); !strings.Contains(page, want) || strings.Contains(page, "secret") {
 			t.Errorf("%s has: %s", path, page)
 		}
 	}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -68,4 +70,11 @@ func (n *node) publishAuth() {
 	if state := n.replica.LatestAuth(); state != n.auth.Load() {
 		n.auth.Store(state)
 	}
+}
+
+func newTokenSecret() []byte {
+	var random [sha256.Size]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	secret := auth.NewSecret(random, time.Now().Unix())
+	return secret[:]
 }

@@ -277,7 +277,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		HeardRoster: heard, KeepRoster: rosters.keep,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
-		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
+		TimeOfDay: func() int64 { return time.Now().UnixMicro() }, TokenSecret: newTokenSecret,
 		TrustDisk: n.cfg.TrustDisk, Continues: n.trusted, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		ReadLog: oldLog.read, Recorder: &n.recorder, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())

@@ -93,9 +93,12 @@ func NewWriter(out io.Writer, origin Origin) *Writer {
 	return w
 }
 
-// Append adds the export's next chunk, and does not keep it.
+// Append adds the export's next chunk, without the secret that seals tokens, and does not keep it.
 func (w *Writer) Append(chunk []byte) error {
-	w.frame(chunkFrame, chunk)
+	chunk, err := store.WithoutSecret(chunk)
+	if w.err = errors.Join(w.err, err); w.err == nil {
+		w.frame(chunkFrame, chunk)
+	}
 	return w.err
 }
 

@@ -64,6 +64,8 @@ type Entry struct {
 	NoPuts bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
 	// The disks are too small for the usual limit on kept results, and this is the limit. Zero means the usual one. From cluster version 3.
 	KeptResultBytes int64 `protobuf:"varint,920,opt,name=kept_result_bytes,json=keptResultBytes,proto3" json:"kept_result_bytes,omitempty"`
+	// From cluster version 4, while the state has none: an auth.Secret. The first that is applied stays. No backup or export may hold it.
+	TokenSecret []byte `protobuf:"bytes,141,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// A random name, at a place where two logs could part. Package lineage explains it.
 	// It comes with a change, or else alone.
 	Mark          uint64 `protobuf:"fixed64,200,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -225,6 +227,13 @@ func (x *Entry) GetKeptResultBytes() int64 {
 		return x.KeptResultBytes
 	}
 	return 0
+}
+
+func (x *Entry) GetTokenSecret() []byte {
+	if x != nil {
+		return x.TokenSecret
+	}
+	return nil
 }
 
 func (x *Entry) GetMark() uint64 {
@@ -1422,7 +1431,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xdb\x05\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xff\x05\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1441,7 +1450,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\fleader_skips\x18\x8c\x01 \x03(\v2\x16.steadyhand.wire.PlaceR\vleaderSkips\x12&\n" +
 	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
 	"\ano_puts\x18R \x01(\bR\x06noPuts\x12+\n" +
-	"\x11kept_result_bytes\x18\x98\a \x01(\x03R\x0fkeptResultBytes\x12\x13\n" +
+	"\x11kept_result_bytes\x18\x98\a \x01(\x03R\x0fkeptResultBytes\x12\"\n" +
+	"\ftoken_secret\x18\x8d\x01 \x01(\fR\vtokenSecret\x12\x13\n" +
 	"\x04mark\x18\xc8\x01 \x01(\x06R\x04mark\"M\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

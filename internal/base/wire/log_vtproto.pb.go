@@ -86,6 +86,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if len(m.TokenSecret) > 0 {
+		i -= len(m.TokenSecret)
+		copy(dAtA[i:], m.TokenSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenSecret)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.LeaderSkips) > 0 {
 		for iNdEx := len(m.LeaderSkips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LeaderSkips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1414,6 +1423,10 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.TokenSecret)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Mark != 0 {
 		n += 10
 	}
@@ -2280,6 +2293,37 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.LeaderSkips[len(m.LeaderSkips)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenSecret = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 200:
 			if wireType != 1 {

@@ -32,7 +32,7 @@ func (s *State) Identify(credential []byte) (*User, error) {
 	if claim, ok := service.ParseClaim(credential); ok {
 		return s.identifyClaim(claim)
 	}
-	return s.identifyToken(credential)
+	return s.identifyToken(credential, s.Token)
 }
 
 func (s *State) identifyName(name []byte) (*User, error) {
@@ -42,10 +42,10 @@ func (s *State) identifyName(name []byte) (*User, error) {
 	return nil, rpctypes.ErrGRPCPermissionDenied
 }
 
-func (s *State) identifyToken(credential []byte) (*User, error) {
+func (s *State) identifyToken(credential []byte, issue func(*User, int64) api.Token) (*User, error) {
 	if token, ok := api.ParseToken(credential); ok {
 		if u, _ := s.byID.Get(token.User); u.PasswordHash() != nil {
-			if want := s.Token(u, token.Expires); subtle.ConstantTimeCompare(token.Seal[:], want.Seal[:]) == 1 {
+			if want := issue(u, token.Expires); subtle.ConstantTimeCompare(token.Seal[:], want.Seal[:]) == 1 {
 				return u, nil
 			}
 		}
@@ -54,13 +54,22 @@ func (s *State) identifyToken(credential []byte) (*User, error) {
 }
 
 // Token returns a token for a user with a password. Its key comes from the password's salted
-// hash and its stamp, so it needs no record in the log, and a new password, even the same one, voids it.
+// hash, its stamp and the Secret, so it needs no record in the log, and a new password, even the same one, voids it.
 func (s *State) Token(u *User, expires int64) api.Token {
+	key := s.secret.mix(&u.key)
+	return s.seal(&key, u, expires)
+}
+
+// InnerToken returns the token that a JWT carries, by which it is voided. The JWT's signature is what keeps it from being
+// forged, so it has no Secret, and outlasts the coming of one. Once there is a Secret, it does not pass by itself.
+func (s *State) InnerToken(u *User, expires int64) api.Token { return s.seal(&u.key, u, expires) }
+
+func (s *State) seal(key *[sha256.Size]byte, u *User, expires int64) api.Token {
 	var message [sealedBytes]byte
 	binary.BigEndian.PutUint32(message[0:], u.id)
 	binary.BigEndian.PutUint32(message[4:], uint32(expires))
 	binary.BigEndian.PutUint64(message[8:], s.history+s.epoch) // Histories are random, and so far apart.
-	sum := hmacSHA256(&u.key, &message)
+	sum := hmacSHA256(key, &message)
 	return api.Token{User: u.id, Expires: expires, Seal: [16]byte(sum[:])}
 }
 

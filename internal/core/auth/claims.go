@@ -20,7 +20,7 @@ const (
 // it must be no older than the last change to users or roles.
 func (s *State) identifyClaim(claim service.Claim) (*User, error) {
 	if len(claim.Sealed) > 0 {
-		return s.identifyToken(claim.Sealed)
+		return s.identifyToken(claim.Sealed, s.InnerToken)
 	}
 	if claim.Revision < s.Revision() {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
@@ -44,18 +44,22 @@ func (s *State) Jumped(clockMicros int64) *State {
 
 // receiptSecret returns what a receipt for a user's genuine credential is sealed with. A user without a
 // password has no secret key, so root's stands in.
-func (s *State) receiptSecret(u *User, credential []byte) (key *[sha256.Size]byte, seal [sealedBytes]byte, ok bool) {
-	if _, isClaim := service.ParseClaim(credential); !isClaim {
+func (s *State) receiptSecret(u *User, credential []byte) (key [sha256.Size]byte, seal [sealedBytes]byte, ok bool) {
+	claim, isClaim := service.ParseClaim(credential)
+	if !isClaim {
 		token, isToken := api.ParseToken(credential)
-		return &u.key, token.Seal, isToken
+		return s.secret.mix(&u.key), token.Seal, isToken
 	}
 	if u.PasswordHash() == nil {
 		u = s.User(Root)
 	}
 	if u.PasswordHash() == nil {
-		return nil, seal, false
+		return key, seal, false
 	}
-	ofHistory := s.Token(u, 0).Seal
+	if key = s.secret.mix(&u.key); s.secret.cameTooLateFor(claim.Expires) {
+		key = u.key
+	}
+	ofHistory := s.InnerToken(u, 0).Seal
 	sum := sha256.Sum256(append(ofHistory[:], credential...))
-	return &u.key, [sealedBytes]byte(sum[:]), true
+	return key, [sealedBytes]byte(sum[:]), true
 }

@@ -39,6 +39,7 @@ type State struct {
 	changes uint64 // etcd's auth revision, less one
 	epoch   uint64 // how often authentication has been turned off, which voids all tokens
 	history uint64 // seals tokens too: see InHistory. Like the lineage, it is no part of Hash
+	secret  Secret // likewise
 	lastID  uint64
 	rules   uint32 // of the change that made it, and of no use afterwards
 
@@ -55,7 +56,7 @@ type User struct {
 	root    bool
 	record  *authpb.User
 	encoded []byte
-	key     [sha256.Size]byte // seals its tokens
+	key     [sha256.Size]byte // seals its tokens, with the Secret
 }
 
 // ID is never given to another user, not even one of the same name. It is 0 for nil.

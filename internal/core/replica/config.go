@@ -69,6 +69,8 @@ type Config struct {
 	Stopwatch func() time.Duration
 	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins.
 	TimeOfDay func() (micros int64)
+	// TokenSecret, if not nil, returns a new auth.Secret, which this replica logs if it leads a cluster that has none.
+	TokenSecret func() []byte
 
 	// PostRequests, if not nil, queues a batch for the state loop, which the owner then runs: it passes each batch to
 	// the loop's Take, steps the loop, and passes all that it delivers to TakeResults. It must not block or call back.

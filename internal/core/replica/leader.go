@@ -141,6 +141,9 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	e.ClockMicros = r.clockForJump()
+	if !r.summary.HasTokenSecret && r.cfg.TokenSecret != nil && max(r.view().ClusterVersion(), e.Change.GetRoster().GetClusterVersion()) >= version.Fourth {
+		e.TokenSecret = r.cfg.TokenSecret()
+	}
 	if e.Rejoins != nil || e.Change != nil {
 		e.Floors = r.rejoin.Marks()
 	}

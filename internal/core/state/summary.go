@@ -33,6 +33,7 @@ type Summary struct {
 	Alarms       []service.Alarm
 
 	ClusterVersion uint32
+	HasTokenSecret bool
 
 	Sizes
 	Expiries Expiries
@@ -85,6 +86,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), ShortJumpDue: s.ShortJumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
+		HasTokenSecret: s.HasTokenSecret(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis), MissedTurns: s.MissedTurns(),
 

@@ -117,7 +117,7 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 		return Result{Err: err}
 	}
 	changed, err := s.auth.Change(c.Op, c.Body, s.rules)
-	s.auth, result.Err = s.sealing().of(s.auth, changed), err
+	s.auth, result.Err = s.sealing().of(s.auth, changed).WithSecret(s.tokenSecret), err
 	if result.Err == nil {
 		result.Body = appendHeader(nil, s.rev)
 		s.sessions.InheritFloors(s.auth)

@@ -133,6 +133,9 @@ func (x *exporter) endWithSmallState(b []byte, h chunkHeader, small *smallExport
 		x.keepSmall(small)
 		detail.small = small.sent
 	}
+	if h.endsWithSecret() {
+		b = append(b, small.secret[:]...)
+	}
 	return sealChunk(b, h, detail)
 }
 

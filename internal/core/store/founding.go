@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
@@ -90,5 +91,6 @@ func (s *Store) Refound() (index, term uint64) {
 	origin := s.digest()
 	s.lineage = lineage.Restored(origin, s.index, s.term).From(s.lineage)
 	s.auth = s.auth.InHistory(origin) // Old tokens are void even before a leader has named the history.
+	s.setTokenSecret(auth.Secret{})
 	return s.index, s.term
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
@@ -121,7 +122,7 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	}
 	m.takeSmallState(chunk)
 	if h.Final {
-		m.ending = &ending{smallState: m.arriving, format: h.Format}
+		m.ending = &ending{smallState: m.arriving, format: h.Format, secret: chunk.secret}
 		if h.Next.Horizon == overtaken {
 			m.ending.sweep = newSweep(&m.ending.smallState)
 		}
@@ -163,6 +164,7 @@ func (m *Importer) Swept() int64 { return m.swept }
 type ending struct {
 	smallState codec.Decoder
 	format     uint8
+	secret     auth.Secret
 	sweep      *sweep // of the list that it begins with, if any
 }
 
@@ -187,6 +189,7 @@ func (m *Importer) Finish(budget int) (done bool, err error) {
 	if err := m.restoreSmallState(&e.smallState, e.format); err != nil {
 		return false, err
 	}
+	s.setTokenSecret(e.secret)
 	m.partial = false
 	return true, nil
 }

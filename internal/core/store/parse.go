@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
@@ -24,11 +25,13 @@ func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
 		return h, nil, fmt.Errorf("%w: short chunk", ErrCorrupt)
 	}
 	_, _ = binary.Decode(data, binary.LittleEndian, &h) // cannot fail: the length is checked
-	body = data[chunkHeaderBytes:end]
-	if h.RecordBytes > uint64(len(body)) {
+	if h.endsWithSecret() {
+		end -= len(auth.Secret{})
+	}
+	if end < chunkHeaderBytes || h.RecordBytes > uint64(end-chunkHeaderBytes) {
 		return h, nil, fmt.Errorf("%w: short chunk", ErrCorrupt)
 	}
-	return h, body, nil
+	return h, data[chunkHeaderBytes:end], nil
 }
 
 type importedRecord struct {
@@ -45,6 +48,7 @@ type Parsed struct {
 	listed     uint64   // where the next starts
 	before     progress // of the small state
 	smallState []byte   // a part of it
+	secret     auth.Secret
 }
 
 // Parse replaces p's contents, which then refer to data. Any goroutine may call it.
@@ -54,7 +58,7 @@ func (p *Parsed) Parse(data []byte) error {
 	if err != nil {
 		return err
 	}
-	p.header, p.smallState = h, body[h.RecordBytes:]
+	p.header, p.smallState, p.secret = h, body[h.RecordBytes:], secretOf(&h, data)
 	if h.Next.Horizon == overtaken {
 		d := codec.NewDecoder(p.smallState)
 		p.listed, p.list = d.Uint(), d.Blob()

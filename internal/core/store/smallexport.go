@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -34,6 +35,7 @@ type smallExport struct {
 	list listWriter // of the records, if the export is overtaken
 
 	sessions *session.Export
+	secret   auth.Secret
 }
 
 // A progress identifies the bytes of a small state so far. Replicas encode the same state in
@@ -49,7 +51,7 @@ func (p progress) after(part []byte) progress {
 
 func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 	s := x.from
-	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport()}
+	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport(), secret: s.tokenSecret}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leases.Records()))
 	rest := x.appendFloorsAndSkips(s.exportLineage(nil))

@@ -53,13 +53,14 @@ type Result struct {
 type Store struct {
 	table
 	counters
-	sessions session.Cache
-	roster   *wire.Roster
-	auth     *auth.State
-	alarms   alarms
-	lineage  lineage.Lineage
-	jump     jump
-	skipped  skips
+	sessions    session.Cache
+	roster      *wire.Roster
+	auth        *auth.State
+	tokenSecret auth.Secret // which auth has too, unless it is nil
+	alarms      alarms
+	lineage     lineage.Lineage
+	jump        jump
+	skipped     skips
 
 	withdrawable   withdrawableSet
 	departures     departures
@@ -231,6 +232,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if change := e.GetChange(); change != nil {
 		s.applyChange(change, done)
 	}
+	s.takeTokenSecret(e)
 	s.request.Clear()
 	s.running = nil
 	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {

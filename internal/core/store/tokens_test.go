@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -101,3 +102,51 @@ func TestTheUsersAtTheEndOfTheLogTakeItsHistorysTokens(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestTheSecretComesWithVersionFourAndIsInEveryExportButABackup(t *testing.T) {
+	const chosenAt = 1_000_000
+	s, first, second := withRootsPassword(t), auth.NewSecret([32]byte{1, 2, 3, 4}, chosenAt), auth.NewSecret([32]byte{5}, chosenAt)
+	offer := func(secret auth.Secret) { s.Apply(s.index+1, 2, &wire.Entry{TokenSecret: secret[:]}, nil) }
+	jwt := func(expires int64) []byte {
+		inner := s.Auth().InnerToken(s.Auth().User("root"), expires).String()
+		return service.Claim{Name: []byte("root"), Expires: expires, Sealed: []byte(inner)}.Encode()
+	}
+	takes := func(s *Store, credential []byte) bool { return failure(s.Auth().Identify(credential)) == nil }
+	receipt := func(s *Store, credential []byte) string { return string(s.Auth().Receipt(credential, 1, api.Scope{})) }
+	old, expired, live := rootsToken(s), jwt(chosenAt-1), jwt(chosenAt+3600)
+	oldReceipt := receipt(s, expired)
+	if offer(second); s.HasTokenSecret() {
+		t.Fatal("a secret was taken before version 4")
+	}
+	s.riseTo(version.Fourth)
+	offer(first)
+	token := rootsToken(s)
+	if offer(second); takes(s, old) || !takes(s, token) || !takes(transferred(t, s), token) {
+		t.Error("the first secret does not seal the tokens, here and in a copy")
+	}
+	if !takes(s, live) || receipt(s, expired) != oldReceipt {
+		t.Error("a JWT, or the receipt of one that had expired, did not outlast the secret's coming")
+	}
+
+	chunk, err := s.Export(nil, nil)
+	if err != nil || !chunk.Final {
+		t.Fatal(err)
+	}
+	backup, err := WithoutSecret(chunk.Data)
+	if err != nil || bytes.Contains(backup, first[:32]) {
+		t.Fatalf("the backup has the secret, or: %v", err)
+	}
+	stolen := newStore(t)
+	if _, _, err := stolen.Import(backup); err != nil || stolen.Hash() != s.Hash() {
+		t.Fatalf("the backup differs from the state, or: %v", err)
+	}
+	if takes(s, rootsToken(stolen)) || receipt(stolen, live) == receipt(s, live) {
+		t.Error("a token or a receipt can be made from a backup")
+	}
+	chunk.Data[chunkHeaderBytes]++
+	if _, err := WithoutSecret(chunk.Data); err == nil {
+		t.Error("a damaged chunk was given a new checksum")
+	}
+}
+
+func failure[T any](_ T, err error) error { return err }

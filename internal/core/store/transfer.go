@@ -109,7 +109,7 @@ func decodeCursor(b Cursor) (c cursor, detail cursorDetail, ok bool) {
 // A chunk is a chunkHeader, records, perhaps a part of the small state, and a CRC-32C. A part
 // begins with the progress before it. In version.OldestState there is none, and only one part.
 // If Next is overtaken, the records are followed by where the next short list starts, and by this
-// chunk's own as a blob, which may be empty.
+// chunk's own as a blob, which may be empty. For what a final chunk has before its checksum, see endsWithSecret.
 type chunkHeader struct {
 	Format       uint8
 	Final        bool

@@ -56,7 +56,7 @@ func (j *jwts) issue(state *auth.State, name string) (string, error) {
 		return "", errVerifyOnly
 	}
 	expires := min(time.Now().Add(j.life).Unix()+1, math.MaxUint32)
-	sealed := state.Token(state.User(name), expires)
+	sealed := state.InnerToken(state.User(name), expires)
 	if latest, _ := j.issued.get(sealed.User); latest.sealed == sealed && latest.revision == state.Revision() {
 		return latest.text, nil
 	}
@@ -86,7 +86,7 @@ func (j *jwts) resolve(text []byte, token api.Token, users *auth.State) ([]byte,
 		return service.BadToken(), nil
 	}
 	allowance := &j.strangersRation
-	if user, _ := users.Identify(claim.Sealed); user != nil {
+	if user, _ := users.Identify(claim.Encode()); user != nil && len(claim.Sealed) > 0 {
 		allowance = &j.usersRation
 	}
 	if allowance.isSpent(began) {
