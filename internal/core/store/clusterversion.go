@@ -34,6 +34,9 @@ func (s *Store) riseTo(cluster uint32) {
 	if before < version.Third && s.runs(version.Third) {
 		s.auth = s.auth.WithoutEmptyKeys()
 	}
+	if before < version.Fourth && s.runs(version.Fourth) {
+		s.digestTickets()
+	}
 }
 
 func (s *Store) checkFormat(format uint8) error {

@@ -57,3 +57,17 @@ func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatABackupHoldsOfATicketUndoesNothing(t *testing.T) {
+	key := []byte("l/1")
+	for _, joinedAt := range []uint32{version.Third, version.Fourth} {
+		s := newStore(t)
+		s.riseTo(joinedAt)
+		must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 60})
+		must[proto.Message](t, s, joinWith(key, 7))
+		s.riseTo(version.Fourth)
+		if kept := transferred(t, s).latestContender(key).ticket; s.hasTicket(key, kept) || !s.hasTicket(key, 7) {
+			t.Errorf("after a join at version %d, the state keeps the ticket 7 as %d", joinedAt, kept)
+		}
+	}
+}

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,7 +38,7 @@ type withdrawableSet struct {
 type contender struct {
 	prefix []byte
 	create int64
-	// ticket is that of the write at the revision written. Both are 0 before version.Third.
+	// ticket is that of the write at the revision written, as keptTicket has it. Both are 0 before version.Third.
 	ticket, written int64
 	// server is the session of that write while the key is unclaimed, and otherwise 0. See turns.go.
 	server uint64
@@ -170,7 +172,7 @@ func (s *Store) noteContender(key []byte, ticket int64) {
 	}
 	if s.runs(version.Third) && r.Rev == s.writeRev {
 		waits := c.server != 0 || !known && s.countLive(lineOf(key)) > 1
-		if c.ticket, c.written = ticket, r.Rev; waits {
+		if c.ticket, c.written = s.keptTicket(ticket), r.Rev; waits {
 			c.server = server
 		}
 	}
@@ -192,7 +194,27 @@ func (s *Store) latestContender(key []byte) contender {
 
 // hasTicket is the opposite of api.LacksTicket.
 func (s *Store) hasTicket(key []byte, ticket int64) bool {
-	return ticket != 0 && s.latestContender(key).ticket == ticket
+	return ticket != 0 && s.latestContender(key).ticket == s.keptTicket(ticket)
+}
+
+// keptTicket returns what the set keeps of a ticket. From version.Fourth that is a digest, since the set is in
+// every backup, and a ticket deletes its key without a credential.
+func (s *Store) keptTicket(ticket int64) int64 {
+	if ticket == 0 || !s.runs(version.Fourth) {
+		return ticket
+	}
+	var text [8]byte
+	binary.BigEndian.PutUint64(text[:], uint64(ticket))
+	sum := sha256.Sum256(text[:])
+	return int64(binary.BigEndian.Uint64(sum[:]) | 1)
+}
+
+// digestTickets is for the entry at which version.Fourth begins.
+func (s *Store) digestTickets() {
+	for _, c := range s.withdrawable.keys.Items() {
+		c.ticket = s.keptTicket(c.ticket)
+		s.withdrawable.add(c)
+	}
 }
 
 // showsTicket reports whether a command only undoes the write whose ticket it has. If so, it has been parsed.
