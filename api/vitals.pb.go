@@ -22,7 +22,7 @@ const (
 )
 
 // Vitals are a replica's own figures for about the last second, which it sends to the others a
-// few times a second. They are for people: nothing is decided on them. Times are nanoseconds.
+// few times a second. They are for people: nothing that is replicated rests on them. Times are nanoseconds.
 type Vitals struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Clients  uint32                 `protobuf:"varint,1,opt,name=clients,proto3" json:"clients,omitempty"`   // open connections
@@ -38,9 +38,11 @@ type Vitals struct {
 	Copying     bool         `protobuf:"varint,9,opt,name=copying,proto3" json:"copying,omitempty"` // it is copying state from a peer
 	CopiedBytes int64        `protobuf:"varint,10,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// Round trips to etcd's Go clients, as the kernel has them: most are at least the first, and at most the second. Zero if unknown.
-	NearClients   int64  `protobuf:"varint,944,opt,name=near_clients,json=nearClients,proto3" json:"near_clients,omitempty"`
-	FarClients    int64  `protobuf:"varint,945,opt,name=far_clients,json=farClients,proto3" json:"far_clients,omitempty"`
-	Build         *Build `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
+	NearClients int64  `protobuf:"varint,944,opt,name=near_clients,json=nearClients,proto3" json:"near_clients,omitempty"`
+	FarClients  int64  `protobuf:"varint,945,opt,name=far_clients,json=farClients,proto3" json:"far_clients,omitempty"`
+	Build       *Build `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
+	// It takes peers beyond loopback without TLS, and its operator has not declared that network trusted. Its peers then refuse `auth enable`.
+	OpenPeerPort  bool `protobuf:"varint,140,opt,name=open_peer_port,json=openPeerPort,proto3" json:"open_peer_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Vitals) GetBuild() *Build {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *Vitals) GetOpenPeerPort() bool {
+	if x != nil {
+		return x.OpenPeerPort
+	}
+	return false
 }
 
 // A Build describes the program that a replica runs.
@@ -520,7 +529,7 @@ var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xcd\x03\n" +
+	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xf4\x03\n" +
 	"\x06Vitals\x12\x18\n" +
 	"\aclients\x18\x01 \x01(\rR\aclients\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x1a\n" +
@@ -539,7 +548,8 @@ const file_api_vitals_proto_rawDesc = "" +
 	"\fnear_clients\x18\xb0\a \x01(\x03R\vnearClients\x12 \n" +
 	"\vfar_clients\x18\xb1\a \x01(\x03R\n" +
 	"farClients\x12,\n" +
-	"\x05build\x18\xef\x03 \x01(\v2\x15.steadyhand.api.BuildR\x05build\"i\n" +
+	"\x05build\x18\xef\x03 \x01(\v2\x15.steadyhand.api.BuildR\x05build\x12%\n" +
+	"\x0eopen_peer_port\x18\x8c\x01 \x01(\bR\fopenPeerPort\"i\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +

@@ -76,6 +76,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	if m.OpenPeerPort {
+		i--
+		if m.OpenPeerPort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Troubles) > 0 {
 		for iNdEx := len(m.Troubles) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Troubles[iNdEx])
@@ -513,6 +525,9 @@ func (m *Vitals) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OpenPeerPort {
+		n += 3
 	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
@@ -990,6 +1005,26 @@ func (m *Vitals) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Troubles = append(m.Troubles, stringValue)
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenPeerPort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpenPeerPort = bool(v != 0)
 		case 495:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)

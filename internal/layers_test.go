@@ -51,7 +51,7 @@ var onlyImports = map[string]string{
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2 callstats",
 	"h2":      "api service queue poll share callstats",
-	"native":  "api service queue poll share hedge idle",
+	"native":  "api service queue poll share hedge idle version",
 }
 
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.

@@ -18,6 +18,8 @@ x-environment: &environment
   ETCD_RUNTIME_DIR: /run/steadyhand
   ETCD_LISTEN_CLIENT_URLS: http://0.0.0.0:2379
   ETCD_LISTEN_PEER_URLS: http://0.0.0.0:2380
+  # The peer ports are not published, so only this machine and these containers reach them. This allows `etcdctl auth enable`.
+  ETCD_TRUST_PEER_NETWORK: "true"
   ETCD_INITIAL_CLUSTER: r1=http://r1:2380,r2=http://r2:2380,r3=http://r3:2380
   # For commands such as `docker compose exec r1 steadyhand status`.
   ETCDCTL_ENDPOINTS: &replicas http://r1:2379,http://r2:2379,http://r3:2379

@@ -40,6 +40,8 @@ func securityFlags(f *pflag.FlagSet, cfg *node.Config) {
 	f.StringSliceVar(&peers.AllowedCNs, "peer-cert-allowed-cn", nil, "let in only peers with one of these common names")
 	f.StringSliceVar(&peers.AllowedHostnames, "peer-cert-allowed-hostname", nil, "let in only peer certificates for one of these hosts")
 	f.BoolVar(&cfg.Security.AnyPeerName, "peer-skip-client-san-verification", false, "let in a peer whose certificate names no member's host")
+	f.BoolVar(&cfg.Security.TrustPeerNetwork, "trust-peer-network", false,
+		"only members can reach the peer URLs, so allow authentication although they are beyond loopback and have no TLS")
 
 	f.IntVar(&cfg.Login.BcryptCost, "bcrypt-cost", 10, "the cost of hashing a new password, from 4 to 31")
 	f.StringVar(&cfg.Security.AuthToken, "auth-token", "simple", "the kind of token: simple, or jwt,sign-method=METHOD,priv-key=FILE,pub-key=FILE,ttl=DURATION")

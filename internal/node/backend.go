@@ -86,6 +86,14 @@ func (n *node) FreshStatus(ctx context.Context) *service.Status {
 	return n.status.Load().Status
 }
 
+// wakeStatusWaiters runs on the loop.
+func (n *node) wakeStatusWaiters() {
+	for _, published := range n.statusWaiters {
+		close(published)
+	}
+	n.statusWaiters = nil
+}
+
 func (n *node) Submit(call *service.Call) {
 	n.received.Add(1)
 	n.logins.Submit(call)
@@ -94,6 +102,9 @@ func (n *node) Submit(call *service.Call) {
 func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
 	kind, err := n.cfg.Budget.Requests.Check(call.Command.Op, call.Command.Body)
+	if err == nil && status.Serving {
+		err = n.refuseOpenPort(call.Command)
+	}
 	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
 		call.Room = nil
 	}

@@ -71,14 +71,13 @@ func (n *node) loop(ctx context.Context) error {
 		}
 		n.cfg.Idle.Step(now)
 		if changed || len(n.statusWaiters) > 0 || now-publishedAt >= statusEvery {
-			n.publish(n.replica.Status(), changed)
+			if err := n.publishStatus(changed); err != nil {
+				return err
+			}
 			n.takeFigures(now)
 			publishedAt = now
 		}
-		for _, published := range n.statusWaiters {
-			close(published)
-		}
-		n.statusWaiters = nil
+		n.wakeStatusWaiters()
 		if err := n.replica.Outdated(); err != nil {
 			return err
 		}

@@ -116,6 +116,9 @@ func (n *node) shareFigures(ctx context.Context) {
 	var shared *api.Vitals
 	share := func(v *api.Vitals, status *service.Status) {
 		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
+		if v.OpenPeerPort = n.openPeerPort != ""; v.OpenPeerPort && status.AuthEnabled {
+			v.Troubles = append(slices.Clip(v.Troubles), "authentication is on and its peer port has no TLS, so it will not start again without --trust-peer-network")
+		}
 		if n.noInodes.Load() {
 			v.Troubles = append(slices.Clip(v.Troubles), "the disk has no inodes left, so it can neither write a checkpoint nor restart")
 		}

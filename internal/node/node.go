@@ -102,14 +102,16 @@ type node struct {
 
 	readiness    *readiness
 	endorsements endorsements
-	founds       bool // as in setup
-	trusted      bool // likewise
+	openPeerPort string // see findOpenPort
+	founds       bool   // as in setup
+	trusted      bool   // likewise
 	witnesses    *witnesses
 	restored     bool // as in wire.Hello; it is set before any peer is called
 
 	// The loop's alone.
 	replica       *replica.Replica
 	stateRunner   *stateRunner
+	hasServed     bool
 	stateLoopFull bool            // of tasks, so that the backlog must wait
 	statusWaiters []chan struct{} // see FreshStatus
 	foundDamage   bool            // in the data folder, which may then hold more than was recovered
@@ -181,6 +183,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	if url := outOfReach(s.flags.member().PeerUrls, n.peerListeners); url != "" {
 		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
 	}
+	n.openPeerPort = n.findOpenPort()
 	n.connect()
 	n.forwarder = n.newForwarder()
 	return n, closeAll, nil
@@ -375,6 +378,9 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		}
 		if err == nil && n.flagsWereCorrected(recovered) {
 			return nil, recovered, errors.Join(errFlagsCorrected, files.Close())
+		}
+		if refusal := n.checkPeerPort(st.Auth().Enabled()); err == nil && refusal != nil {
+			return nil, recovered, errors.Join(refusal, files.Close())
 		}
 		if !errors.Is(err, vfs.ErrFull) {
 			if err != nil {

@@ -19,6 +19,8 @@ type Security struct {
 	Clients, Peers secure.Settings
 	// AnyPeerName accepts any certificate from the peers' CA, whichever hosts it names.
 	AnyPeerName bool
+	// TrustPeerNetwork allows authentication beside a peer port without TLS: see peerport.go.
+	TrustPeerNetwork bool
 	// AuthToken is the value of --auth-token.
 	AuthToken string
 }
@@ -139,7 +141,7 @@ func (n *node) servePeer(ctx context.Context, conn net.Conn) {
 // once the replica serves.
 func (n *node) warnIfExposed(ctx context.Context, clients, peers []net.Listener) {
 	for _, l := range peers {
-		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
+		if !ports.IsSecure(l) && !ports.IsLoopback(l) && !n.cfg.Security.TrustPeerNetwork {
 			n.log.Warn("listening for peers beyond loopback without TLS: whoever can reach this address can read and change everything", "address", l.Addr())
 		}
 	}

@@ -37,6 +37,9 @@ podAnnotations: {}
 # More flags for `steadyhand serve`.
 extraArgs: []
 
+# Allows authentication without TLS between the replicas. Set it only if a NetworkPolicy or a mesh keeps all others from port 2380.
+trustPeerNetwork: false
+
 # Both Secrets have tls.crt, tls.key and ca.crt. Give both or neither. docs/deploy.md lists the names to certify.
 tls:
   # For the client ports of replicas and relays. Relays also show it to the replicas.

@@ -91,6 +91,10 @@ spec:
               valueFrom:
                 configMapKeyRef: {name: {{ include "steadyhand.set" (list . "founding") }}, key: state, optional: true}
             {{- end }}
+            {{- if .Values.trustPeerNetwork }}
+            # Unlike the flag, this lets an older image start.
+            - {name: ETCD_TRUST_PEER_NETWORK, value: "true"}
+            {{- end }}
             # The rest are for commands such as `kubectl exec POD -- steadyhand status`.
             {{- include "steadyhand.commandEnv" . | nindent 12 }}
           ports:
