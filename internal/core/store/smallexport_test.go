@@ -147,7 +147,7 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 		l := leases.At(i)
 		unstamped = codec.AppendNumbers(unstamped, l.ID, l.TTL, l.Deadline)
 	}
-	stamped, _ := leasesStage(leases)(nil, len(old))
+	stamped, _ := from.leases.Stage()(nil, len(old))
 	old = bytes.Replace(old, stamped, unstamped, 1)
 	old[0] = version.OldestState
 	_, final, err := to.Import(binary.LittleEndian.AppendUint32(old, crc32.Checksum(old, castagnoli)))
