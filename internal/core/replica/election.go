@@ -217,7 +217,9 @@ func (r *Replica) unanimousVoters() (voters []*group.Peer, obstacle string) {
 		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
 	}
 	if r.group.Votes() {
-		count(r.group.Name(r.cfg.ID), r.report())
+		own := &wire.Report{Term: r.term, LastIndex: r.memLog.Last().Index, Existing: r.cfg.Existing}
+		r.rejoin.Describe(r.view(), own, r.walQueue.State().Whole)
+		count(r.group.Name(r.cfg.ID), own)
 	}
 	census := r.forks.TakeCensus(r.view())
 	for _, p := range r.group.Peers() {
@@ -343,7 +345,7 @@ func (r *Replica) riskIsOver() bool {
 
 // campaignUnanimously stands for election if no voter has a better log.
 func (r *Replica) campaignUnanimously(voters []*group.Peer) {
-	mine := r.report()
+	mine := &wire.Report{LastTerm: r.memLog.Last().Term, LastIndex: r.memLog.Last().Index}
 	term, riskUntil := r.term, r.riskDeadline()
 	for _, p := range voters {
 		if p.Report.RosterVersion > r.group.Roster().Version {
