@@ -1,6 +1,6 @@
 /*
  * Steadyhand's elections, rejoining, and return from a power cut: in internal/core,
- * package rejoin, and replica's election.go, consensus.go, walqueue.go, fetcher.go and leader.go.
+ * packages rejoin and election, and replica's consensus.go, walqueue.go, fetcher.go and leader.go.
  * With RECORDS, also record.go, marks.go and epochs.go: see resume.pml.
  * With DIRECT, followers count acknowledgements and poll for reads too (internal/core/replication/direct).
  * journal/rejoin.md says what is abstracted, and why that hides no violation.

@@ -10,6 +10,10 @@ const (
 	// It is etcd's default, and only the fallback: a verdict normally acts thirty times sooner.
 	LeaderTimeout = time.Second
 
+	// StalledAfter is how long the log, or one sync, may stand still before an operator is told.
+	// It is the time within which the cluster promises to have recovered from a slow minority.
+	StalledAfter = 5 * time.Second
+
 	// FewVoters is the most voters that could be a minority of a cluster which has grown to five.
 	// So few could go on by themselves from old disks, unnoticed by the rest.
 	FewVoters = 2

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -88,6 +89,12 @@ func (v View) ReportedLeader() (leader *Peer) {
 		}
 	}
 	return leader
+}
+
+// CompareLog is positive if p's log is better than this replica's by Raft's order, and negative if it is worse.
+func (v View) CompareLog(p *Peer) int {
+	last := v.Log.Last()
+	return cmp.Or(cmp.Compare(p.Report.LastTerm, last.Term), cmp.Compare(p.Report.LastIndex, last.Index))
 }
 
 // CountVoters counts the peers that are present voters and match. This replica is not among them.

@@ -63,7 +63,7 @@ func (r *Replica) noteArriving(p *group.Peer, incarnation uint64) {
 	}
 	r.health.Arriving(p.ID, r.now)
 	if p.ID == r.leader {
-		r.election.heardLeaderAt = r.now
+		r.election.HeardLeader(r.now)
 	} else if p.Report.Term == r.term {
 		r.countActive(p)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
@@ -33,6 +34,8 @@ type consensus struct {
 	role         raft.StateType
 	leader       uint64
 	term, commit uint64
+
+	asker uint64 // the incarnation whose vote request is being answered
 }
 
 // A link remembers what was last sent to one peer, so that repeats can be dropped.
@@ -78,8 +81,7 @@ func (r *Replica) startRaft() (err error) {
 		MaxInflightBytes:          uint64(r.limits.WindowBytes),
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
 	})
-	r.election.retryAt = r.now + r.jitter(campaignRetry)
-	r.election.askedUnanimouslyIn = state.Term // for all that this run knows
+	r.election.RaftStarted(state.Term, r.now)
 	return err
 }
 
@@ -89,11 +91,12 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	kind := raftpb.MessageType(m.Type)
 	switch kind {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		r.leaveForHeir(p)
 		r.receiveVoteRequest(p, envelope)
 		return
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		r.receiveVote(p, envelope)
+		for _, vote := range r.election.CountVote(r.view(), p, envelope, r.fromWire(p.ID, m)) {
+			r.stepRaft(vote)
+		}
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 	default:
@@ -107,7 +110,7 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 		return
 	}
 	if fromLeader && m.Term >= r.term {
-		r.election.heardLeaderAt = r.now
+		r.election.HeardLeader(r.now)
 	}
 	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
 		m.Commit = 0 // Raft checks no entry against it, and that run's log may differ from this one's.
@@ -154,6 +157,22 @@ func (r *Replica) stepRaft(m *raftpb.Message) {
 	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored
 }
 
+// nextIndex has Raft log every proposal so far, and returns the index of the next.
+func (r *Replica) nextIndex() uint64 {
+	r.drainRaft()
+	return r.memLog.Last().Index + 1
+}
+
+// progress returns a leader's record of a member's log, or the zero value.
+func (r *Replica) progress(id uint64) (found tracker.Progress) {
+	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other == id {
+			found = progress
+		}
+	})
+	return found
+}
+
 // adoptTerm moves to a later term, as a follower without a leader.
 func (r *Replica) adoptTerm(term uint64) {
 	if term > r.term {
@@ -174,9 +193,9 @@ func (r *Replica) drainRaft() {
 			r.term, r.commit = s.GetTerm(), s.GetCommit()
 		}
 		if role != r.role && r.role == raft.StateLeader {
-			r.markElection(ready.Entries)
+			r.tagElection(ready.Entries)
 		}
-		if role != r.role && r.electors() != nil {
+		if role != r.role && r.election.Electors(r.view()) != nil {
 			r.broadcast(wire.Log) // electors drop the first append unless they have heard that they count
 		}
 		var voteRequests []*raftpb.Message
@@ -232,7 +251,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	for _, response := range m.Responses {
 		switch response.GetType() {
 		case raftpb.MsgStorageAppendResp, raftpb.MsgPreVoteResp:
-			r.sendRaft(response, r.election.asker)
+			r.sendRaft(response, r.asker)
 		case raftpb.MsgAppResp:
 			r.answerAppend(response)
 		default:
@@ -265,7 +284,12 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 
 func (r *Replica) leadershipChanged() {
 	r.statusChanged, r.gossip.urgent = true, true
-	r.resetElection()
+	r.election.LeadershipChanged(r.view())
+	if electors := r.election.Electors(r.view()); electors != nil {
+		r.obey(r.rejoin.LearnMarks(r.view(), r.election.Newcomers()))
+		r.obey(r.rejoin.NoteElectors(r.view(), r.term, electors))
+	}
+	r.election.Postpone(r.view(), r.unfit())
 	r.resetLeaderState()
 	r.inheritLongWrite()
 	r.frontend.ResendWrites(r.frontendView())
@@ -291,8 +315,8 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	var known, newcomers *wire.Floors
 	switch m.GetType() {
 	case raftpb.MsgVote:
-		if lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term; unanimous {
-			newcomers = r.election.unanimous.newcomers
+		if lane, unanimous = wire.Control, r.election.IsUnanimous(m.GetTerm()); unanimous {
+			newcomers = r.election.Newcomers()
 		}
 	case raftpb.MsgHeartbeat:
 		if r.sparesHeartbeat(p) {
@@ -308,11 +332,14 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() <= r.rejoin.SupersededIn() {
+		ballot := r.election.VoteLeaving(p, m)
+		if ballot.Void {
 			return
 		}
-		r.noteVoteLeaving(m)
-		lane, warning, known = wire.Control, r.warningForCandidates(), r.rejoin.Marks()
+		if ballot.Unanimous {
+			r.obey(r.rejoin.GrantingVote(r.view(), m.GetTerm(), ballot.Newcomers))
+		}
+		lane, warning, known = wire.Control, r.election.Warning(r.view()), r.rejoin.Marks()
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)
 		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.term || r.links.Of(p).repeatsAppend(m, r.now) {
@@ -333,7 +360,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 // wantsEntries reports whether p would do anything but drop an append. One that is copying
 // state takes them too: its donor may be unable to commit what it needs without it.
 func (r *Replica) wantsEntries(p *group.Peer) bool {
-	return p.Admitted() || r.rejoin.MayAdmitElector(r.view(), p, r.electors())
+	return p.Admitted() || r.rejoin.MayAdmitElector(r.view(), p, r.election.Electors(r.view()))
 }
 
 func (l *link) enter(term uint64) {

@@ -32,7 +32,7 @@ func (r *Replica) vouch(round uint64) *wire.Durable {
 	if last := r.rejoin.Synced().Last; last.Term == r.term {
 		d.Index = last.Index
 	}
-	if r.rosterIsSettled() {
+	if r.reconfig.Settled(r.view()) {
 		d.Released = d.Index
 		r.leaderState.readRounds.Release(d.Index)
 	}

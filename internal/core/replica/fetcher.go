@@ -141,7 +141,7 @@ func (h fetcherHost) Append(piece *wire.Piece) bool {
 	if !usable {
 		return false
 	}
-	r.election.heardLeaderAt = r.now
+	r.election.HeardLeader(r.now)
 	r.stepRaft(r.fromWire(leader.ID, &wire.Raft{
 		Type: int32(raftpb.MsgApp), Term: leader.Report.Term, Index: piece.After, LogTerm: piece.AfterTerm,
 		Entries: piece.Entries, Commit: piece.After + uint64(len(piece.Entries)),
@@ -166,7 +166,7 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 	if leader == nil || leader.Report.LastIndex < index { // A later report comes with the floors that the copy skips.
 		return false
 	}
-	r.election.heardLeaderAt = r.now
+	r.election.HeardLeader(r.now)
 	r.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &leader.ID, To: &r.cfg.ID, Term: new(leader.Report.Term),
 		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: r.memLog.ConfState()}},

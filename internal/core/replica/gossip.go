@@ -67,12 +67,12 @@ type stateHash struct{ index, hash uint64 }
 func (r *Replica) report() *wire.Report {
 	last, capacity, users := r.memLog.Last(), r.gossip.capacity, r.LatestAuth()
 	report := &wire.Report{
-		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
+		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.election.Electors(r.view()),
 		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Existing:  r.cfg.Existing,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.walQueue.Delay(r.now)), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
-		RosterVersion: r.group.Roster().Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
+		RosterVersion: r.group.Roster().Version, Introduction: r.reconfig.Introduction(r.view()), Drained: r.handover.Leaving(r.now) && !r.serving && r.frontend.OwesOnlyChanges(), AuthEnabled: users.Enabled(),
 		WantsCopies: r.wantsCopies(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
@@ -148,8 +148,8 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			r.probeDirectLink(p)
 		}
 		report.Testimony = r.rejoin.Attestation(r.view(), p)
-		report.YouAreLeaving = r.asksToLeave(p.ID)
-		if left := r.riskLeft(); left > 0 {
+		report.YouAreLeaving = r.reconfig.AsksToLeave(p.ID, r.now)
+		if left := r.election.RiskLeft(r.view()); left > 0 {
 			report.RiskUntil = p.Report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
 		m := &wire.Message{Report: report}
@@ -239,7 +239,7 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 		r.correctLeader(p)
 	}
 	if report.YouAreLeaving && report.Term >= r.term {
-		r.leave()
+		r.announceIf(r.handover.Leave(r.now))
 	}
 	r.noteLongMessages(p)
 	if r.role == raft.StateLeader && (!r.view().InLaterEpoch(report.Term) || r.view().InLaterEpoch(rejoin.ElectedTerm(m))) {
@@ -316,3 +316,6 @@ func (r *Replica) diverge() {
 		r.log.Error(divergedAdvice, "index", r.applied())
 	}
 }
+
+// announceIf has the peers sent a report at the end of this Step, if there is news.
+func (r *Replica) announceIf(news bool) { r.gossip.urgent = r.gossip.urgent || news }

@@ -30,7 +30,6 @@ type leaderState struct {
 
 	heartbeatAt time.Duration
 	rejoinsAt   time.Duration
-	changes     changes
 
 	readRounds readindex.Rounds
 	readAt     time.Duration // when the latest started
@@ -39,6 +38,7 @@ type leaderState struct {
 func (r *Replica) resetLeaderState() {
 	r.clock.NewTerm(r.now)
 	r.disks.NewTerm(r.now)
+	r.reconfig.NewTerm()
 	elider := fanout.NewElider()
 	r.leaderState = leaderState{
 		readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
@@ -75,16 +75,14 @@ func (r *Replica) stepLeader() {
 	}
 	o := &r.leaderState
 	if r.due(o.heartbeatAt) {
-		o.heartbeatAt = r.now + r.heartbeatInterval()
+		o.heartbeatAt = r.now + r.election.HeartbeatInterval(r.view())
 		r.raft.Tick()
 		if r.drainRaft(); r.role != raft.StateLeader {
 			return
 		}
 	}
 	r.noteLaggards()
-	if r.disks.Decide(r.view(), r.unfit()) {
-		r.gossip.urgent = true
-	}
+	r.announceIf(r.disks.Decide(r.view(), r.unfit()))
 	if r.commit < o.longWriteIndex {
 		o.longWriteUntil = r.now + longWriteLingers
 	}
@@ -92,11 +90,14 @@ func (r *Replica) stepLeader() {
 		r.adoptTerm(r.term + 1)
 		return
 	}
-	if r.stepHandOver() {
+	if paused, heir := r.handover.Step(r.view()); paused {
+		if heir != nil {
+			r.send(heir, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.term, LastIndex: r.memLog.Last().Index}})
+		}
 		return
 	}
 	r.proposeUpkeep()
-	r.tendRoster()
+	r.stepChanges()
 	// A late state loop keeps ticks from being made. Until this leader is replaced, the cluster must not serve while its lease clock stands still.
 	if r.handoff.delay(r.now) > leaseclock.TickEvery {
 		return
@@ -119,15 +120,6 @@ func (r *Replica) stepLeader() {
 func (r *Replica) nextEntryAt() time.Duration {
 	syncing := !r.walQueue.Idle() && r.commit < r.memLog.Last().Index
 	return r.leaderState.proposer.DueAt(syncing)
-}
-
-// heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
-// first commit. Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
-func (r *Replica) heartbeatInterval() time.Duration {
-	if r.electors() == nil && len(r.group.Voters()) > 2 || r.view().CommittedInTerm() {
-		return group.HeartbeatInterval
-	}
-	return min(max(group.HeartbeatInterval, r.health.UsualReply(r.now)/8), group.LeaderTimeout/2)
 }
 
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
@@ -189,7 +181,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	}
 	tick.HistoryBytes, tick.QuotaBytes, tick.TrimTo = r.disks.HistoryLimit(), r.limits.QuotaBytes, r.readers.trimTo(v)
 	if !r.summary.Lineage.Named() {
-		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.leastNextVersion() >= version.Fourth
+		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.reconfig.LeastNextVersion(r.view()) >= version.Fourth
 	}
 	return tick
 }

@@ -33,7 +33,7 @@ func (r *Replica) lifecycle() lifecycle {
 		return lifeRemoved
 	case r.group.Self() == nil:
 		return lifeJoining
-	case r.leaving():
+	case r.handover.Leaving(r.now):
 		return lifeLeaving
 	case r.diverged:
 		return lifeDiverged

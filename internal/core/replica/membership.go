@@ -2,34 +2,19 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-const (
-	// leavingLasts is how long a replica keeps clients away after the leader last said that it
-	// is about to be removed. The removal may never come.
-	leavingLasts = 500 * time.Millisecond
-
-	removedAdvice = "this replica has been removed from the cluster: stop it. To use the machine again, " +
-		"add it as a new member, and start it on an empty data folder with --initial-cluster-state existing"
-)
-
-// membership is what this replica has to say of its own place in the roster.
-type membership struct {
-	introduction *wire.Member // what the roster should say of this replica, if it does not
-	leavingUntil time.Duration
-}
+const removedAdvice = "this replica has been removed from the cluster: stop it. To use the machine again, " +
+	"add it as a new member, and start it on an empty data folder with --initial-cluster-state existing"
 
 func (r *Replica) startMembership() {
-	r.membership = membership{leavingUntil: group.LongAgo}
 	first, unstored := r.firstRoster()
 	if r.adoptRoster(first); unstored {
 		r.keepRoster(nil)
@@ -85,10 +70,6 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	before, voters := r.group.Roster(), r.group.Voters()
 	r.group.Adopt(next, r.memLog.Last().Index+1)
 	r.statusChanged, r.gossip.urgent = true, true
-	r.introduction = &wire.Member{Name: r.cfg.Name, ClientUrls: r.cfg.ClientURLs, Flags: r.cfg.Flags}
-	if r.group.Self() == nil || introduced(r.group.Self(), r.introduction) {
-		r.introduction = nil
-	}
 	r.obey(r.rejoin.LearnRosterMarks(r.view()))
 	r.routes.SetPeers(r.group.PeerIDs(), r.now)
 	r.cfg.Effects.SetRoster(next)
@@ -107,11 +88,6 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 		r.log.Info("the members have changed", "voters", len(r.group.Voters()), "learners", len(next.Members)-len(r.group.Voters()))
 	}
 	r.again()
-}
-
-// introduced reports whether a roster's entry has what the member says of itself.
-func introduced(m, said *wire.Member) bool {
-	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags
 }
 
 // configureRaft takes raft from one roster to the present one. They may be many changes apart,
@@ -144,19 +120,6 @@ func (r *Replica) configureRaft(before *wire.Roster) {
 		r.memLog.SetConfState(r.raft.ApplyConfChange(&raftpb.ConfChangeV2{}))
 		r.drainRaft()
 	}
-}
-
-// leave makes the replica hand over and send its clients elsewhere, for a while.
-func (r *Replica) leave() {
-	r.gossip.urgent = r.gossip.urgent || !r.leaving()
-	r.leavingUntil = r.now + leavingLasts
-}
-
-func (r *Replica) leaving() bool { return r.now < r.leavingUntil }
-
-// drained reports whether a replica that is leaving owes no answer, but to the very request.
-func (r *Replica) drained() bool {
-	return r.leaving() && !r.serving && r.frontend.OwesOnlyChanges()
 }
 
 // A roster from a peer is stored beside the log, and the next run begins with it. Otherwise former

@@ -34,7 +34,7 @@ func (r *Replica) obey(d rejoin.Decision) {
 		r.frontend.AbandonWrites(r.frontendView())
 	}
 	if d.Confirmed {
-		r.election.heardLeaderAt = r.now
+		r.election.HeardLeader(r.now)
 		r.repeatAck()
 	}
 }
@@ -54,7 +54,7 @@ func (r *Replica) restartRaftUnder(leader *group.Peer) {
 	state := r.walQueue.State()
 	state.Term, state.Vote, state.Provisional = leader.Report.Term, leader.ID, true
 	r.queueRecord(wal.Record{}, state)
-	r.role, r.leader, r.election = raft.StateFollower, raft.None, election{}
+	r.role, r.leader = raft.StateFollower, raft.None
 	if err := r.startRaft(); err != nil {
 		panic(err) // it took the same settings at the start
 	}

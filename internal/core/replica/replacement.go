@@ -53,7 +53,7 @@ func (r *Replica) stepReplacement() {
 	case order.Campaign && r.view().RosterIsRecent():
 		r.replacement.LogReason()
 		r.campaignNow()
-	case order.HandOverTo != 0 && r.maintenance.handOverIn != r.term:
+	case order.HandOverTo != 0 && !r.handover.Tried(r.term):
 		// The log is then complete, so no call is sent twice.
 		if r.MoveLeader(order.HandOverTo, r.now) == nil {
 			r.replacement.LogReason()
@@ -65,5 +65,5 @@ func (r *Replica) fenced(term uint64) bool { return r.replacement.Fenced(term, r
 
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.leaving() || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || r.stateLoopStuck()
+	return r.stopping || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || r.stateLoopStuck()
 }

@@ -19,11 +19,15 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/authority"
+	"github.com/quarrystone/steadyhand/internal/core/election"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/handover"
 	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/reconfig"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
@@ -65,14 +69,15 @@ type Replica struct {
 	background *background.Budget
 
 	consensus
-	membership
 	walQueue      *walqueue.Queue
 	group         *group.Group
 	rejoin        *rejoin.Process
 	forks         *forks.Guard
 	lastForwarded group.PerPeer[wire.BatchID]
-	loggedAuth    loggedAuth
-	election      election
+	judge         *authority.Judge
+	election      *election.Driver
+	handover      *handover.Handover
+	reconfig      *reconfig.Planner
 	replacement   *replacement.Replacer
 	leaderState   leaderState
 	frontend      *frontend.Frontend
@@ -87,7 +92,7 @@ type Replica struct {
 	readers       readers
 	donor         *catchup.Donor
 	archive       *catchup.Archive
-	maintenance   maintenance
+	exports       exports
 	tally         tally
 	upgrade       upgrade
 	rest          rest
@@ -146,6 +151,16 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.gossip.busyAt = group.LongAgo
 	r.startWALQueue(from)
 	r.startCheckpoints(from)
+	r.judge = authority.New(r.rejoin)
+	r.election = election.New(election.Config{
+		ListenFirst: cfg.ListenFirst, Existing: cfg.Existing, Rand: cfg.Rand, Log: cfg.Log,
+		Process: r.rejoin, Forks: r.forks, Judge: r.judge, Disks: r.disks, WAL: r.walQueue,
+	}, now)
+	r.handover = handover.New()
+	r.reconfig = reconfig.New(reconfig.Config{
+		Self: &wire.Member{Name: cfg.Name, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
+		NewestVersion: r.upgrade.newest, Rand: cfg.Rand, Routes: r.routes, Progress: r.progress, NextIndex: r.nextIndex,
+	})
 	r.resetLeaderState()
 	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
@@ -222,7 +237,9 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
 	case m.Invitation != nil && forMe:
-		r.receiveInvitation(p, m.Invitation)
+		if handover.MayAccept(r.view(), p, m.Invitation) && r.rejoin.Confirmed() && !r.unfit() {
+			r.campaignNow()
+		}
 	}
 }
 
@@ -248,7 +265,11 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepDirect()
 	r.stepApply()
 	r.stepReads()
-	r.stepForecast()
+	if r.applier.pending == 0 {
+		if forecast := r.judge.NextForecast(r.view()); forecast != nil {
+			r.handoff.start(forecast)
+		}
+	}
 	r.fetcher.Step(r.fetcherView())
 	r.stepDonor()
 	r.stepCheckpoints()
@@ -314,10 +335,6 @@ func (r *Replica) mayWork(job background.Job) bool { return r.due(r.background.R
 
 // again asks for another Step at once.
 func (r *Replica) again() { r.timer.At = r.now }
-
-func (r *Replica) jitter(upTo time.Duration) time.Duration {
-	return time.Duration(r.cfg.Rand.Int64N(int64(upTo) + 1))
-}
 
 // Machine returns the adapter through which datadir.Open recovers into st.
 func Machine(st *store.Store) datadir.Machine { return machine{st} }

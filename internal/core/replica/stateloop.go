@@ -95,7 +95,7 @@ func (r *Replica) takeJob(job state.Job) {
 	case *state.ExportRun:
 		job.Done(job)
 	case *state.Forecast:
-		r.loggedAuth.take(job)
+		r.judge.TakeForecast(job)
 	default:
 		r.takeImportJob(job)
 	}

@@ -13,9 +13,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
-// stalledAfter is how long the log, or one sync, may stand still before an operator is told.
-const stalledAfter = 5 * time.Second
-
 // leftBehindAfter is how long a replica serves while the others go on and its disk keeps it from following.
 // Its clients need the rest of their leases' time to renew them elsewhere.
 const leftBehindAfter = 1500 * time.Millisecond
@@ -55,7 +52,7 @@ func (r *Replica) updateServing() {
 
 // stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
 func (r *Replica) stalled() bool {
-	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.clock.TickAt(), r.election.leaderKnownAt) >= stalledAfter
+	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.clock.TickAt(), r.election.LeaderKnownAt()) >= group.StalledAfter
 }
 
 // troubles says what is wrong that needs no verdict. There is none when a majority has the same fault.
@@ -63,7 +60,7 @@ func (r *Replica) troubles() (troubles []string) {
 	if r.stalled() {
 		troubles = append(troubles, "no write has completed for several seconds")
 	}
-	if r.walQueue.Syncing(r.now) >= stalledAfter {
+	if r.walQueue.Syncing(r.now) >= group.StalledAfter {
 		troubles = append(troubles, "the disk is full or hung")
 	}
 	if r.checkpoints.KeepsFailing(r.checkpointView()) {
@@ -118,7 +115,7 @@ func (r *Replica) Status() *service.Status {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
 	if s.Leader == raft.None && r.group.Self() != nil && !r.stopping && !r.diverged && !r.forks.MayBeAbandoned(r.view()) {
-		_, obstacle := r.unanimousVoters()
+		obstacle := r.election.Obstacle(r.view())
 		if obstacle != "" && forks.ConflictingVoters(r.view()) > 0 {
 			s.Waiting = r.forks.Describe(r.view()) + "; meanwhile " + obstacle
 		} else if obstacle != "" {
@@ -129,7 +126,7 @@ func (r *Replica) Status() *service.Status {
 			s.Waiting = "electing a leader"
 		}
 	}
-	if stuck := r.stuckVoter(); stuck != "" && !r.rejoin.Admitted() && !s.OtherHistory {
+	if stuck := r.election.StuckVoter(r.view()); stuck != "" && !r.rejoin.Admitted() && !s.OtherHistory {
 		s.Waiting = stuck
 	}
 	for _, m := range r.group.Roster().Members {

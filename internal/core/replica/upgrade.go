@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/quarrystone/steadyhand/internal/base/version"
-	"github.com/quarrystone/steadyhand/internal/core/members"
-)
+import "github.com/quarrystone/steadyhand/internal/base/version"
 
 // An upgrade is how this run's program stands to the cluster version. Package members decides when that rises.
 //
@@ -26,19 +23,4 @@ func (r *Replica) meetVersion(cluster uint32) bool {
 		r.again()
 	}
 	return r.upgrade.outdated == nil
-}
-
-func (r *Replica) newestVersionOf(id uint64) uint32 {
-	if p := r.group.Peer(id); p != nil {
-		return p.Report.NewestVersion
-	}
-	return r.upgrade.newest
-}
-
-// leastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
-func (r *Replica) leastNextVersion() uint32 {
-	if r.group.Roster().Version == members.Founders {
-		return max(r.view().ClusterVersion(), members.SharedVersion(r.group.Roster(), r.membersView()))
-	}
-	return r.view().ClusterVersion()
 }

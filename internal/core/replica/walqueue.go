@@ -52,13 +52,6 @@ func (r *Replica) queueRecord(record wal.Record, state wal.State) {
 	r.cfg.Effects.WriteLog(number, record)
 }
 
-func (r *Replica) retimeDisk() {
-	if at, wanted := r.walQueue.RetimeAt(); wanted && r.due(at) {
-		r.queueRecord(wal.Record{}, r.walQueue.State())
-		r.walQueue.MarkRetiming()
-	}
-}
-
 // markWhole records that this disk holds all that the replica has ever vouched for.
 func (r *Replica) markWhole(provisional bool) {
 	state := r.walQueue.State()
@@ -69,10 +62,10 @@ func (r *Replica) markWhole(provisional bool) {
 // holdUntilSynced sends m once every record queued so far is durable.
 func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 	if r.walQueue.Idle() {
-		r.sendRaft(m, r.election.asker)
+		r.sendRaft(m, r.asker)
 		return
 	}
-	r.walQueue.Hold(walqueue.Message{Message: m, ToBoot: r.election.asker})
+	r.walQueue.Hold(walqueue.Message{Message: m, ToBoot: r.asker})
 }
 
 // LogSynced reports that the records up to number are durable.

@@ -1,0 +1,114 @@
+package election
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
+)
+
+// With accept-risk an operator lets a quorum hold a unanimous election without the other voters, or in spite of a doubt.
+// The acceptance is given to one replica, spreads in its reports, and lapses after riskLasts.
+
+const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
+
+// AcceptRisk lets the members now present elect a leader, if that is what they wait for, and the
+// credential is root's by the newest users that any of them has. The peers should then have a report at once.
+func (d *Driver) AcceptRisk(v group.View, credential []byte) error {
+	switch obstacle := d.Obstacle(v); {
+	case obstacle == "" || v.Leads():
+		return errors.New(cmp.Or(d.StuckVoter(v), "the cluster is not waiting for an operator"))
+	case !strings.HasSuffix(obstacle, riskAdvice):
+		return errors.New(obstacle)
+	}
+	if err := d.cfg.Judge.RefuseRisk(v, credential); err != nil {
+		return err
+	}
+	d.riskUntil = v.Now + riskLasts
+	d.cfg.Log.Warn("an operator accepted the risk of losing writes")
+	return nil
+}
+
+// StuckVoter says what to do if a restarted voter can be confirmed only with the help of a voter that cannot write, or returns "".
+// The latter is running, and may have the only copy of a write, so no risk is accepted until it has been stopped.
+func (d *Driver) StuckVoter(v group.View) string {
+	var stuck []string
+	working, unconfirmed := 0, 0
+	count := func(name string, admitted bool, diskDelay time.Duration) {
+		switch {
+		case diskDelay >= group.StalledAfter:
+			stuck = append(stuck, name)
+		case !admitted:
+			unconfirmed++
+		default:
+			working++
+		}
+	}
+	if v.Votes() {
+		count(v.Name(v.ID()), d.cfg.Process.Admitted(), d.cfg.WAL.Delay(v.Now))
+	}
+	for _, p := range v.Peers() {
+		if p.PresentVoter(v.Now) {
+			count(p.Name, p.Admitted(), time.Duration(p.Report.DiskDelay))
+		}
+	}
+	if len(stuck) == 0 || working >= v.Quorum() || working+unconfirmed < v.Quorum() {
+		return ""
+	}
+	return fmt.Sprintf("waiting for the disk of %s, which is full or hung, since too few others are confirmed: mend it, "+
+		"or else stop that replica and run `steadyhand accept-risk`, which may lose writes", strings.Join(stuck, ", "))
+}
+
+// RiskLeft is how much longer an operator's acceptance at this replica holds.
+func (d *Driver) RiskLeft(v group.View) time.Duration {
+	if v.Now >= d.riskUntil || d.cfg.Judge.BetterJudge(v) != nil {
+		return 0
+	}
+	return d.riskUntil - v.Now
+}
+
+// riskDeadline is when the latest acceptance at any member present lapses, or 0 if all have. A learner's
+// counts, since it may be the only member that knows the users. That of a member with older users does not.
+func (d *Driver) riskDeadline(v group.View) time.Duration {
+	until := v.Now + d.RiskLeft(v)
+	for _, p := range v.Peers() {
+		if p.Report.RiskUntil == 0 || !p.Present(v.Now) || d.cfg.Judge.HasOlderUsers(v, p) {
+			continue
+		}
+		until = max(until, time.Duration(p.Report.RiskUntil))
+	}
+	if until == v.Now {
+		return 0
+	}
+	return until
+}
+
+// riskIsOver reports whether the campaign rests on an acceptance that has lapsed, or was begun
+// without a voter that has since returned.
+func (u *unanimousVote) riskIsOver(v group.View) bool {
+	returned := func(p *group.Peer) bool { return !slices.Contains(u.present, p) }
+	return u.riskUntil != 0 && (v.Now >= u.riskUntil || v.CountVoters(returned) > 0)
+}
+
+// marksOutlastRisk reports whether the voters in an election at risk know of every rejoin mark that a missing member has.
+// It took a quorum of the others to set one. A process stops attesting when it votes, but forgets nothing, so it counts for a retry too.
+func (d *Driver) marksOutlastRisk(v group.View, voters []*group.Peer) bool {
+	remembering := 0
+	count := func(incarnation uint64, canAttest bool) {
+		if canAttest && !slices.Contains(d.attested, incarnation) {
+			d.attested = append(d.attested, incarnation)
+		}
+		if slices.Contains(d.attested, incarnation) {
+			remembering++
+		}
+	}
+	count(v.Incarnation(), d.cfg.Process.CanAttest(v))
+	for _, p := range voters {
+		count(p.Incarnation, p.Report.Vouches)
+	}
+	return remembering >= len(v.Voters())-v.Quorum() && len(voters)+1 < len(v.Voters())
+}

@@ -1,0 +1,21 @@
+package reconfig
+
+import (
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/core/handover"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+)
+
+// The rules take several replicas to show. sim.TestSeedsWithChangingMembers and the tests beside it check them.
+func TestLimitsAgree(t *testing.T) {
+	if drainTime <= handover.LeavingLasts || leaverKept <= drainTime {
+		t.Error("a member could be removed before it has left, or be waited for afresh at each retry")
+	}
+	if quorumPatience <= health.Freshness || rollCallKept <= quorumPatience+drainTime {
+		t.Error("a brief pause could get a change refused, or a roll call end before its request is decided")
+	}
+	if tendEvery > inStepWithin/2 {
+		t.Error("a learner could be in step for a while unnoticed")
+	}
+}

@@ -1,0 +1,63 @@
+package reconfig
+
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+// Tend returns a change that nobody has to ask for, if one is due. It logs the founders, so that
+// newcomers find them in the state; records names and client URLs; and promotes one learner.
+func (pl *Planner) Tend(v group.View) *wire.Change {
+	if v.Now < pl.term.tendAt {
+		return nil
+	}
+	pl.term.tendAt = v.Now + tendEvery
+	roster := v.Roster()
+	untraced := roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
+	due := untraced || v.Store.Roster.GetVersion() < max(roster.Version, v.Epoch())
+	if !due && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.WantsVote || pl.introductionOf(v, m) != nil }) {
+		return nil
+	}
+	next, view := members.Next(roster), pl.membersView(v)
+	for _, m := range next.Members {
+		if said := pl.introductionOf(v, m); said != nil {
+			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
+		}
+	}
+	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.WantsVote && view.InStep(m.Id) }); i >= 0 && !due {
+		due = members.Promote(next, next.Members[i], view) == nil
+	}
+	if !due {
+		return nil
+	}
+	return &wire.Change{Roster: next}
+}
+
+// Introduction returns what the roster should say of this replica, if it is a member and the roster says otherwise.
+// Every replica puts that in its reports.
+func (pl *Planner) Introduction(v group.View) *wire.Member {
+	if v.Self() == nil || introduced(v.Self(), pl.cfg.Self) {
+		return nil
+	}
+	return pl.cfg.Self
+}
+
+// introductionOf returns what a member says of itself, if the roster says otherwise.
+func (pl *Planner) introductionOf(v group.View, m *wire.Member) *wire.Member {
+	said := pl.Introduction(v)
+	if p := v.Peer(m.Id); p != nil {
+		said = p.Report.Introduction
+	}
+	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
+		return nil
+	}
+	return said
+}
+
+// introduced reports whether a roster's entry has what the member says of itself.
+func introduced(m, said *wire.Member) bool {
+	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags
+}

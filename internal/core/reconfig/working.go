@@ -1,0 +1,71 @@
+package reconfig
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+// A rollCall finds out who is working, for one request. Reports cannot tell: they also come from a member
+// whose disk is full, and from one that hears nothing, as after a move. So a member counts only once it has
+// acknowledged an entry that was logged after the request came, and after the change before it took effect.
+type rollCall struct {
+	request requestID
+	roster  uint64 // the version
+	index   uint64 // of the first such entry
+	since   time.Duration
+}
+
+type requestID struct{ session, sequence uint64 }
+
+// rollCallFor returns a request's roll call, and begins one if it has none.
+func (pl *Planner) rollCallFor(v group.View, command *api.Command) rollCall {
+	t, request := &pl.term, requestID{command.Session, command.Sequence}
+	t.rollCalls = slices.DeleteFunc(t.rollCalls, func(call rollCall) bool {
+		return call.roster != v.Roster().Version || v.Now-call.since > rollCallKept
+	})
+	if i := slices.IndexFunc(t.rollCalls, func(call rollCall) bool { return call.request == request }); i >= 0 {
+		return t.rollCalls[i]
+	}
+	call := rollCall{request: request, roster: v.Roster().Version, index: pl.cfg.NextIndex(), since: v.Now}
+	t.rollCalls = append(t.rollCalls[max(0, len(t.rollCalls)+1-maxRollCalls):], call)
+	return call
+}
+
+// acknowledged reports whether a member's disk, which may be this leader's, holds an entry.
+func (pl *Planner) acknowledged(id, index uint64) bool { return pl.cfg.Progress(id).Match >= index }
+
+// membersView is what package members needs to know of the members.
+func (pl *Planner) membersView(v group.View) members.View {
+	active := func(id uint64) bool {
+		p := v.Peer(id)
+		return id == v.ID() || p != nil && p.Present(v.Now) && p.Confirmed() && !p.Report.Importing
+	}
+	inStep := func(id uint64) bool {
+		p := v.Peer(id)
+		if p == nil {
+			return false
+		}
+		limit, progress := inStepWithin+2*p.Path.Distance(), pl.cfg.Progress(id)
+		logged := progress.State == tracker.StateReplicate && v.LagOf(progress.Match) < limit && progress.Match >= p.MovedAt
+		// Its report is up to a probe old.
+		return logged && active(id) && !p.Report.Unfit && v.LagOf(p.Report.Applied) < limit+v.Now-p.HeardAt
+	}
+	newest := func(id uint64) uint32 {
+		if p := v.Peer(id); p != nil {
+			return p.Report.NewestVersion
+		}
+		return pl.cfg.NewestVersion
+	}
+	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken for a while after.
+	unheard := map[uint64][]uint64{v.ID(): append(pl.cfg.Routes.Unheard(v.Now), pl.cfg.Routes.Unreliable(v.Now)...)}
+	for _, p := range v.Peers() {
+		unheard[p.ID] = p.Report.Unheard
+	}
+	return members.View{Active: active, InStep: inStep, Newest: newest, Unheard: unheard, Rand: pl.cfg.Rand}
+}
