@@ -1,19 +1,34 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
-// pollPatience is how long endpoints that are silent are waited for, once one has been heard serving.
-const pollPatience = time.Second
+// Once an endpoint has been heard serving, silent ones are awaited for pollPatience if they are the more. Otherwise they are
+// awaited for twice as long as that endpoint took, and at least leastPollPatience, which is well below a usual call's timeout.
+const (
+	pollPatience      = time.Second
+	leastPollPatience = pollPatience / 4
+)
+
+// ErrEndpointsDisagree ends the calls of a new client while its endpoints lead to two clusters that each have a leader.
+var ErrEndpointsDisagree = status.Error(codes.FailedPrecondition, "steadyhand: the endpoints lead to different clusters, so none is used")
 
 // A Poll chooses the first cluster of a client or a relay. Some of its endpoints may lead to an unrelated one, whose
-// replica has been given a departed member's address, and that may be the first to answer. The zero value is ready.
+// replica has been given a departed member's address, and that may be the first to answer, or have most of them.
+// So it chooses none while they disagree, unless one cluster's members advertise every endpoint. The zero value is ready.
 type Poll struct {
-	heard  map[string]*Notice // the latest, by endpoint; nil if it has only failed
-	began  time.Time          // when one was first heard serving
-	closed bool
+	heard    map[string]*Notice   // the latest, by endpoint; nil if it has only failed
+	heardAt  map[string]time.Time // of those that are not nil
+	opened   time.Time            // at the first Decide
+	began    time.Time            // when one was first heard serving
+	conflict error
+	closed   bool
 }
 
 // Open reports whether the choice has yet to be made.
@@ -22,41 +37,69 @@ func (p *Poll) Open() bool { return !p.closed }
 // Close ends the poll, as for a cluster that is known already.
 func (p *Poll) Close() { *p = Poll{closed: true} }
 
+// Conflict returns ErrEndpointsDisagree, with the names of two endpoints, if that applied at the last Decide.
+func (p *Poll) Conflict() error { return p.conflict }
+
 // Hear takes an endpoint's notice, or nil if its connection has failed. It fills in the members, if the notice leaves them out.
 func (p *Poll) Hear(endpoint string, n *Notice, now time.Time) {
 	if p.closed || n == nil && p.heard[endpoint] != nil {
 		return
 	}
 	if p.heard == nil {
-		p.heard = map[string]*Notice{}
+		p.heard, p.heardAt = map[string]*Notice{}, map[string]time.Time{}
 	}
-	if n != nil && len(n.Members) == 0 {
-		n.Members = p.heard[endpoint].GetMembers()
+	if n == nil {
+		p.heard[endpoint] = nil
+		return
 	}
-	if p.heard[endpoint] = n; n.GetServing() && p.began.IsZero() {
+	if last := p.heard[endpoint]; len(n.Members) == 0 && last != nil && !n.isOfOtherCluster(last) {
+		n.Members = last.Members
+	}
+	p.heard[endpoint] = n
+	if p.heardAt[endpoint] = now; n.Serving && p.began.IsZero() {
 		p.began = now
 	}
 }
 
-// Decide closes the poll and returns a notice of the chosen cluster, if the endpoints that are still awaited could not
-// outvote it, or if so many are enough and none is against it. Otherwise it returns when to ask again, or zero.
+// forgetDeparted ends the say of an endpoint that has gone for long, but not of one that only restarts. It is awaited
+// afresh, since this process may have been paused.
+func (p *Poll) forgetDeparted(now time.Time) {
+	for endpoint, at := range p.heardAt {
+		if now.Sub(at) > StrandedAfter {
+			delete(p.heard, endpoint)
+			delete(p.heardAt, endpoint)
+			p.began = now
+		}
+	}
+}
+
+// Decide closes the poll and returns a notice of the chosen cluster, if no endpoint is against it, and enough are for it or none
+// is still awaited. Otherwise it returns when to ask again, or zero. It must also be asked when the endpoints are first dialled.
 // A cluster that does not serve with a leader does not count against its successor, nor after StrandedAfter against what may be that.
 func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *Notice, again time.Time) {
+	if p.opened.IsZero() {
+		p.opened = now
+	}
 	if p.began.IsZero() {
 		return nil, time.Time{}
 	}
-	waited := now.Sub(p.began)
+	p.forgetDeparted(now)
+	waited, brief := now.Sub(p.began), min(max(2*p.began.Sub(p.opened), leastPollPatience), pollPatience)
 	for _, endpoint := range endpoints {
 		n := p.heard[endpoint]
 		if !n.GetServing() || p.mayBeBettered(n, endpoints, waited) {
 			continue
 		}
-		if ayes, noes, awaited := p.count(n, endpoints, waited); ayes >= noes+awaited || ayes >= enough && noes == 0 {
+		ayes, noes, awaited := p.count(n, endpoints, waited)
+		// Members with a verdict explain as many silent endpoints, so a slow replica soon delays no new client.
+		mayGoOn := ayes >= awaited && (waited >= brief || awaited <= len(n.Slow))
+		if p.aloneClaimsAll(n, endpoints) || noes == 0 && (ayes >= enough || mayGoOn) {
 			p.Close()
 			return n, time.Time{}
 		}
 	}
-	for _, limit := range []time.Duration{pollPatience, StrandedAfter} {
+	p.conflict = p.findConflict(endpoints)
+	for _, limit := range []time.Duration{brief, pollPatience, StrandedAfter} {
 		if waited < limit {
 			return nil, p.began.Add(limit)
 		}
@@ -64,12 +107,44 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 	return nil, time.Time{}
 }
 
+func (n *Notice) isLed() bool { return n.GetServing() && n.GetLeader() != 0 }
+
+// isOfOtherCluster goes by the ancestry too, which only a replica that serves gives.
+func (n *Notice) isOfOtherCluster(other *Notice) bool {
+	theirs := Ancestry(other.GetAncestry())
+	return n.ClusterId != other.GetClusterId() || len(theirs) > 0 && theirs.Name() != Ancestry(n.Ancestry).Name()
+}
+
+// aloneClaimsAll reports whether the list of endpoints was evidently made for n's cluster, wherever some of them lead now.
+func (p *Poll) aloneClaimsAll(n *Notice, endpoints []string) bool {
+	claimsAll := func(n *Notice) bool {
+		return n.isLed() && !slices.ContainsFunc(endpoints, func(endpoint string) bool { return !n.advertises(endpoint) })
+	}
+	return claimsAll(n) && !slices.ContainsFunc(endpoints, func(endpoint string) bool {
+		return claimsAll(p.heard[endpoint]) && n.isOfOtherCluster(p.heard[endpoint])
+	})
+}
+
+func (p *Poll) findConflict(endpoints []string) error {
+	var first string
+	for _, endpoint := range endpoints {
+		switch n := p.heard[endpoint]; {
+		case !n.isLed():
+		case first == "":
+			first = endpoint
+		case n.isOfOtherCluster(p.heard[first]):
+			return fmt.Errorf("%w; remove the wrong one of %s and %s", ErrEndpointsDisagree, first, endpoint)
+		}
+	}
+	return nil
+}
+
 // mayBeBettered reports whether n names no leader, though another notice of its cluster does, or yet may.
 // A cluster that is chosen without a leader is left at once for any copy that was restored from it.
 func (p *Poll) mayBeBettered(n *Notice, endpoints []string, waited time.Duration) bool {
 	return n.Leader == 0 && slices.ContainsFunc(endpoints, func(endpoint string) bool {
 		other, tried := p.heard[endpoint]
-		return !tried && waited < pollPatience || other.GetServing() && other.Leader != 0 && other.History() == n.History()
+		return !tried && waited < pollPatience || other.isLed() && other.History() == n.History()
 	})
 }
 
@@ -82,14 +157,12 @@ func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes,
 		if other.GetClusterId() == 0 && !n.advertises(endpoint) {
 			other = p.advertiserOf(endpoint, endpoints)
 		}
-		theirs := Ancestry(other.GetAncestry()) // Only one that serves says so.
-		differ := n.ClusterId != other.GetClusterId() || len(theirs) > 0 && theirs.Name() != Ancestry(n.Ancestry).Name()
-		switch {
-		case other.GetClusterId() != 0 && !differ:
+		switch theirs := Ancestry(other.GetAncestry()); {
+		case other.GetClusterId() != 0 && !n.isOfOtherCluster(other):
 			ayes++
 		case other.GetClusterId() != 0:
 			replaced := len(n.Ancestry) > 1 && Ancestry(n.Ancestry).MaySucceed(theirs) && (len(theirs) > 0 || waited >= StrandedAfter)
-			if other.Serving && other.Leader != 0 || !replaced {
+			if other.isLed() || !replaced {
 				noes++
 			} else if !tried && waited < pollPatience { // It may know a leader, though its advertiser does not.
 				awaited++

@@ -1,11 +1,12 @@
 package api
 
 import (
+	"errors"
 	"testing"
 	"time"
 )
 
-func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
+func TestAPollChoosesNoClusterWhileEndpointsDisagree(t *testing.T) {
 	serving := func(ancestry ...uint64) *Notice {
 		return &Notice{Serving: true, Leader: 1, ClusterId: ancestry[0], Ancestry: ancestry}
 	}
@@ -15,6 +16,10 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 	forgotten.Leader, refounded.ClusterId = 0, 1
 	cutOff := serving(1)
 	cutOff.Leader, cutOff.Members = 0, []*Member{{ClientUrls: []string{"http://c", "http://d", "http://e"}}}
+	all := []*Member{{ClientUrls: []string{"http://a", "http://b", "http://c"}}}
+	meant, twin, troubled := serving(1), serving(2), serving(1)
+	meant.Members, twin.Members, troubled.Slow = all, all, []uint64{7}
+	const brief, never = leastPollPatience, StrandedAfter
 	type heard = map[string]*Notice
 	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
 	for name, test := range map[string]struct {
@@ -24,20 +29,29 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 		after     time.Duration
 		want      *Notice
 	}{
-		"one of two":                      {three[:2], 2, heard{"a": ours}, 0, ours},
-		"a stranger among three":          {three, 3, heard{"a": stranger, "b": ours, "c": ours}, 0, ours},
-		"two strangers among five":        {five, 2, heard{"a": stranger, "b": stranger, "c": ours, "d": ours, "e": ours}, 0, ours},
-		"a restored copy among three":     {three, 3, heard{"a": restored, "b": ours, "c": ours}, 0, ours},
-		"a stranger with the same ID":     {three, 3, heard{"a": refounded, "b": ours, "c": ours}, 0, ours},
+		"the only one":                    {three[:1], 5, heard{"a": ours}, 0, ours},
+		"one of two":                      {three[:2], 2, heard{"a": ours}, brief, ours},
+		"one against one":                 {three[:2], 2, heard{"a": stranger, "b": ours}, never, nil},
+		"a stranger among three":          {three, 3, heard{"a": stranger, "b": ours, "c": ours}, never, nil},
+		"two strangers among three":       {three, 3, heard{"a": stranger, "b": stranger, "c": ours}, never, nil},
+		"two strangers among five":        {five, 5, heard{"a": stranger, "b": stranger, "c": ours, "d": ours, "e": ours}, never, nil},
+		"a restored copy among three":     {three, 3, heard{"a": restored, "b": ours, "c": ours}, never, nil},
+		"a stranger with the same ID":     {three, 3, heard{"a": refounded, "b": ours, "c": ours}, never, nil},
+		"one that advertises all":         {three, 3, heard{"c": meant}, 0, meant},
+		"and two strangers":               {three, 3, heard{"a": stranger, "b": stranger, "c": meant}, 0, meant},
+		"two that advertise all":          {three, 3, heard{"a": twin, "c": meant}, never, nil},
 		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
-		"one that advertises another":     {three, 3, heard{"a": named}, 0, named},
+		"two agree, and one is silent":    {three, 3, heard{"a": ours, "b": ours}, brief, ours},
+		"and it has a verdict":            {three, 3, heard{"a": troubled, "b": troubled}, 0, troubled},
+		"one that advertises another":     {three, 3, heard{"a": named}, brief, named},
 		"the others have failed":          {three, 3, heard{"a": ours, "b": nil, "c": nil}, 0, ours},
-		"an advertised one has failed":    {three, 3, heard{"a": named, "b": nil}, 0, named},
+		"an advertised one has failed":    {three, 3, heard{"a": named, "b": nil}, brief, named},
 		"one has failed, and two agree":   {three, 3, heard{"a": ours, "b": nil, "c": ours}, 0, ours},
 		"one has failed, one is silent":   {three, 2, heard{"a": ours, "b": nil}, pollPatience, ours},
-		"a stranger, and a member down":   {three, 2, heard{"a": stranger, "b": nil, "c": named}, 0, named},
-		"a stranger, and one frozen":      {three, 2, heard{"a": stranger, "c": named}, 0, named},
-		"the first knows no leader":       {five, 2, heard{"a": cutOff, "b": restored, "c": ours}, 0, ours},
+		"a stranger, and a member down":   {three, 2, heard{"a": stranger, "b": nil, "c": named}, never, nil},
+		"a stranger, and one frozen":      {three, 2, heard{"a": stranger, "c": named}, never, nil},
+		"the first knows no leader":       {five, 2, heard{"a": cutOff, "c": ours}, 0, ours},
+		"and a copy is beside them":       {five, 2, heard{"a": cutOff, "b": restored, "c": ours}, never, nil},
 		"a copy, and one cut off":         {five, 2, heard{"a": restored, "b": cutOff}, pollPatience, restored},
 		"only one that is cut off":        {five, 2, heard{"a": cutOff}, pollPatience, cutOff},
 		"the others are silent":           {three, 3, heard{"a": ours}, pollPatience, ours},
@@ -61,5 +75,23 @@ func TestAPollChoosesTheClusterOfMostEndpoints(t *testing.T) {
 				t.Errorf("it chose %v after %v", chosen, now.Sub(began))
 			}
 		})
+	}
+}
+
+func TestAConflictOutlastsARestartButNotADeparture(t *testing.T) {
+	ours, stranger := &Notice{Serving: true, Leader: 1, ClusterId: 1}, &Notice{Serving: true, Leader: 1, ClusterId: 2}
+	endpoints, now := []string{"a", "b"}, time.Unix(1, 0)
+	var p Poll
+	p.Hear("a", stranger, now)
+	p.Hear("a", nil, now)
+	for departed := now; p.Open(); now = now.Add(time.Second) {
+		p.Hear("b", ours, now)
+		chosen, _ := p.Decide(endpoints, 2, now)
+		switch gone := now.Sub(departed); {
+		case gone <= StrandedAfter && !errors.Is(p.Conflict(), ErrEndpointsDisagree):
+			t.Fatalf("after %v it chose %v, and the conflict is %v", gone, chosen, p.Conflict())
+		case gone >= StrandedAfter+2*time.Second && (chosen != ours || p.Conflict() != nil):
+			t.Fatalf("after %v it chose %v, and the conflict is %v", gone, chosen, p.Conflict())
+		}
 	}
 }

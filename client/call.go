@@ -218,6 +218,8 @@ func (r *router) reasonToStop(c *call) error {
 		return errClosed
 	case r.pool.onlyHTTP():
 		return ErrNotNative
+	case r.pool.poll.Conflict() != nil:
+		return r.pool.poll.Conflict()
 	case c.history.Differs(r.pool.history) && !r.pool.bornAt.IsZero(): // without a leader, the client may yet move
 		return ErrHistoryChanged
 	case c.requireLeader && r.pool.noLeader && (r.pool.streamsEnd || c.class != renewal && c.command.Op != api.Op_OP_AUTHENTICATE):

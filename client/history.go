@@ -42,10 +42,19 @@ func (p *pool) holdForPoll(l *link, n *api.Notice, now time.Time) bool {
 // decidePoll makes that choice if it can, and otherwise returns when to try again, or zero.
 func (r *router) decidePoll(now time.Time) time.Time {
 	p := &r.pool
-	chosen, again := p.poll.Decide(p.names, leastConnections, now)
+	agreed := p.poll.Conflict() == nil
+	chosen, again := p.poll.Decide(p.names, polledEndpoints, now)
+	if err := p.poll.Conflict(); agreed && err != nil {
+		p.cli.GetLogger().Warn("no cluster can be chosen", zap.Error(err))
+		p.changed = true
+	}
 	if chosen == nil {
+		if !again.IsZero() { // The first to serve has not settled it.
+			p.policy.SetConnections(polledEndpoints)
+		}
 		return again
 	}
+	p.policy.SetConnections(leastConnections)
 	if p.history, p.ancestry = chosen.History(), chosen.Ancestry; chosen.Leader != 0 {
 		p.ledAt = now
 	}
@@ -147,10 +156,10 @@ func (g *grpcAncestry) options() []grpc.DialOption {
 }
 
 // label leaves alone a call for which the application has named the endpoint, since that has a connection of its own.
-func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) context.Context {
+func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) (context.Context, error) {
 	r := g.r
 	if r == nil || cc != r.cli.ActiveConnection() {
-		return ctx
+		return ctx, nil
 	}
 	r.mu.Lock()
 	defer r.unlock()
@@ -160,13 +169,21 @@ func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) context.C
 	for _, name := range r.pool.ancestry {
 		ctx = metadata.AppendToOutgoingContext(ctx, api.AncestryKey, strconv.FormatUint(name, 16))
 	}
-	return ctx
+	return ctx, r.pool.poll.Conflict()
 }
 
 func (g *grpcAncestry) call(ctx context.Context, method string, req, resp any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-	return invoke(g.label(ctx, cc), method, req, resp, cc, opts...)
+	ctx, err := g.label(ctx, cc)
+	if err != nil {
+		return err
+	}
+	return invoke(ctx, method, req, resp, cc, opts...)
 }
 
 func (g *grpcAncestry) open(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	return open(g.label(ctx, cc), desc, cc, method, opts...)
+	ctx, err := g.label(ctx, cc)
+	if err != nil {
+		return nil, err
+	}
+	return open(ctx, desc, cc, method, opts...)
 }

@@ -500,3 +500,4 @@ All were read apart from the work that made them. No script or planted bug was c
 | The case "a link connects" became part of B1402's expected failure, and passes only once the other link is heard from (B1421) | **Looser,** since that fix gives back part of B1400's so that no watch misses events. The old case still runs. |
 | A range with a limit must be whole or refused, where two tests expected or allowed a short page (B1500) | Stricter. The old ones held the bug. |
 | The tests of a relay's floor became one of a linearizable creation (B1402) | Stricter in the cases that were expected to fail. Those of a cluster that was put back are gone with the floor, since nothing is left that could hide an event. So are two of replicas that ignore a floor. |
+| One stranger among three endpoints must be refused, where it had to be outvoted (B1220) | Stricter about wrong answers: the stranger now has two of the three. **Looser** about service: the cases that were outvoted now choose nothing, and three wait 250 ms that did not. |

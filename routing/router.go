@@ -134,6 +134,13 @@ func New[T any](config Config, rng *rand.Rand) *Router[T] {
 	return r
 }
 
+// SetConnections replaces Config.Connections. Any that are then missing are dialled at once.
+func (r *Router[T]) SetConnections(n int) {
+	if n != r.config.Connections {
+		r.config.Connections, r.replaceAt, r.due = n, 0, 0
+	}
+}
+
 // Add adds an endpoint, at a random place in the order of preference.
 func (r *Router[T]) Add(value T) *Endpoint[T] {
 	e := &Endpoint[T]{Value: value, state: Absent}

@@ -155,6 +155,9 @@ func (r *Relay) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-ticker.C:
 			r.advance(time.Now())
+			if r.poll.Open() {
+				r.reroute()
+			}
 			r.tendSideLinks()
 			r.tendReceipts()
 			r.tendLanes()
@@ -250,6 +253,9 @@ func (r *Relay) publish() {
 		Waiting:  "this relay reaches no replica that is serving",
 		CutOff:   r.policy.Best() >= routing.Leaderless,
 		Shedding: r.tally.currentCondition().Shedding,
+	}
+	if r.poll.Conflict() != nil {
+		s.Waiting = "this relay's endpoints lead to different clusters; its log names them"
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice

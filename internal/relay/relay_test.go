@@ -23,6 +23,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
@@ -54,6 +55,13 @@ func startRelay(t *testing.T, c *local.Cluster) (url string, stop func()) {
 }
 
 func startRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
+	url, stop = launchRelayTo(t, endpoints)
+	awaitStatus(t, url, (*api.Status).GetServing)
+	return url, stop
+}
+
+// launchRelayTo does not wait for the relay to serve.
+func launchRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	url = "http://" + l.Addr().String()
@@ -70,9 +78,13 @@ func startRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 		}
 	})
 	t.Cleanup(stop)
+	return url, stop
+}
+
+func awaitStatus(t *testing.T, url string, holds func(*api.Status) bool) {
 	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
-		if s, err := client.Inspect(ctx, url, nil); err == nil && s.Serving {
-			return url, stop
+		if s, err := client.Inspect(ctx, url, nil); err == nil && holds(s) {
+			return
 		}
 		must(t, ctx.Err())
 	}

@@ -120,7 +120,11 @@ func (r *Relay) decidePoll() {
 	if r.cfg.Greet != nil {
 		enough = 1 // A stranger refuses the greeting.
 	}
-	chosen, _ := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each notice.
+	agreed := r.poll.Conflict() == nil
+	chosen, _ := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each tick.
+	if err := r.poll.Conflict(); agreed && err != nil {
+		r.cfg.Log.Warn("no cluster can be chosen", "error", err)
+	}
 	if chosen == nil {
 		return
 	}

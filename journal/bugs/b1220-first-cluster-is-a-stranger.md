@@ -22,3 +22,31 @@ A client can also be misled by two strangers among five endpoints, and its admin
 **Cost.** With three endpoints or more that are not advertised, such as relays, the first call waits for the second connection. If all the others are silent, it waits for 1 s, and at a relay for up to 2.
 
 **Tests.** `relay.TestNeitherARelayNorAClientBeginsWithAStrangerAmongItsEndpoints` failed without the fix. `api.TestAPollChoosesTheClusterOfMostEndpoints` has the cases. On real processes none of 36 relays now chose wrongly.
+
+## No choice while the endpoints disagree
+
+**What was left.** A vote gives the wrong cluster whenever the stranger has half of the endpoints that answer, and it then takes writes with no error. "One against one" was called undecidable, and so it is. But a client need not decide.
+
+**Fix.** The vote is gone: any endpoint that is against a cluster blocks it. While two clusters each have a leader, a client's calls fail with `api.ErrEndpointsDisagree`, which names two endpoints, and a relay does not serve.
+The poll goes on, and connections are made afresh, so a corrected name or list ends the conflict. An endpoint that has been gone for 10 s loses its say. One that only restarts keeps it, or every waiting client would go over to the stranger at that moment.
+
+One piece of evidence overrules a disagreement: that only one cluster advertises every endpoint. The list was then made for that cluster, as in the first report, where a name was stale. That is also the usual configuration, so its first notice still decides, with no further connection.
+
+Otherwise a client must hear the others, and two that agree are no longer enough. It dials up to five at once, and then goes back to two.
+
+| Wait for silent endpoints | Why |
+|---|---|
+| None, once the cluster has judged as many members slow | A frozen replica must not delay every new client. |
+| 250 ms, or twice what the first took, if no more are silent than agree | A healthy one answers in about the time that the first did. A call with a timeout of a second still succeeds. |
+| 1 s, if more are silent | As before. |
+
+**Cost.** One stray address among unadvertised endpoints now stops new clients, where it was outvoted. etcd's client would send it a share of its calls.
+A client of relays or of a load balancer opens up to five connections at its start, and so does one with authentication on, since members are withheld until a login. Beside a silent endpoint its first call takes 250 ms longer. No crowd was timed.
+
+**The limit.** Take a client whose only answering endpoints lead to cluster X. In one run X is its own, and the silent endpoints are dead members. In another X is a stranger, and they are its own members, delayed.
+It has received the same bytes in both. Promise 8 requires it to go on in the first run, so it does in the second. A list that is wholly a stranger's is the extreme case. Likewise, a restored copy beside a member without a leader looks the same whether
+that member is forgotten or cut off. Only something that the client is given can tell these apart, such as a certificate with the cluster's own names.
+
+Two gaps are choices, and not proofs. A client with more than five endpoints goes on once five agree. And a call to etcd's Auth or Maintenance service is refused once a conflict is known, but does not wait for the poll, since it may be meant for a member that does not serve.
+
+**Tests.** `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` and `api.TestAPollChoosesNoClusterWhileEndpointsDisagree` replace the two above. `api.TestAConflictOutlastsARestartButNotADeparture` has the 10 s.
