@@ -160,7 +160,7 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 		{hello(s.ClusterId+1, other.Id, self.Id), "needs the same --initial-cluster"},
 		{hello(s.ClusterId, other.Id, other.Id), "but this address is member"},
 		{hello(s.ClusterId, 42, self.Id), "2a is not a peer"},
-		{append([]byte(preface), frame(future)...), preface + string(frame(ownRange))},
+		{append([]byte(preface), frame(future)...), string(ownRange)},
 		{slices.Concat(welcome, garbage[:4]), ""}, // a frame of 4 GiB
 		{slices.Concat(welcome, frame(nil), frame(unknown), frame(impossible), frame(garbage)), ""},
 	} {
