@@ -50,6 +50,9 @@ Replicas already had that wait, for a creation that their users might be too old
 **A crowd.** A holder's streams share one read for each step of the state loop, and all reads that are waiting share one round. So the rounds are bounded by time, and not by the number of watches.
 In the test 1,000 creations make one read. No crowd of 250,000 was run.
 
+**A fault of the first version.** A replica ends a stream whose waiting requests overrun its room, and the relay sent the next replica the same ones. So 500 watches with keys of 16 KiB on one stream were never created.
+A creation now follows fewer unanswered ones, the longer its keys are (`feeds.TestWatchesOfLongKeysDoNotOverrunAReplicaWhileTheyWait`).
+
 **Cost.** Each such creation takes a round longer. With no quorum it waits, where etcd would create it and have nothing to send. A replica that is cut off ends the stream, and the relay takes it to another.
 A replica of `dd9a6d4a` ignores the mark, so beside a new relay it can begin a watch early, as etcd can after a change of member. A replica that forwards its clients' watches still names its own floor, and needs no read.
 

@@ -236,7 +236,7 @@ func (f *feed) proceed() {
 }
 
 // mayStart keeps the responses in the order of the requests. Only a creation can follow one that is unanswered,
-// and only if its ID does not depend on the answer.
+// and only if its ID does not depend on the answer. One with long keys follows fewer, since a replica holds them all during its read.
 func (f *feed) mayStart(q request) bool {
 	switch {
 	case q.create == nil:
@@ -246,7 +246,7 @@ func (f *feed) mayStart(q request) bool {
 	}
 	last := f.creating[len(f.creating)-1].topic
 	followsOn := !last.cursor.Created && last.watches[0].numbered && last.id != 0
-	return len(f.creating) < maxCreating && (!q.create.numbered || followsOn)
+	return len(f.creating)*q.create.topic.spec.weight() < maxCreating && (!q.create.numbered || followsOn)
 }
 
 func (f *feed) start(q request) {

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	hub "github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -94,6 +95,26 @@ func TestAWatchFromNowBeginsAfterEveryAnsweredWrite(t *testing.T) {
 		if got := c.responses; len(got) != 2 || got[0].Header.Revision != written || got[1].Events[0].Kv.ModRevision != written+1 {
 			t.Errorf("%s: after a write at revision %d, got %v and %v", name, written, got, c.err)
 		}
+	}
+}
+
+// A replica ends a stream whose requests overrun its room while they wait for a read. The next would get the same requests.
+func TestWatchesOfLongKeysDoNotOverrunAReplicaWhileTheyWait(t *testing.T) {
+	const watches, keyBytes = 500, 16 << 10
+	b := newBench(t, 0)
+	limits := hub.DefaultLimits()
+	limits.WatcherBytes = 3 * watches * keyBytes
+	b.hub.Limit(limits)
+	endReads, c := b.lag(), new(resumer)
+	c.WatchStream = b.Open(c, nil, share.Holder{Tenant: 10})
+	for i := range watches {
+		c.Request(creating(&pb.WatchCreateRequest{Key: make([]byte, keyBytes), WatchId: int64(i + 1)}))
+	}
+	for range watches / 10 {
+		endReads(true)
+	}
+	if len(c.responses) != watches || c.responses[watches-1].Canceled {
+		t.Errorf("%d watches were answered", len(c.responses))
 	}
 }
 
