@@ -36,7 +36,7 @@ var layers = []string{
 	"disklimit leaseclock proposer forks handover",
 	"group",
 	"frontend readindex fanout direct catchup checkpointer walqueue",
-	"state replacement memlog",
+	"state timing replacement memlog",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",

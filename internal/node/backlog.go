@@ -30,8 +30,9 @@ type task struct {
 
 // chargeWait takes the time that a call has spent in the backlog off the time that its client will wait.
 func (t *task) chargeWait(now time.Duration) {
+	t.call.Queued = max(now-t.at, 0)
 	if t.call.Timeout > 0 {
-		t.call.Timeout = max(t.call.Timeout-max(now-t.at, 0), 1)
+		t.call.Timeout = max(t.call.Timeout-t.call.Queued, 1)
 	}
 }
 

@@ -78,6 +78,8 @@ type Call struct {
 	Timeout time.Duration
 	// RelayWait is how long a renewal waited in a relay before it was sent here.
 	RelayWait time.Duration
+	// Queued is how long the call waited for the loop that takes it.
+	Queued time.Duration
 	// Origin is as in api.Request, whoever sent it. It is not to be trusted.
 	Origin uint32
 	// HeldBack is as in api.Request.
@@ -147,6 +149,8 @@ type Answer struct {
 	Unconfirmed bool
 	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.
 	ResultBytes int
+	// Timing has the stages that the backend knows of, which may be none.
+	Timing Timing
 }
 
 // An Outcome classifies an answer by what the client should do next.

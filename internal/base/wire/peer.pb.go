@@ -373,14 +373,18 @@ type Message struct {
 	BulkArriving   bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
 	Padding        *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
 	// These time a link that is being bypassed, and never take a detour. The second answers the first, or a report's probe.
-	LinkProbe     *Echo    `protobuf:"bytes,540,opt,name=link_probe,json=linkProbe,proto3" json:"link_probe,omitempty"`
-	LinkEcho      *Echo    `protobuf:"bytes,541,opt,name=link_echo,json=linkEcho,proto3" json:"link_echo,omitempty"`
-	Roster        *Roster  `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
-	Holders       []uint64 `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
-	Applied       uint64   `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
-	Lineage       *Lineage `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
-	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's: with a vote, a piece or a report, or alone for a run that they oust
-	Footing       *Mark    `protobuf:"bytes,261,opt,name=footing,proto3" json:"footing,omitempty"`         // this run's word counts, unless another was let in for its member beyond here
+	LinkProbe *Echo    `protobuf:"bytes,540,opt,name=link_probe,json=linkProbe,proto3" json:"link_probe,omitempty"`
+	LinkEcho  *Echo    `protobuf:"bytes,541,opt,name=link_echo,json=linkEcho,proto3" json:"link_echo,omitempty"`
+	Roster    *Roster  `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
+	Holders   []uint64 `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
+	Applied   uint64   `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
+	// For explaining slow calls; see package timing. Nothing is decided on them.
+	SyncUs        uint32   `protobuf:"varint,150,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`       // with an acknowledgement or a durable: how long the disk took. From a leader: that part of quorum_us
+	QuorumUs      uint32   `protobuf:"varint,151,opt,name=quorum_us,json=quorumUs,proto3" json:"quorum_us,omitempty"` // from a leader: how long its latest commit waited for a quorum, or else this read reply
+	Awaited       uint32   `protobuf:"varint,152,opt,name=awaited,proto3" json:"awaited,omitempty"`                   // with quorum_us: the voters that it waited for, one bit for each place in the roster
+	Lineage       *Lineage `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the sender's state and log; it comes with every body
+	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                      // the sender's: with a vote, a piece or a report, or alone for a run that they oust
+	Footing       *Mark    `protobuf:"bytes,261,opt,name=footing,proto3" json:"footing,omitempty"`                    // this run's word counts, unless another was let in for its member beyond here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +604,27 @@ func (x *Message) GetHolders() []uint64 {
 func (x *Message) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Message) GetSyncUs() uint32 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Message) GetQuorumUs() uint32 {
+	if x != nil {
+		return x.QuorumUs
+	}
+	return 0
+}
+
+func (x *Message) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
 	}
 	return 0
 }
@@ -2591,8 +2616,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xed\n" +
-	"\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc0\v\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2626,7 +2650,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tlink_echo\x18\x9d\x04 \x01(\v2\x15.steadyhand.wire.EchoR\blinkEcho\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
-	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
+	"\aapplied\x18Z \x01(\x04R\aapplied\x12\x18\n" +
+	"\async_us\x18\x96\x01 \x01(\rR\x06syncUs\x12\x1c\n" +
+	"\tquorum_us\x18\x97\x01 \x01(\rR\bquorumUs\x12\x19\n" +
+	"\aawaited\x18\x98\x01 \x01(\rR\aawaited\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
 	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x120\n" +
 	"\afooting\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\afooting\"\x1d\n" +

@@ -99,6 +99,9 @@ func (f *Frontend) forward() {
 }
 
 func (f *Frontend) sendBatch(batch *wire.Batch, calls []*call, bytes admission.Bytes) {
+	for _, c := range calls {
+		c.markSent(f.view.Now)
+	}
 	if len(calls) > 0 {
 		f.sent = append(f.sent, sentBatch{number: batch.Number, sentAt: f.view.Now, flight: f.admission.Sent(bytes, f.view.Now), calls: calls})
 	}

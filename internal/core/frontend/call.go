@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 )
 
 // callOverhead is about what a call costs in memory beyond its body.
@@ -16,6 +17,8 @@ type call struct {
 	*service.Call // nil once answered
 	ticket        admission.Ticket
 	takenAt       time.Duration
+	sentAt        time.Duration        // in a batch or a round, for the first time; see timing.Stamps
+	confirmation  *timing.Confirmation // of a read's round, once there is one
 	deadline      time.Duration
 	write         bool
 	stale         bool // a read that has skipped the wait for a quorum
@@ -49,7 +52,8 @@ func classOf(c *service.Call) admission.Class {
 
 // answer ends a call, and its duplicates.
 func (f *Frontend) answer(c *call, a service.Answer) {
-	for ; c != nil; c = c.duplicate {
+	for first := c; c != nil; c = c.duplicate {
+		c.sentAt = first.sentAt
 		f.answerCopy(c, a)
 	}
 }
@@ -58,6 +62,7 @@ func (f *Frontend) answer(c *call, a service.Answer) {
 func (f *Frontend) answerCopy(c *call, a service.Answer) {
 	a.Index = f.view.Applied
 	a.Congested = c.write && f.admission.Congested(f.view.Now-c.takenAt)
+	a.Timing = f.explain(c, a.Outcome)
 	request := c.Call
 	c.Call = nil
 	if a.Outcome == service.Final {
@@ -68,6 +73,26 @@ func (f *Frontend) answerCopy(c *call, a service.Answer) {
 	f.countAnswer(c, a.Outcome)
 	f.record(request, a, f.view.Now-c.takenAt, c.cost)
 	request.Done(a)
+}
+
+// markSent is told that a call goes in a batch or a round.
+func (c *call) markSent(now time.Duration) { c.sentAt = min(c.sentAt, now) }
+
+// explain returns the stages of a call that ends now.
+func (f *Frontend) explain(c *call, outcome service.Outcome) service.Timing {
+	stamps := timing.Stamps{Queued: c.takenAt - c.Queued, Taken: c.takenAt, Sent: c.sentAt}
+	switch t, now := f.cfg.Timing, f.view.Now; {
+	case c.write && outcome == service.Final:
+		return t.AppliedWrite(stamps, now)
+	case c.write:
+		return t.UnappliedWrite(stamps, now)
+	case c.stale:
+		return t.LocalRead(stamps, now)
+	case c.confirmation != nil:
+		return t.ConfirmedRead(stamps, *c.confirmation, now)
+	default:
+		return t.UnconfirmedRead(stamps, now)
+	}
 }
 
 func (f *Frontend) record(request *service.Call, a service.Answer, took time.Duration, cost int64) {

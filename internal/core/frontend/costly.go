@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -56,6 +57,7 @@ func (f *Frontend) noteCost(c *call, excess int64) {
 func (f *Frontend) deferCall(c *call) {
 	if !c.deferred {
 		c.deferred = true
+		c.sentAt = timing.Never // All its time until its turn is the frontend's.
 		for t := c; t != nil; t = t.duplicate {
 			if t.Room != nil {
 				t.Room.Reserve(0)
@@ -83,6 +85,7 @@ func (f *Frontend) stepCostly() {
 	c.deferred, c.turn = false, turn
 	switch {
 	case !c.write:
+		c.markSent(f.view.Now)
 		f.startRead(c, 0)
 	case f.expireWrite(c):
 		f.noteCost(c, 0)

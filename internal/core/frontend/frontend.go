@@ -14,6 +14,7 @@
 package frontend
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -42,6 +44,7 @@ type Config struct {
 	CostUnit     int64 // from which allowances derive
 	Effects      Effects
 	Recorder     service.Recorder // may be nil
+	Timing       *timing.Tracker  // likewise
 }
 
 // Effects is what a frontend wants done. Only Forward may call it back.
@@ -105,6 +108,7 @@ type Frontend struct {
 
 // New returns a frontend that holds no calls.
 func New(cfg Config) *Frontend {
+	cfg.Timing = cmp.Or(cfg.Timing, new(timing.Tracker))
 	return &Frontend{
 		cfg:        cfg,
 		admission:  admission.New(cfg.Room, cfg.BatchBytes),
@@ -136,7 +140,7 @@ func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Dur
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, deadline: now + timeout}
+	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
 	switch {
 	case classOf(request) == admission.Renewal:
 		f.takeRenewal(c)

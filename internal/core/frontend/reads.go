@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -36,16 +37,24 @@ func (f *Frontend) caughtUpWith(at time.Duration) { f.reads.currentAt = max(f.re
 
 type readRound struct {
 	number       uint64
-	needsClock   bool // its reads ask for the time left to a lease, so no poll confirms it
-	confirmed    bool
+	needsClock   bool                 // its reads ask for the time left to a lease, so no poll confirms it
+	confirmation *timing.Confirmation // nil until it is confirmed
 	index        uint64
 	clockCeiling int64
 	calls        []*call
 }
 
-func unconfirmed(round readRound) bool { return !round.confirmed }
+func unconfirmed(round readRound) bool { return round.confirmation == nil }
 
-func awaitsClock(round readRound) bool { return round.needsClock && !round.confirmed }
+func awaitsClock(round readRound) bool { return round.needsClock && unconfirmed(round) }
+
+// confirm gives the round its index.
+func (round *readRound) confirm(index uint64, how timing.Confirmation) {
+	round.index, round.confirmation = index, &how
+	for _, c := range round.calls {
+		c.confirmation = round.confirmation
+	}
+}
 
 func needsClock(c *call) bool { return c.Command.Op == api.Op_OP_LEASE_TIME_TO_LIVE }
 
@@ -90,6 +99,7 @@ func (f *Frontend) StepReadRounds(v View) {
 func (q *reads) startRounds() {
 	var timed []*call
 	for _, c := range q.waiting {
+		c.markSent(q.askedAt)
 		if needsClock(c) {
 			timed = append(timed, c)
 		}
@@ -105,14 +115,14 @@ func (q *reads) startRounds() {
 }
 
 // ConfirmReads takes the leader's index, and its lease.Ceiling, for the rounds up to a number.
-func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64) {
+func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64, how timing.Confirmation) {
 	for i := range f.reads.rounds {
 		round := &f.reads.rounds[i]
 		if round.number > number {
 			break
 		}
-		if !round.confirmed {
-			round.confirmed, round.index = true, index
+		if unconfirmed(*round) {
+			round.confirm(index, how)
 			round.clockCeiling = clockCeiling
 		}
 	}
@@ -120,11 +130,11 @@ func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64) {
 }
 
 // ConfirmPolledReads takes an index for the rounds up to a number, but for those that need the leader's clock.
-func (f *Frontend) ConfirmPolledReads(number, index uint64) {
+func (f *Frontend) ConfirmPolledReads(number, index uint64, how timing.Confirmation) {
 	for i := range f.reads.rounds {
 		round := &f.reads.rounds[i]
-		if round.number <= number && !round.confirmed && !round.needsClock {
-			round.confirmed, round.index = true, index
+		if round.number <= number && unconfirmed(*round) && !round.needsClock {
+			round.confirm(index, how)
 		}
 	}
 }
@@ -134,7 +144,7 @@ func (f *Frontend) StartReads(v View, handed uint64) {
 	f.view = v
 	q := &f.reads
 	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool {
-		if !round.confirmed || round.index > handed {
+		if unconfirmed(round) || round.index > handed {
 			return false
 		}
 		for _, c := range round.calls {

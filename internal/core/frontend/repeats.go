@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -35,5 +36,6 @@ func (f *Frontend) TakeLookup(v View, lookup state.Lookup) {
 		return
 	}
 	f.tally.Duplicates++
-	asked.call.Done(service.Answer{Body: lookup.Result.Body, Err: lookup.Result.Err, Index: f.view.Applied})
+	took := f.cfg.Timing.LocalRead(timing.Stamps{Queued: asked.cameAt - asked.call.Queued, Taken: asked.cameAt}, f.view.Now)
+	asked.call.Done(service.Answer{Body: lookup.Result.Body, Err: lookup.Result.Err, Index: f.view.Applied, Timing: took})
 }

@@ -90,6 +90,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	for _, e := range entries {
 		r.applier.pending--
 		r.summary = e.After
+		r.timing.Applying(e.Index)
 		r.divergeIfMisread()
 		if !r.diverged {
 			r.answerEntry(e)

@@ -192,6 +192,7 @@ func (r *Replica) drainRaft() {
 		if s := ready.HardState; !raft.IsEmptyHardState(s) {
 			r.term, r.commit = s.GetTerm(), s.GetCommit()
 		}
+		r.timing.Ready(r.leader, r.term, r.commit, ready.Entries, r.now)
 		if role != r.role && r.role == raft.StateLeader {
 			r.tagElection(ready.Entries)
 		}

@@ -13,6 +13,7 @@ import (
 // send stamps a message, and sends it to p directly or by way of another peer.
 func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
 	m.Boot, m.Lineage, m.Footing = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
+	r.timing.Sending(m)
 	if m.ToBoot == 0 {
 		m.ToBoot = p.Incarnation
 	}

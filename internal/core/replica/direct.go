@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 )
 
 // This file joins package direct, which states the rules, to the rest of the replica.
@@ -98,7 +99,7 @@ func (r *Replica) stepDirect() {
 		r.drainRaft()
 	}
 	if round := r.direct.Confirm(r.commit); round != 0 {
-		r.frontend.ConfirmPolledReads(round, r.commit)
+		r.frontend.ConfirmPolledReads(round, r.commit, timing.Confirmation{At: r.now, Wait: r.timing.WaitForPoll()})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -19,6 +20,7 @@ import (
 
 func (r *Replica) startFrontend() {
 	l := &r.limits
+	r.timing = timing.New(r.cfg.ID, r.group.Roster, r.now)
 	r.frontend = frontend.New(frontend.Config{
 		Boot:         r.incarnation,
 		Room:         admission.Bytes{admission.Ordinary: l.FrontendBytes, admission.Renewal: l.RenewalBytes},
@@ -28,6 +30,7 @@ func (r *Replica) startFrontend() {
 		MaxCost:      l.MaxCost,
 		CostUnit:     r.costUnit(),
 		Recorder:     r.cfg.Recorder,
+		Timing:       r.timing,
 		Effects: frontend.Effects{
 			Forward:  r.forward,
 			AskIndex: r.askIndex,

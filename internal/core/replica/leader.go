@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -66,6 +67,7 @@ func (r *Replica) takeReadRequest(request readindex.Request) {
 		return
 	}
 	r.gossip.busyAt = r.now
+	request.At = r.now
 	r.leaderState.readRounds.Ask(request)
 }
 
@@ -188,14 +190,15 @@ func (r *Replica) nextTick() *wire.Tick {
 
 func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
 	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.commit, r.now)}
+	wait := r.timing.WaitForIndex(index, to.At, r.now)
 	if p := r.group.Peer(to.From); p != nil {
-		r.send(p, wire.Log, &wire.Message{ToBoot: to.Boot, ReadReply: reply})
+		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToBoot: to.Boot, ReadReply: reply}))
 	} else if to.From == r.cfg.ID {
-		r.takeReadReply(reply)
+		r.takeReadReply(reply, wait)
 	}
 }
 
-func (r *Replica) takeReadReply(reply *wire.ReadRound) {
+func (r *Replica) takeReadReply(reply *wire.ReadRound, wait timing.QuorumWait) {
 	r.direct.Close(reply.Number)
-	r.frontend.ConfirmReads(reply.Number, reply.Index, reply.ClockMs)
+	r.frontend.ConfirmReads(reply.Number, reply.Index, reply.ClockMs, timing.Confirmation{At: r.now, Wait: wait})
 }

@@ -37,6 +37,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
@@ -81,6 +82,7 @@ type Replica struct {
 	replacement   *replacement.Replacer
 	leaderState   leaderState
 	frontend      *frontend.Frontend
+	timing        *timing.Tracker
 	filler        *fanout.Filler
 	direct        direct.Tally
 	applier       applier
@@ -203,6 +205,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		return
 	}
 	r.health.Received(from, r.now)
+	r.timing.Received(from, m, r.now)
 	r.obey(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
 	r.obey(r.rejoin.LearnMessageMarks(r.view(), m))
 	switch forMe := m.ToBoot == r.incarnation; {
@@ -228,7 +231,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Fetch != nil:
 		r.receiveFetch(p, m.Boot, m.Fetch)
 	case m.ReadReply != nil && forMe:
-		r.takeReadReply(m.ReadReply)
+		r.takeReadReply(m.ReadReply, timing.WaitIn(m))
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
 		p.Echoed(m.Boot, time.Duration(m.Echo.SentAt))
@@ -322,6 +325,7 @@ func (r *Replica) view() group.View {
 func (r *Replica) advance(now time.Duration) {
 	if late := now - max(r.now, r.timer.At); late > 0 {
 		r.noteLoopDelay(late, now)
+		r.timing.Late(late, now)
 	}
 	r.now = max(r.now, now)
 	r.clock.Advance(!r.cutOff, r.now)

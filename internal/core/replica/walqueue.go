@@ -74,6 +74,7 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	disk := r.rejoin.Synced()
 	r.walQueue.MarkSynced(number, &disk, now)
 	r.rejoin.LogSynced(r.view(), disk)
+	r.timing.Synced(disk.Last.Index, r.now)
 	r.walQueue.Release(r.sendRaft)
 	r.announceDurable()
 }

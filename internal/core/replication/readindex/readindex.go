@@ -8,6 +8,7 @@ package readindex
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -24,7 +25,10 @@ type Rounds struct {
 }
 
 // A Request is for one of a frontend's rounds. Boot names that frontend's run.
-type Request struct{ From, Boot, Number uint64 }
+type Request struct {
+	From, Boot, Number uint64
+	At                 time.Duration // when it came, or the one that it replaces did
+}
 
 type startedRound struct {
 	number, index uint64
@@ -38,6 +42,7 @@ func (q *Rounds) Ask(request Request) {
 	case i < 0:
 		q.waiting = append(q.waiting, request)
 	case q.waiting[i].Boot != request.Boot || q.waiting[i].Number < request.Number:
+		request.At = q.waiting[i].At
 		q.waiting[i] = request
 	}
 }
