@@ -233,6 +233,10 @@ type SampledCall struct {
 	Age           int64                  `protobuf:"varint,12,opt,name=age,proto3" json:"age,omitempty"`
 	Failed        bool                   `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"` // it was refused, or timed out
 	Calls         float64                `protobuf:"fixed64,14,opt,name=calls,proto3" json:"calls,omitempty"`  // how many it stands for
+	// Only a slow call has these.
+	Explanation   *Explanation `protobuf:"bytes,150,opt,name=explanation,proto3" json:"explanation,omitempty"`
+	ErrorCode     uint32       `protobuf:"varint,151,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // gRPC's
+	Error         string       `protobuf:"bytes,152,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +369,274 @@ func (x *SampledCall) GetCalls() float64 {
 	return 0
 }
 
+func (x *SampledCall) GetExplanation() *Explanation {
+	if x != nil {
+		return x.Explanation
+	}
+	return nil
+}
+
+func (x *SampledCall) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *SampledCall) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// An Explanation says where a call's time went.
+type Explanation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stages        []*StageTime           `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`                        // they add up to the call's time
+	WaitedFor     []string               `protobuf:"bytes,2,rep,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"` // the members that held it up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Explanation) Reset() {
+	*x = Explanation{}
+	mi := &file_api_activity_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Explanation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Explanation) ProtoMessage() {}
+
+func (x *Explanation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_activity_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
+func (*Explanation) Descriptor() ([]byte, []int) {
+	return file_api_activity_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Explanation) GetStages() []*StageTime {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *Explanation) GetWaitedFor() []string {
+	if x != nil {
+		return x.WaitedFor
+	}
+	return nil
+}
+
+type StageTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Took          int64                  `protobuf:"varint,2,opt,name=took,proto3" json:"took,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTime) Reset() {
+	*x = StageTime{}
+	mi := &file_api_activity_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTime) ProtoMessage() {}
+
+func (x *StageTime) ProtoReflect() protoreflect.Message {
+	mi := &file_api_activity_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTime.ProtoReflect.Descriptor instead.
+func (*StageTime) Descriptor() ([]byte, []int) {
+	return file_api_activity_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StageTime) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StageTime) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+// A Second has the figures of the calls that ended in about one second, at one replica or relay.
+type Second struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Age     int64                  `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`       // of its end
+	Lasted  int64                  `protobuf:"varint,2,opt,name=lasted,proto3" json:"lasted,omitempty"` // longer if the process was paused
+	Calls   uint64                 `protobuf:"varint,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	Failed  uint64                 `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
+	P50     int64                  `protobuf:"varint,5,opt,name=p50,proto3" json:"p50,omitempty"`
+	P99     int64                  `protobuf:"varint,6,opt,name=p99,proto3" json:"p99,omitempty"`
+	Longest int64                  `protobuf:"varint,7,opt,name=longest,proto3" json:"longest,omitempty"`
+	Slowest *Explanation           `protobuf:"bytes,8,opt,name=slowest,proto3" json:"slowest,omitempty"` // of that call
+	Means   []*StageTime           `protobuf:"bytes,9,rep,name=means,proto3" json:"means,omitempty"`
+	// From a replica, as of the second's end.
+	Leader        string   `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	SlowMembers   []string `protobuf:"bytes,11,rep,name=slow_members,json=slowMembers,proto3" json:"slow_members,omitempty"` // each with its verdict
+	SyncP99       int64    `protobuf:"varint,12,opt,name=sync_p99,json=syncP99,proto3" json:"sync_p99,omitempty"`
+	LoopDelay     int64    `protobuf:"varint,13,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Second) Reset() {
+	*x = Second{}
+	mi := &file_api_activity_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Second) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Second) ProtoMessage() {}
+
+func (x *Second) ProtoReflect() protoreflect.Message {
+	mi := &file_api_activity_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Second.ProtoReflect.Descriptor instead.
+func (*Second) Descriptor() ([]byte, []int) {
+	return file_api_activity_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Second) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Second) GetLasted() int64 {
+	if x != nil {
+		return x.Lasted
+	}
+	return 0
+}
+
+func (x *Second) GetCalls() uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Second) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Second) GetP50() int64 {
+	if x != nil {
+		return x.P50
+	}
+	return 0
+}
+
+func (x *Second) GetP99() int64 {
+	if x != nil {
+		return x.P99
+	}
+	return 0
+}
+
+func (x *Second) GetLongest() int64 {
+	if x != nil {
+		return x.Longest
+	}
+	return 0
+}
+
+func (x *Second) GetSlowest() *Explanation {
+	if x != nil {
+		return x.Slowest
+	}
+	return nil
+}
+
+func (x *Second) GetMeans() []*StageTime {
+	if x != nil {
+		return x.Means
+	}
+	return nil
+}
+
+func (x *Second) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *Second) GetSlowMembers() []string {
+	if x != nil {
+		return x.SlowMembers
+	}
+	return nil
+}
+
+func (x *Second) GetSyncP99() int64 {
+	if x != nil {
+		return x.SyncP99
+	}
+	return 0
+}
+
+func (x *Second) GetLoopDelay() int64 {
+	if x != nil {
+		return x.LoopDelay
+	}
+	return 0
+}
+
 // A LeaseReport's times are those of the logged clock, which leaves out outages.
 type LeaseReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +656,7 @@ type LeaseReport struct {
 
 func (x *LeaseReport) Reset() {
 	*x = LeaseReport{}
-	mi := &file_api_activity_proto_msgTypes[3]
+	mi := &file_api_activity_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +668,7 @@ func (x *LeaseReport) String() string {
 func (*LeaseReport) ProtoMessage() {}
 
 func (x *LeaseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_activity_proto_msgTypes[3]
+	mi := &file_api_activity_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +681,7 @@ func (x *LeaseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReport.ProtoReflect.Descriptor instead.
 func (*LeaseReport) Descriptor() ([]byte, []int) {
-	return file_api_activity_proto_rawDescGZIP(), []int{3}
+	return file_api_activity_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseReport) GetId() int64 {
@@ -494,7 +766,7 @@ type LockReport struct {
 
 func (x *LockReport) Reset() {
 	*x = LockReport{}
-	mi := &file_api_activity_proto_msgTypes[4]
+	mi := &file_api_activity_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +778,7 @@ func (x *LockReport) String() string {
 func (*LockReport) ProtoMessage() {}
 
 func (x *LockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_activity_proto_msgTypes[4]
+	mi := &file_api_activity_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +791,7 @@ func (x *LockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockReport.ProtoReflect.Descriptor instead.
 func (*LockReport) Descriptor() ([]byte, []int) {
-	return file_api_activity_proto_rawDescGZIP(), []int{4}
+	return file_api_activity_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockReport) GetName() []byte {
@@ -566,7 +838,7 @@ const file_api_activity_proto_rawDesc = "" +
 	"\aexpired\x18\t \x03(\v2\x1b.steadyhand.api.LeaseReportR\aexpired\x120\n" +
 	"\x05locks\x18\n" +
 	" \x03(\v2\x1a.steadyhand.api.LockReportR\x05locks\x12)\n" +
-	"\x10locks_incomplete\x18\v \x01(\bR\x0flocksIncomplete\"\xea\x02\n" +
+	"\x10locks_incomplete\x18\v \x01(\bR\x0flocksIncomplete\"\xe1\x03\n" +
 	"\vSampledCall\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05relay\x18\x02 \x01(\tR\x05relay\x12\x12\n" +
@@ -582,7 +854,34 @@ const file_api_activity_proto_rawDesc = "" +
 	"\x04took\x18\v \x01(\x03R\x04took\x12\x10\n" +
 	"\x03age\x18\f \x01(\x03R\x03age\x12\x16\n" +
 	"\x06failed\x18\r \x01(\bR\x06failed\x12\x14\n" +
-	"\x05calls\x18\x0e \x01(\x01R\x05calls\"\x81\x02\n" +
+	"\x05calls\x18\x0e \x01(\x01R\x05calls\x12>\n" +
+	"\vexplanation\x18\x96\x01 \x01(\v2\x1b.steadyhand.api.ExplanationR\vexplanation\x12\x1e\n" +
+	"\n" +
+	"error_code\x18\x97\x01 \x01(\rR\terrorCode\x12\x15\n" +
+	"\x05error\x18\x98\x01 \x01(\tR\x05error\"_\n" +
+	"\vExplanation\x121\n" +
+	"\x06stages\x18\x01 \x03(\v2\x19.steadyhand.api.StageTimeR\x06stages\x12\x1d\n" +
+	"\n" +
+	"waited_for\x18\x02 \x03(\tR\twaitedFor\"3\n" +
+	"\tStageTime\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04took\x18\x02 \x01(\x03R\x04took\"\xfb\x02\n" +
+	"\x06Second\x12\x10\n" +
+	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x16\n" +
+	"\x06lasted\x18\x02 \x01(\x03R\x06lasted\x12\x14\n" +
+	"\x05calls\x18\x03 \x01(\x04R\x05calls\x12\x16\n" +
+	"\x06failed\x18\x04 \x01(\x04R\x06failed\x12\x10\n" +
+	"\x03p50\x18\x05 \x01(\x03R\x03p50\x12\x10\n" +
+	"\x03p99\x18\x06 \x01(\x03R\x03p99\x12\x18\n" +
+	"\alongest\x18\a \x01(\x03R\alongest\x125\n" +
+	"\aslowest\x18\b \x01(\v2\x1b.steadyhand.api.ExplanationR\aslowest\x12/\n" +
+	"\x05means\x18\t \x03(\v2\x19.steadyhand.api.StageTimeR\x05means\x12\x16\n" +
+	"\x06leader\x18\n" +
+	" \x01(\tR\x06leader\x12!\n" +
+	"\fslow_members\x18\v \x03(\tR\vslowMembers\x12\x19\n" +
+	"\bsync_p99\x18\f \x01(\x03R\asyncP99\x12\x1d\n" +
+	"\n" +
+	"loop_delay\x18\r \x01(\x03R\tloopDelay\"\x81\x02\n" +
 	"\vLeaseReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x12\n" +
@@ -615,28 +914,35 @@ func file_api_activity_proto_rawDescGZIP() []byte {
 	return file_api_activity_proto_rawDescData
 }
 
-var file_api_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_activity_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_activity_proto_goTypes = []any{
 	(*ActivityRequest)(nil), // 0: steadyhand.api.ActivityRequest
 	(*Activity)(nil),        // 1: steadyhand.api.Activity
 	(*SampledCall)(nil),     // 2: steadyhand.api.SampledCall
-	(*LeaseReport)(nil),     // 3: steadyhand.api.LeaseReport
-	(*LockReport)(nil),      // 4: steadyhand.api.LockReport
-	(Op)(0),                 // 5: steadyhand.api.Op
+	(*Explanation)(nil),     // 3: steadyhand.api.Explanation
+	(*StageTime)(nil),       // 4: steadyhand.api.StageTime
+	(*Second)(nil),          // 5: steadyhand.api.Second
+	(*LeaseReport)(nil),     // 6: steadyhand.api.LeaseReport
+	(*LockReport)(nil),      // 7: steadyhand.api.LockReport
+	(Op)(0),                 // 8: steadyhand.api.Op
 }
 var file_api_activity_proto_depIdxs = []int32{
-	2, // 0: steadyhand.api.Activity.samples:type_name -> steadyhand.api.SampledCall
-	2, // 1: steadyhand.api.Activity.slow:type_name -> steadyhand.api.SampledCall
-	2, // 2: steadyhand.api.Activity.costly:type_name -> steadyhand.api.SampledCall
-	3, // 3: steadyhand.api.Activity.expired:type_name -> steadyhand.api.LeaseReport
-	4, // 4: steadyhand.api.Activity.locks:type_name -> steadyhand.api.LockReport
-	5, // 5: steadyhand.api.SampledCall.op:type_name -> steadyhand.api.Op
-	3, // 6: steadyhand.api.LockReport.queue:type_name -> steadyhand.api.LeaseReport
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: steadyhand.api.Activity.samples:type_name -> steadyhand.api.SampledCall
+	2,  // 1: steadyhand.api.Activity.slow:type_name -> steadyhand.api.SampledCall
+	2,  // 2: steadyhand.api.Activity.costly:type_name -> steadyhand.api.SampledCall
+	6,  // 3: steadyhand.api.Activity.expired:type_name -> steadyhand.api.LeaseReport
+	7,  // 4: steadyhand.api.Activity.locks:type_name -> steadyhand.api.LockReport
+	8,  // 5: steadyhand.api.SampledCall.op:type_name -> steadyhand.api.Op
+	3,  // 6: steadyhand.api.SampledCall.explanation:type_name -> steadyhand.api.Explanation
+	4,  // 7: steadyhand.api.Explanation.stages:type_name -> steadyhand.api.StageTime
+	3,  // 8: steadyhand.api.Second.slowest:type_name -> steadyhand.api.Explanation
+	4,  // 9: steadyhand.api.Second.means:type_name -> steadyhand.api.StageTime
+	6,  // 10: steadyhand.api.LockReport.queue:type_name -> steadyhand.api.LeaseReport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_activity_proto_init() }
@@ -651,7 +957,7 @@ func file_api_activity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_activity_proto_rawDesc), len(file_api_activity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ const (
 	// From the client. An unknown kind ends the connection.
 	Kind_KIND_REQUEST       Kind = 1 // Request
 	Kind_KIND_WATCH_CONTROL Kind = 2 // WatchControl
-	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
+	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has a credential, and an InspectRequest as its body; the answer's body is a Status
 	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command has a credential, and as its body the secret of FolderProofName; the answer has no body
 	// A ping that has an ID gets an empty answer in place of the notice, which shows how far the connection has been read.
 	Kind_KIND_PING     Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
@@ -215,7 +215,13 @@ type Request struct {
 	// does not run, and gets ErrWantsRoom. Zero means any amount, and so does 8 MiB.
 	ResultBytes uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// Unless zero, a larger answer may first be offered, so that only one copy's need cross a narrow link.
-	OfferBytes    uint32 `protobuf:"varint,332,opt,name=offer_bytes,json=offerBytes,proto3" json:"offer_bytes,omitempty"`
+	OfferBytes uint32 `protobuf:"varint,332,opt,name=offer_bytes,json=offerBytes,proto3" json:"offer_bytes,omitempty"`
+	// These three only explain slow calls. The age is how long ago the caller began the call, in microseconds.
+	AgeUs uint32 `protobuf:"varint,153,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// From a relay: the age is its time, and it wants the stages with the answer.
+	Relayed bool `protobuf:"varint,154,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// The caller's span, as in the W3C's traceparent header.
+	TraceParent   string `protobuf:"bytes,155,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +389,27 @@ func (x *Request) GetOfferBytes() uint32 {
 	return 0
 }
 
+func (x *Request) GetAgeUs() uint32 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *Request) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
+func (x *Request) GetTraceParent() string {
+	if x != nil {
+		return x.TraceParent
+	}
+	return ""
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -405,7 +432,9 @@ type Answer struct {
 	Unconfirmed bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// With ErrWantsRoom: how much to set aside. An older replica does not say, and is then to be allowed any amount.
 	// With OUTCOME_OFFERED: the size of the answer.
-	ResultBytes   uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	ResultBytes uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// For a request that was relayed: where its time went, its age included. The encoding is internal.
+	Stages        []byte `protobuf:"bytes,150,opt,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +544,13 @@ func (x *Answer) GetResultBytes() uint32 {
 		return x.ResultBytes
 	}
 	return 0
+}
+
+func (x *Answer) GetStages() []byte {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
 }
 
 // A Failure is a gRPC status.
@@ -866,6 +902,51 @@ func (x *Member) GetLearner() bool {
 	return false
 }
 
+// An InspectRequest says what a Status is to have beyond the usual.
+type InspectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastMinute    bool                   `protobuf:"varint,150,opt,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectRequest) Reset() {
+	*x = InspectRequest{}
+	mi := &file_api_frames_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectRequest) ProtoMessage() {}
+
+func (x *InspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_frames_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
+func (*InspectRequest) Descriptor() ([]byte, []int) {
+	return file_api_frames_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InspectRequest) GetLastMinute() bool {
+	if x != nil {
+		return x.LastMinute
+	}
+	return false
+}
+
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -896,13 +977,15 @@ type Status struct {
 	Relays []*RelayReport `protobuf:"bytes,411,rep,name=relays,proto3" json:"relays,omitempty"`
 	// Zero from a relay, and from a replica that has yet to learn it.
 	ClusterVersion uint32 `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If it was asked for: the seconds that had calls, oldest first. They are withheld with the members.
+	LastMinute    []*Second `protobuf:"bytes,150,rep,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_frames_proto_msgTypes[5]
+	mi := &file_api_frames_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +997,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[5]
+	mi := &file_api_frames_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1010,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{5}
+	return file_api_frames_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Status) GetMembersWithheld() bool {
@@ -1070,6 +1153,13 @@ func (x *Status) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Status) GetLastMinute() []*Second {
+	if x != nil {
+		return x.LastMinute
+	}
+	return nil
+}
+
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
 // client closes every stream that it opens, even one that the replica has ended.
 type WatchControl struct {
@@ -1100,7 +1190,7 @@ type WatchControl struct {
 
 func (x *WatchControl) Reset() {
 	*x = WatchControl{}
-	mi := &file_api_frames_proto_msgTypes[6]
+	mi := &file_api_frames_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1202,7 @@ func (x *WatchControl) String() string {
 func (*WatchControl) ProtoMessage() {}
 
 func (x *WatchControl) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[6]
+	mi := &file_api_frames_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1215,7 @@ func (x *WatchControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchControl.ProtoReflect.Descriptor instead.
 func (*WatchControl) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{6}
+	return file_api_frames_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchControl) GetStream() uint64 {
@@ -1220,7 +1310,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_api_frames_proto_msgTypes[7]
+	mi := &file_api_frames_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1322,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[7]
+	mi := &file_api_frames_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1335,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{7}
+	return file_api_frames_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetReceipt() []byte {
@@ -1265,7 +1355,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_api_frames_proto_msgTypes[8]
+	mi := &file_api_frames_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1367,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[8]
+	mi := &file_api_frames_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1380,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{8}
+	return file_api_frames_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocations) GetLists() []byte {
@@ -1311,7 +1401,7 @@ type WatchData struct {
 
 func (x *WatchData) Reset() {
 	*x = WatchData{}
-	mi := &file_api_frames_proto_msgTypes[9]
+	mi := &file_api_frames_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1413,7 @@ func (x *WatchData) String() string {
 func (*WatchData) ProtoMessage() {}
 
 func (x *WatchData) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[9]
+	mi := &file_api_frames_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1426,7 @@ func (x *WatchData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchData.ProtoReflect.Descriptor instead.
 func (*WatchData) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{9}
+	return file_api_frames_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchData) GetStream() uint64 {
@@ -1364,7 +1454,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xf4\x04\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xcb\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1388,7 +1478,10 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +
 	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\x12 \n" +
 	"\voffer_bytes\x18\xcc\x02 \x01(\rR\n" +
-	"offerBytes\"\xe1\x02\n" +
+	"offerBytes\x12\x16\n" +
+	"\x06age_us\x18\x99\x01 \x01(\rR\x05ageUs\x12\x19\n" +
+	"\arelayed\x18\x9a\x01 \x01(\bR\arelayed\x12\"\n" +
+	"\ftrace_parent\x18\x9b\x01 \x01(\tR\vtraceParent\"\xfa\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1400,7 +1493,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\anot_run\x18K \x01(\bR\x06notRun\x12\x13\n" +
 	"\x04full\x18\xa0\x01 \x01(\bR\x04full\x12!\n" +
 	"\vunconfirmed\x18\xc8\x01 \x01(\bR\vunconfirmed\x12\"\n" +
-	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
+	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\x12\x17\n" +
+	"\x06stages\x18\x96\x01 \x01(\fR\x06stages\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\x04\n" +
@@ -1434,7 +1528,10 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\x86\x05\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"2\n" +
+	"\x0eInspectRequest\x12 \n" +
+	"\vlast_minute\x18\x96\x01 \x01(\bR\n" +
+	"lastMinute\"\xc0\x05\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1459,7 +1556,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\x12\x1a\n" +
 	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\x124\n" +
 	"\x06relays\x18\x9b\x03 \x03(\v2\x1b.steadyhand.api.RelayReportR\x06relays\x12(\n" +
-	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\"\xc4\x02\n" +
+	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x128\n" +
+	"\vlast_minute\x18\x96\x01 \x03(\v2\x16.steadyhand.api.SecondR\n" +
+	"lastMinute\"\xc4\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1519,39 +1618,42 @@ func file_api_frames_proto_rawDescGZIP() []byte {
 }
 
 var file_api_frames_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_frames_proto_goTypes = []any{
-	(Kind)(0),            // 0: steadyhand.api.Kind
-	(Outcome)(0),         // 1: steadyhand.api.Outcome
-	(*Request)(nil),      // 2: steadyhand.api.Request
-	(*Answer)(nil),       // 3: steadyhand.api.Answer
-	(*Failure)(nil),      // 4: steadyhand.api.Failure
-	(*Notice)(nil),       // 5: steadyhand.api.Notice
-	(*Member)(nil),       // 6: steadyhand.api.Member
-	(*Status)(nil),       // 7: steadyhand.api.Status
-	(*WatchControl)(nil), // 8: steadyhand.api.WatchControl
-	(*Receipt)(nil),      // 9: steadyhand.api.Receipt
-	(*Revocations)(nil),  // 10: steadyhand.api.Revocations
-	(*WatchData)(nil),    // 11: steadyhand.api.WatchData
-	(*Command)(nil),      // 12: steadyhand.api.Command
-	(*RelayReport)(nil),  // 13: steadyhand.api.RelayReport
-	(*Observation)(nil),  // 14: steadyhand.api.Observation
+	(Kind)(0),              // 0: steadyhand.api.Kind
+	(Outcome)(0),           // 1: steadyhand.api.Outcome
+	(*Request)(nil),        // 2: steadyhand.api.Request
+	(*Answer)(nil),         // 3: steadyhand.api.Answer
+	(*Failure)(nil),        // 4: steadyhand.api.Failure
+	(*Notice)(nil),         // 5: steadyhand.api.Notice
+	(*Member)(nil),         // 6: steadyhand.api.Member
+	(*InspectRequest)(nil), // 7: steadyhand.api.InspectRequest
+	(*Status)(nil),         // 8: steadyhand.api.Status
+	(*WatchControl)(nil),   // 9: steadyhand.api.WatchControl
+	(*Receipt)(nil),        // 10: steadyhand.api.Receipt
+	(*Revocations)(nil),    // 11: steadyhand.api.Revocations
+	(*WatchData)(nil),      // 12: steadyhand.api.WatchData
+	(*Command)(nil),        // 13: steadyhand.api.Command
+	(*RelayReport)(nil),    // 14: steadyhand.api.RelayReport
+	(*Observation)(nil),    // 15: steadyhand.api.Observation
+	(*Second)(nil),         // 16: steadyhand.api.Second
 }
 var file_api_frames_proto_depIdxs = []int32{
-	12, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
-	13, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
+	13, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
+	14, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
 	4,  // 2: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
 	1,  // 3: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
 	6,  // 4: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	14, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	15, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
 	6,  // 6: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
-	13, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
-	4,  // 8: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
+	16, // 8: steadyhand.api.Status.last_minute:type_name -> steadyhand.api.Second
+	4,  // 9: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_frames_proto_init() }
@@ -1559,6 +1661,7 @@ func file_api_frames_proto_init() {
 	if File_api_frames_proto != nil {
 		return
 	}
+	file_api_activity_proto_init()
 	file_api_command_proto_init()
 	file_api_vitals_proto_init()
 	type x struct{}
@@ -1567,7 +1670,7 @@ func file_api_frames_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_frames_proto_rawDesc), len(file_api_frames_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -155,6 +155,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	}
 	c.route.Describe(&r.request, &c.command, &c.RetryState)
 	r.request.TimeoutMs = timeoutMs(c.ctx, now)
+	r.request.AgeUs, r.request.TraceParent = uint32(min(max(now.Sub(c.began), 0), time.Hour).Microseconds()), traceParent(c.ctx)
 	if r.showReceipt(c, now); c.class != renewal {
 		r.request.HeldBack = r.calls.takeHeldBack()
 	}

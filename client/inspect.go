@@ -25,7 +25,21 @@ func Inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*api.
 func InspectAs(
 	ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string,
 ) (*api.Status, error) {
-	status, err := Inspect(ctx, endpoint, tlsConfig)
+	return inspectAs(ctx, endpoint, tlsConfig, user, password, nil)
+}
+
+// LastMinute is InspectAs, with the figures that the replica or relay keeps of each second in the last minute.
+func LastMinute(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) (*api.Status, error) {
+	wanted, err := (&api.InspectRequest{LastMinute: true}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return inspectAs(ctx, endpoint, tlsConfig, user, password, wanted)
+}
+
+// inspectAs takes an encoded api.InspectRequest.
+func inspectAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string, wanted []byte) (*api.Status, error) {
+	status, err := inspect(ctx, endpoint, tlsConfig, &api.Command{Body: wanted})
 	if err != nil || !status.MembersWithheld || user == "" {
 		return status, err
 	}
@@ -33,7 +47,7 @@ func InspectAs(
 	if err != nil {
 		return nil, fmt.Errorf("logging in at %s: %w", endpoint, err)
 	}
-	return inspect(ctx, endpoint, tlsConfig, &api.Command{Credential: token})
+	return inspect(ctx, endpoint, tlsConfig, &api.Command{Credential: token, Body: wanted})
 }
 
 func inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config, as *api.Command) (*api.Status, error) {

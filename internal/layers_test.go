@@ -25,6 +25,8 @@ var layers = []string{
 	"lab sim local",
 	"node",
 	"console metrics ports heap logqueue cpuquota runrecord forward",
+	"explain",
+	"spans",
 	"top activity",
 	"survey salvage etcdexport",
 	"relay client checker budget",
@@ -42,18 +44,18 @@ var layers = []string{
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue rawtcp idle pace admission background",
 	"routing epoll idmap callstats",
-	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
+	"api arrival latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
-	"poll":    "api queue rawtcp epoll",
+	"poll":    "api queue rawtcp epoll arrival",
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2 callstats",
-	"h2":      "api service queue poll share callstats",
-	"native":  "api service queue poll share hedge idle version",
+	"h2":      "api service queue poll share callstats arrival",
+	"native":  "api service queue poll share hedge idle version arrival",
 }
 
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.

@@ -58,6 +58,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/")
 	f.IntVar(&cfg.ClientLimits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")
 	f.IntVar(&upstream.RequestBytes, "max-request-bytes", service.DefaultRequestBytes, "the size of the largest request, up to 32 MiB; give the replicas' own")
+	explainingFlags(f, &cfg.Explaining)
 	clientTLSFlags(f, &cfg.Security.Clients)
 	logging.register(f)
 	_ = cmd.MarkFlagRequired("endpoints") // The flag exists.

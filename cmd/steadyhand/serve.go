@@ -94,6 +94,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
 	f.BoolVar(&cfg.ConsoleShowsKeys, "console-shows-keys", false, "show busy keys and clients to anyone who can reach the console, unless clients need a user or a certificate")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
+	explainingFlags(f, &cfg.Explaining)
 	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd

@@ -31,6 +31,7 @@ longest queues. Give every replica's endpoint, since each knows only its own cal
 without a quorum. With authentication on, it takes a user with the root role.
 
 WORK counts bytes, keys visited and a fixed amount for each call. Rates are estimated from samples.
+STAGES say where a slow request's time went, and which replicas it waited for.
 A client behind a relay is shown "via" that. Keys and names with unprintable bytes are quoted.
 
 The exit code is 0 if every endpoint answered, and otherwise 1. With --watch it is 0 once interrupted.`,

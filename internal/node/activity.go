@@ -34,6 +34,7 @@ func (n *node) Activity(ctx context.Context, credential []byte, request *api.Act
 	}
 	status, _ := n.Status()
 	report := n.recorder.CallsUntil(rootAt, n.auth.Load(), n.now())
+	n.observer.AddSlow(report, n.now()-rootAt)
 	report.ClusterId, report.Member = status.ClusterID, status.Label(status.MemberID)
 	report.Applied = status.Applied
 	report.Stale = status.Behind || status.CutOff || status.Leader == 0

@@ -16,6 +16,8 @@ import (
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(forwarding{n}, n.log)
+	nativeServer.TraceWith(n.observer)
+	etcdServer.TraceWith(n.observer)
 	nativeServer.RestWith(n.cfg.Idle)
 	nativeServer.GateHedges(&n.hedges, n.now)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)

@@ -52,6 +52,7 @@ type Config struct {
 	Backups            BackupSchedule
 	EnablePprof        bool
 	ConsoleShowsKeys   bool
+	Explaining         Explaining
 	Gateway            gateway.Config
 	Login              login.Config
 	Security           Security

@@ -46,7 +46,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	board, pages, mux := new(console.Board), http.NewServeMux(), http.NewServeMux()
 	board.Register(pages, "")
 	mux.Handle("/", n.forUsers(pages, http.HandlerFunc(askForPassword)))
-	(&console.ActivityPanel{Ask: n.publicActivity}).Register(mux)
+	(&console.ActivityPanel{Ask: n.publicActivity, Slow: n.slowCalls}).Register(mux)
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)

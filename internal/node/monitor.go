@@ -216,8 +216,7 @@ func (n *node) Figures() *service.Figures {
 	f.Age, _ = n.figuresAge()
 	f.PeerTraffic = n.transport.Traffic()
 	f.BackupsFailing, f.BackedUpAt = n.backupTrouble() != "", n.backupHealth.SavedAt()
-	totals := n.recorder.Totals()
-	f.Calls, f.SlowCalls, f.CostlyCalls = n.recorder.Calls(n.auth.Load(), n.now()), totals.Slow, totals.Costly
+	f.Calls, f.CostlyCalls, f.Stages = n.recorder.Calls(n.auth.Load(), n.now()), n.recorder.CostlyCalls(), n.observer.Figures()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
 	if o := n.cfg.LogOutput; o != nil {

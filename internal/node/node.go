@@ -32,6 +32,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/node/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/node/forward"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
+	"github.com/quarrystone/steadyhand/internal/observe/explain"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
@@ -89,6 +90,7 @@ type node struct {
 	monitor *monitor
 
 	recorder  activity.Recorder
+	observer  *explain.Observer
 	reporting *semaphore.Weighted // see Activity
 
 	noInodes atomic.Bool // on the data folder's disk
@@ -201,6 +203,11 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
 		return err
 	}
+	var stopObserver func()
+	if n.observer, stopObserver, err = n.cfg.startObserver(n.explaining()); err != nil {
+		return err
+	}
+	defer stopObserver()
 	stopConsole, err := n.serveConsole()
 	if err != nil {
 		return err

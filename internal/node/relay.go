@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
+	"github.com/quarrystone/steadyhand/internal/observe/explain"
 	"github.com/quarrystone/steadyhand/internal/observe/metrics"
 	"github.com/quarrystone/steadyhand/internal/relay"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
@@ -54,7 +55,14 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
 		}
 	}
+	observer, stopObserver, err := cfg.startObserver(explain.Config{Relay: true, Members: r.MemberNames})
+	if err != nil {
+		return err
+	}
+	defer stopObserver()
 	nativeServer, etcdServer := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log)
+	nativeServer.TraceWith(observer)
+	etcdServer.TraceWith(observer)
 	nativeServer.RestWith(cfg.Idle)
 	nativeServer.ShareRevocations(keys.clients.Lists)
 	nativeServer.LimitRequests(upstream.RequestBytes)
@@ -64,13 +72,13 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
 	etcdServer.ShareHeap(heap.IsWanted)
 	gateway.AddProbes(etcdServer.Probes(), r)
-	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, cfg.EnablePprof))
+	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof))
 	if err != nil {
 		nativeServer.Close()
 		etcdServer.Close()
 		return err
 	}
-	mux := relayDiagnostics(r, etcdServer, cfg.EnablePprof)
+	mux := relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
 	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, mux))
 
@@ -94,10 +102,10 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 }
 
 // relayDiagnostics is what both a relay's client URLs and its metrics URLs serve.
-func relayDiagnostics(r *relay.Relay, etcdServer *etcdapi.Server, profiles bool) *http.ServeMux {
+func relayDiagnostics(r *relay.Relay, etcdServer *etcdapi.Server, observer *explain.Observer, profiles bool) *http.ServeMux {
 	mux := http.NewServeMux()
 	gateway.AddProbes(mux, r)
-	mux.Handle("GET /metrics", metrics.RelayHandler(r, etcdServer.Calls))
+	mux.Handle("GET /metrics", metrics.RelayHandler(r, etcdServer.Calls, observer.Figures))
 	if profiles {
 		addProfiles(mux)
 	}

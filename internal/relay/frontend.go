@@ -67,6 +67,8 @@ type call struct {
 	route           routing.Call[*voter]
 	lookAt          time.Duration // when to route it again
 	takenAt         time.Time
+	firstSentAt     time.Time
+	firstAsked      uint64        // the member that it was then sent to
 	gatheredOver    time.Duration // how long before takenAt the oldest renewal of its set came
 	set             *renewals.Set // unless nil, it carries other calls' renewals, and has no room of its own
 	lane            laneKind
@@ -328,6 +330,10 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	further := r.request.Repeat
 	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
 	r.request.RelayedFor = c.From.AppendClient(r.sender[:0])
+	r.request.AgeUs, r.request.Relayed, r.request.TraceParent = service.Microseconds(c.age(r.now)), true, c.TraceParent
+	if c.firstAsked == 0 {
+		c.firstAsked, c.firstSentAt = out.notice.GetMemberId(), r.now
+	}
 	r.request.TimeoutMs = uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond)
 	if further {
 		r.request.Command = r.furtherCopy(c)
@@ -377,6 +383,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		return
 	}
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
+	answer.Timing = r.timingOf(c, l, a.Stages)
 	l.meter.timed(r.now.Sub(c.takenAt))
 	if c.offers.taken == l {
 		c.offers.taken = nil
@@ -480,6 +487,9 @@ func (r *Relay) answer(c *call, a service.Answer) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.MayRun
+	if a.Timing == (service.Timing{}) {
+		a.Timing = r.unexplained(c)
+	}
 	r.tally.count(a, r.now.Sub(c.takenAt))
 	request := c.Call
 	c.Call = nil

@@ -79,6 +79,7 @@ type Relay struct {
 	id                uint64 // stands for a member's ID in its notices
 	inbox             *queue.Queue[event]
 	published         atomic.Pointer[publishedStatus]
+	heardMembers      atomic.Pointer[[]*api.Member] // in the latest notice that had any
 	running           sync.WaitGroup
 	allocating        sync.Mutex // see awaitBuffer
 	proven            proven

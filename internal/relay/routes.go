@@ -173,6 +173,8 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	}
 	if len(n.Members) == 0 {
 		n.Members = l.notice.GetMembers()
+	} else {
+		r.heardMembers.Store(new(n.Members))
 	}
 	l.notice, l.applied, l.voter.failing = n, n.Applied, false
 	r.reportNotice(l)

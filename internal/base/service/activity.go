@@ -55,7 +55,7 @@ func (s *Sender) AppendClient(b []byte) []byte {
 
 // An Expense is what one call took of a replica.
 type Expense struct {
-	Took          time.Duration
+	Took          time.Duration // from when the loop took it
 	ResponseBytes int
 	Cost          int64 // at the store, beyond what is in proportion to the request
 	Failed        bool  // the outcome is not Final

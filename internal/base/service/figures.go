@@ -13,9 +13,10 @@ import (
 // Figures is a snapshot of what a replica has counted since it started, and of what it holds.
 // Nobody modifies it once it is published.
 type Figures struct {
-	// Calls has only the calls of an Activity, of which the totals count every slow and every costly one.
-	Calls                  *api.Activity
-	SlowCalls, CostlyCalls uint64
+	// Calls has only the calls of an Activity, and CostlyCalls counts every costly one.
+	Calls       *api.Activity
+	CostlyCalls uint64
+	Stages      *StageFigures
 
 	Relays []*api.RelayReport // that report to it
 

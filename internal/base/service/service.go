@@ -78,6 +78,11 @@ type Call struct {
 	Timeout time.Duration
 	// RelayWait is how long a renewal waited in a relay before it was sent here.
 	RelayWait time.Duration
+	// Age is how long ago the client began the call, when it is submitted. Relayed says that a relay sent it.
+	// TraceParent names the client's span, if it has one. All three are the sender's word, and only explain slow calls.
+	Age         time.Duration
+	Relayed     bool
+	TraceParent string
 	// Queued is how long the call waited for the loop that takes it.
 	Queued time.Duration
 	// Origin is as in api.Request, whoever sent it. It is not to be trusted.

@@ -80,7 +80,7 @@ func (c *call) markSent(now time.Duration) { c.sentAt = min(c.sentAt, now) }
 
 // explain returns the stages of a call that ends now.
 func (f *Frontend) explain(c *call, outcome service.Outcome) service.Timing {
-	stamps := timing.Stamps{Queued: c.takenAt - c.Queued, Taken: c.takenAt, Sent: c.sentAt}
+	stamps := timing.Stamps{Age: c.Age, Queued: c.takenAt - c.Queued, Taken: c.takenAt, Sent: c.sentAt}
 	switch t, now := f.cfg.Timing, f.view.Now; {
 	case c.write && outcome == service.Final:
 		return t.AppliedWrite(stamps, now)

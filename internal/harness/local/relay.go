@@ -87,3 +87,6 @@ func (r *Relay) Close() {
 	r.program.kill()
 	r.port.release()
 }
+
+// Log returns all that it has logged.
+func (r *Relay) Log() string { return r.program.log() }

@@ -29,15 +29,13 @@ var rules = []rule{
 	{flags: "strict-reconfig-check? max-learners", why: "changes of membership are always checked, by fixed rules"},
 	{flags: "unsafe-no-fsync?", why: "the log is always synced"},
 	{flags: "feature-gates downgrade-check-time v2-deprecation", why: "these concern etcd's own releases"},
-	{flags: "warning-apply-duration warning-unary-request-duration", why: "slowness is reported by `steadyhand status`"},
+	{flags: "warning-apply-duration", why: "applying is one of the stages that --warning-unary-request-duration logs"},
 	{flags: "logger log-outputs enable-log-rotation? log-rotation-config-json log-output log-package-levels debug?",
 		why: "the program logs to standard error, for its supervisor to keep"},
 	{flags: "enable-v2?", why: "only version 3 of the API is served"},
 	{flags: "enable-lease-checkpoint? enable-lease-checkpoint-persist?", why: "a lease keeps its remaining time when the leader changes"},
 	{flags: "proxy-failure-wait proxy-refresh-interval proxy-dial-timeout proxy-write-timeout proxy-read-timeout", why: "a replica is never a proxy"},
 	{flags: "metrics", why: "there is one set of metrics"},
-	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
-		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
 	{flags: "self-signed-cert-validity", why: "no certificate is made here"},
 	{flags: "client-cert-file client-key-file", why: "a replica never calls its own client URLs"},
 	{flags: "discovery-cacert discovery-cert discovery-key discovery-user discovery-password discovery-fallback discovery-proxy " +
@@ -60,6 +58,7 @@ var differences = map[string]string{
 	"peer-cert-file": "", "peer-key-file": "", "peer-trusted-ca-file": "", "peer-client-cert-file": "", "peer-client-key-file": "",
 	"peer-crl-file": "", "peer-cert-allowed-cn": "", "peer-cert-allowed-hostname": "",
 	"cipher-suites": "", "tls-min-version": "", "tls-max-version": "",
+	"distributed-tracing-address": "", "distributed-tracing-instance-id": "", "distributed-tracing-sampling-rate": "", "distributed-tracing-service-name": "",
 	"log-level": "", "initial-cluster-state": "", "auto-compaction-mode": "",
 
 	"advertise-client-urls":             "defaults to --listen-client-urls",
@@ -75,6 +74,8 @@ var differences = map[string]string{
 	"max-txn-ops":                       "lowered, with a warning, to 16384",
 	"peer-client-cert-auth":             "always on with https, which needs --peer-trusted-ca-file",
 	"peer-skip-client-san-verification": "without it a peer's certificate must name a member's host, wherever it calls from",
+	"enable-distributed-tracing":        "a span for each call, with one for each of its [stages](on-call.md#why-was-a-request-slow), and no keys",
+	"warning-unary-request-duration":    "logs the [stages](on-call.md#why-was-a-request-slow) of up to four calls a second, renewals included, and counts the rest",
 	"host-whitelist":                    "applies to the JSON API, with TLS as well as without",
 	"initial-cluster":                   "founds a cluster of 1, 3, 5 or 7",
 	"listen-client-http-urls":           "these and --listen-client-urls all speak every protocol",

@@ -54,14 +54,14 @@ func TestEstimatesAreCloseAndMemoryIsBounded(t *testing.T) {
 			t.Errorf("%s: estimated %.1f calls a second, of %v", key, rates[key], want)
 		}
 	}
-	if len(a.Samples) != 10*samplesASecond || len(a.Slow) != 20*notableASecond || a.SizeVT() > 1<<20 {
-		t.Errorf("%d samples and %d slow calls take %d bytes", len(a.Samples), len(a.Slow), a.SizeVT())
+	if len(a.Samples) != 10*samplesASecond || len(a.Costly) != 20 || a.SizeVT() > 1<<20 {
+		t.Errorf("%d samples and %d costly calls take %d bytes", len(a.Samples), len(a.Costly), a.SizeVT())
 	}
-	if got, want := r.Totals(), (Totals{Slow: 20 * rate, Costly: 20}); got != want {
-		t.Errorf("the totals are %+v, want %+v", got, want)
+	if got := r.CostlyCalls(); got != 20 {
+		t.Errorf("%d calls were costly", got)
 	}
-	r.Advance(end + notableFor)
-	if a := r.Calls(nil, end+notableFor); len(a.Samples)+len(a.Slow)+len(a.Costly) > 0 {
+	r.Advance(end + NotableFor)
+	if a := r.Calls(nil, end+NotableFor); len(a.Samples)+len(a.Costly) > 0 {
 		t.Errorf("old calls are kept: %v", a)
 	}
 }
@@ -85,18 +85,6 @@ func TestAScannerLeavesSamplesForAHotKey(t *testing.T) {
 	}
 	if t.Logf("%d samples give %.0f calls a second", samples, rate); math.Abs(rate-1000) > 200 || samples < 100 {
 		t.Fail()
-	}
-}
-
-func TestOneClientsSlowCallsHideNoOthers(t *testing.T) {
-	var r Recorder
-	r.Record(putFrom(1, "victim"), service.Expense{Took: slowTime})
-	for i := range 100 {
-		r.Record(putFrom(2, "hog"), service.Expense{Took: time.Duration(i) * time.Second})
-	}
-	r.Advance(time.Second)
-	if slow := r.Calls(nil, time.Second).Slow; len(slow) != 2 || slow[0].Client != "192.0.2.1:1" || slow[1].Took != int64(99*time.Second) {
-		t.Errorf("the slow calls are %v", slow)
 	}
 }
 

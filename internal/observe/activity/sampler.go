@@ -4,9 +4,6 @@ import (
 	"container/heap"
 	"math/rand/v2"
 	"slices"
-
-	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
 const samplesASecond = 256
@@ -79,41 +76,5 @@ func (s *sampler) take() []sample {
 	s.threshold, s.ranks, s.samples = 0, s.ranks[:0], s.samples[:0]
 	s.meanWork = s.work / max(s.calls, 1)
 	s.calls, s.work = 0, 0
-	return taken
-}
-
-// A worst holds the calls that are highest by some measure. It has one for each client, so that none can hide the others.
-type worst struct {
-	measures [notableASecond]int64 // zero for a free place
-	holders  [notableASecond]share.Holder
-	samples  [notableASecond]sample
-}
-
-// offer is like the sampler's. The measure is positive.
-func (w *worst) offer(c *service.Call, measure int64) *sample {
-	place := 0
-	for i := range w.measures {
-		if w.holders[i] == c.Holder() {
-			place = i
-			break
-		}
-		if w.measures[i] < w.measures[place] {
-			place = i
-		}
-	}
-	if measure <= w.measures[place] {
-		return nil
-	}
-	w.measures[place], w.holders[place] = measure, c.Holder()
-	return &w.samples[place]
-}
-
-func (w *worst) take() (taken []sample) {
-	for i, measure := range w.measures {
-		if measure > 0 {
-			taken = append(taken, w.samples[i])
-		}
-	}
-	*w = worst{}
 	return taken
 }

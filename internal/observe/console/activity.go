@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/observe/top"
 )
 
@@ -19,6 +20,8 @@ const (
 type ActivityPanel struct {
 	// Ask returns the replicas' answers, or why they must be withheld.
 	Ask func() ([]top.Answer, error)
+	// Slow, unless nil, returns this replica's slow calls. When the rest is withheld, they are shown without callers and keys.
+	Slow func() *api.Activity
 
 	mu       sync.Mutex // held while asking, so that browsers share one look
 	latest   activityView
@@ -51,12 +54,16 @@ func (p *ActivityPanel) view() activityView {
 func (p *ActivityPanel) look() activityView {
 	answers, err := p.Ask()
 	if err != nil {
-		return withheld(err)
+		return p.withheld(err)
 	}
 	report := top.Summarize(answers, activityRows)
 	return activityView{report.Tables(), report.Remarks()}
 }
 
-func withheld(why error) activityView {
-	return activityView{[]top.Table{}, []string{"Clients, keys, leases and locks are withheld: " + why.Error() + ". Use `steadyhand top`."}}
+func (p *ActivityPanel) withheld(why error) activityView {
+	tables := []top.Table{}
+	if p.Slow != nil {
+		tables = top.AnonymousSlow(p.Slow(), activityRows).Tables()
+	}
+	return activityView{tables, []string{"Clients, keys, leases and locks are withheld: " + why.Error() + ". Use `steadyhand top`."}}
 }

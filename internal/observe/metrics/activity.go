@@ -8,7 +8,6 @@ import (
 // activity names no client, user or key. A scraper shows no right to see those, and clients could make up any number of them.
 func (s scrape) activity() {
 	f := s.figures
-	s.counter("steadyhand_slow_requests_total", "Clients' calls that took 100 ms or more.", f.SlowCalls)
 	s.counter("steadyhand_costly_requests_total", "Clients' calls with as much work as copying 256 KiB, or more.", f.CostlyCalls)
 	s.counter("steadyhand_leases_expired_total", "Leases that ended for want of a renewal.", f.Expired)
 

@@ -4,6 +4,7 @@
 package metrics
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -59,6 +60,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	s.grpcCalls(figures.GRPCCalls)
 	s.versions()
 	s.traffic()
+	s.stages("steadyhand_", cmp.Or(figures.Stages, new(service.StageFigures)))
 	s.activity()
 	s.alarms()
 	s.backups()

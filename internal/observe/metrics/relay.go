@@ -10,17 +10,19 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
 
 // RelayHandler is Handler for a relay. But for those of gRPC calls, its metrics have names of their own, so that no rule takes it for a replica.
-func RelayHandler(r *relay.Relay, calls func() []callstats.Totals) http.Handler {
+func RelayHandler(r *relay.Relay, calls func() []callstats.Totals, stages func() *service.StageFigures) http.Handler {
 	return handlerFor(func(out chan<- prometheus.Metric) {
 		const clients = "Open client connections."
 		status, _ := r.Status()
 		s, f := scrape{out: out}, r.Figures()
 		s.grpcCalls(calls())
+		s.stages("steadyhand_relay_", stages())
 		s.gauge("steadyhand_relay_build_info", "This relay's build, in the label.", 1, "build", version.String())
 		s.gauge("steadyhand_relay_has_leader", "1 if this relay reaches a replica that has a leader.", bit(!status.CutOff))
 		s.gauge("steadyhand_relay_replicas", "Serving replicas that it is connected to.", float64(f.Replicas))

@@ -31,12 +31,13 @@ type Access struct {
 	User, Password string
 }
 
-var errNotAUser = errors.New("permission denied: authentication is on, so give --user, or a user's --cert")
+// ErrNotAUser explains why a status was withheld.
+var ErrNotAUser = errors.New("permission denied: authentication is on, so give --user, or a user's --cert")
 
 func (a Access) inspect(ctx context.Context, endpoint string) (*api.Status, error) {
 	status, err := client.InspectAs(ctx, endpoint, a.TLS, a.User, a.Password)
 	if status.GetMembersWithheld() {
-		return nil, fmt.Errorf("asking %s: %w", endpoint, errNotAUser)
+		return nil, fmt.Errorf("asking %s: %w", endpoint, ErrNotAUser)
 	}
 	return status, err
 }

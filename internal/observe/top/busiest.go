@@ -60,7 +60,7 @@ func BusiestOf(activities []*api.Activity, limit int) Busiest {
 	}
 	what := parts{
 		fine:   func(f flow) string { return requestOf(f.SampledCall) },
-		coarse: func(f flow) string { return strings.TrimSpace(verbOf(f.SampledCall) + " " + prefix(f)) },
+		coarse: func(f flow) string { return strings.TrimSpace(VerbOf(f.SampledCall) + " " + prefix(f)) },
 	}
 	who := parts{fine: caller, coarse: host}
 	return Busiest{

@@ -18,6 +18,21 @@ type Request struct {
 	Work          uint64  `json:"work"`
 	ResponseBytes uint64  `json:"response_bytes"`
 	Failed        bool    `json:"failed,omitempty"`
+
+	Replica string `json:"replica,omitempty"`
+
+	// Only a slow request has these.
+	Error string `json:"error,omitempty"`
+	Explanation
+}
+
+// RequestOf describes a call in printable text.
+func RequestOf(c *api.SampledCall) Request {
+	return Request{
+		Caller: callerOf(c), Request: requestOf(c), Age: seconds(c.Age), Took: seconds(c.Took),
+		Work: c.Work, ResponseBytes: c.ResponseBytes, Failed: c.Failed,
+		Error: printable(c.Error), Explanation: explanationOf(c.Explanation),
+	}
 }
 
 // A Lease has a TTL of zero if it does not exist.
@@ -40,16 +55,26 @@ type Lock struct {
 
 func seconds(nanoseconds int64) float64 { return time.Duration(nanoseconds).Seconds() }
 
-func worstOf(calls []*api.SampledCall, limit int, measure func(*api.SampledCall) int64) []Request {
-	slices.SortStableFunc(calls, func(a, b *api.SampledCall) int {
-		return cmp.Or(cmp.Compare(measure(b), measure(a)), cmp.Compare(a.Age, b.Age))
+// worstOf returns the highest by some measure of the calls in one list of each activity.
+func worstOf(activities []*api.Activity, list func(*api.Activity) []*api.SampledCall, limit int, measure func(*api.SampledCall) int64) []Request {
+	type answered struct {
+		*api.SampledCall
+		replica string
+	}
+	var calls []answered
+	for _, a := range activities {
+		for _, c := range list(a) {
+			calls = append(calls, answered{c, a.Member})
+		}
+	}
+	slices.SortStableFunc(calls, func(a, b answered) int {
+		return cmp.Or(cmp.Compare(measure(b.SampledCall), measure(a.SampledCall)), cmp.Compare(a.Age, b.Age))
 	})
 	requests := []Request{}
-	for _, c := range first(distinct(calls, func(c *api.SampledCall) string { return callerOf(c) + verbOf(c) }), limit) {
-		requests = append(requests, Request{
-			Caller: callerOf(c), Request: requestOf(c), Age: seconds(c.Age), Took: seconds(c.Took),
-			Work: c.Work, ResponseBytes: c.ResponseBytes, Failed: c.Failed,
-		})
+	for _, c := range first(distinct(calls, func(c answered) string { return callerOf(c.SampledCall) + VerbOf(c.SampledCall) }), limit) {
+		r := RequestOf(c.SampledCall)
+		r.Replica = word(c.replica)
+		requests = append(requests, r)
 	}
 	return requests
 }

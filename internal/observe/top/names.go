@@ -59,10 +59,11 @@ func hostOf(c *api.SampledCall) string {
 
 // requestOf says what a call did.
 func requestOf(c *api.SampledCall) string {
-	return strings.TrimSpace(verbOf(c) + " " + keyText(c.Key, c.KeyCut))
+	return strings.TrimSpace(VerbOf(c) + " " + keyText(c.Key, c.KeyCut))
 }
 
-func verbOf(c *api.SampledCall) string {
+// VerbOf names a call's operation.
+func VerbOf(c *api.SampledCall) string {
 	switch {
 	case c.Op == api.Op_OP_RANGE && c.Ranged:
 		return "scan"

@@ -30,8 +30,8 @@ func (r *Report) Tables() []Table {
 		loadTable("users", "User", "Mostly", r.Users),
 		loadTable("prefixes", "Prefix", "Mostly from", r.Prefixes),
 		loadTable("keys", "Key", "Mostly from", r.Keys),
-		requestTable("slow", "Slow requests", r.Slow),
-		requestTable("costly", "Costly requests", r.Costly),
+		slowTable(r.Slow),
+		costlyTable(r.Costly),
 		expiredTable(r.Expired),
 		lockTable(r.Locks),
 	})
@@ -87,8 +87,20 @@ func loadTable(name, subject, mostly string, loads []Load) Table {
 	return t
 }
 
-func requestTable(name, title string, requests []Request) Table {
-	t := Table{Name: name, Title: title, Columns: []string{"Caller", "When", "Took", "Work", "Response", "Request"}}
+func slowTable(requests []Request) Table {
+	t := Table{Name: "slow", Title: "Slow requests", Columns: []string{"Caller", "When", "Took", "At", "Stages", "Request"}}
+	for _, r := range requests {
+		took := span(r.Took)
+		if r.Failed {
+			took += " (failed)"
+		}
+		t.Rows = append(t.Rows, []string{r.Caller, ago(r.Age), took, r.Replica, r.brief(), r.Request})
+	}
+	return t
+}
+
+func costlyTable(requests []Request) Table {
+	t := Table{Name: "costly", Title: "Costly requests", Columns: []string{"Caller", "When", "Took", "Work", "Response", "Request"}}
 	for _, r := range requests {
 		response := humanize.IBytes(r.ResponseBytes)
 		if r.Failed {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -74,14 +75,12 @@ func Summarize(answers []Answer, limit int) *Report {
 	r.noteMissing(activities)
 	r.Busiest = BusiestOf(activities, limit)
 
-	var slow, costly []*api.SampledCall
 	var expired []*api.LeaseReport // of all, since one that has restarted has forgotten some
 	for _, a := range activities {
-		slow, costly = append(slow, a.Slow...), append(costly, a.Costly...)
 		expired = append(expired, a.Expired...)
 	}
-	r.Slow = worstOf(slow, limit, func(c *api.SampledCall) int64 { return c.Took })
-	r.Costly = worstOf(costly, limit, func(c *api.SampledCall) int64 { return int64(c.Work) })
+	r.Slow = slowestOf(activities, limit)
+	r.Costly = worstOf(activities, (*api.Activity).GetCostly, limit, func(c *api.SampledCall) int64 { return int64(c.Work) })
 	r.Expired = expiredOf(expired, limit)
 	newest := r.newestState(activities)
 	r.Locks = locksOf(newest.GetLocks(), limit)
@@ -90,6 +89,26 @@ func Summarize(answers []Answer, limit int) *Report {
 		r.Notes = append(r.Notes, "No replica could read its leases and locks.")
 	case newest.GetLocksIncomplete():
 		r.Notes = append(r.Notes, "There may be more locks: `steadyhand top --lock NAME` shows any.")
+	}
+	return r
+}
+
+func slowestOf(activities []*api.Activity, limit int) []Request {
+	return worstOf(activities, (*api.Activity).GetSlow, limit, (*api.SampledCall).GetTook)
+}
+
+// AnonymousSlow is a report of only the slow calls, without their callers, keys and errors. Anyone may see it.
+func AnonymousSlow(a *api.Activity, limit int) *Report {
+	bare := &api.Activity{Member: a.Member}
+	for i, c := range a.Slow {
+		bare.Slow = append(bare.Slow, &api.SampledCall{
+			Client: strconv.Itoa(i), // so that no two count as one caller's
+			Op:     c.Op, Ranged: c.Ranged, Took: c.Took, Age: c.Age, Failed: c.Failed, Explanation: c.Explanation,
+		})
+	}
+	r := &Report{Slow: slowestOf([]*api.Activity{bare}, limit)}
+	for i := range r.Slow {
+		r.Slow[i].Caller = "(withheld)"
 	}
 	return r
 }

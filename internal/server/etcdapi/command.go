@@ -32,21 +32,21 @@ func clientOf(ctx context.Context) uint64 {
 // submit starts a command. If that has no identity, the replica lends it one.
 func (s *Server) submit(ctx context.Context, command *api.Command) <-chan service.Answer {
 	answer := make(chan service.Answer, 1)
-	s.start(ctx, command, func(a service.Answer) { answer <- a })
+	s.start(ctx, command, takeArrival(ctx), func(a service.Answer) { answer <- a })
 	return answer
 }
 
-// start is submit for one who cannot wait. Done must not block.
-func (s *Server) start(ctx context.Context, command *api.Command, done func(service.Answer)) {
+// start is submit for one who cannot wait. The request came at arrivedAt, as package arrival has that. Done must not block.
+func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time.Duration, done func(service.Answer)) {
 	command.Credential = s.credentialOf(ctx)
 	nameHolder(ctx, command)
 	call := &service.Call{
-		Command: command,
-		Tenant:  service.PartyOf(s.backend, command, AddressOf(ctx)),
-		Client:  clientOf(ctx),
-		From:    senderOf(ctx),
-		Done:    func(a service.Answer) { done(s.expiredInstead(command, a)) },
-		Lasting: locks.NeedsOutcome(ctx),
+		Command:     command,
+		Tenant:      service.PartyOf(s.backend, command, AddressOf(ctx)),
+		Client:      clientOf(ctx),
+		From:        senderOf(ctx),
+		TraceParent: traceParentOf(ctx),
+		Lasting:     locks.NeedsOutcome(ctx),
 	}
 	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
 	call.Room, _ = ctx.Value(reservationKey{}).(service.ResultRoom)
@@ -56,22 +56,18 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 	if command.Op == api.Op_OP_AUTHENTICATE {
 		call.Unwanted = func() bool { return ctx.Err() != nil }
 	}
-	s.backend.Submit(call)
-}
-
-func isRead(op api.Op) bool {
-	switch op {
-	case api.Op_OP_RANGE, api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST,
-		api.Op_OP_MEMBER_LIST, api.Op_OP_AUTH_STATUS:
-		return true
-	default:
-		return false
+	trace := s.tracer.Begin(call, arrivedAt)
+	call.Done = func(a service.Answer) {
+		a = s.expiredInstead(command, a)
+		s.answered(ctx, trace, a)
+		done(a)
 	}
+	s.backend.Submit(call)
 }
 
 // repeatable reports whether a command need not wait out a slow replica. A write must, since it
 // may be applied yet, unless its client has an identity under which to repeat it.
-func repeatable(c *api.Command) bool { return isRead(c.Op) || c.Session != 0 }
+func repeatable(c *api.Command) bool { return service.IsRead(c.Op) || c.Session != 0 }
 
 // run submits a command and waits for its response, for which its caller is charged.
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
@@ -104,7 +100,7 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 
 func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
 	command := &api.Command{Op: op, Body: body}
-	if !isRead(op) {
+	if !service.IsRead(op) {
 		if err := identify(ctx, command); err != nil {
 			return nil, err
 		}

@@ -32,7 +32,7 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	}()
 	post := func(change func()) { handOver(ctx, answers, change) }
 	p := pipeline{post: post, submit: func(c *api.Command, done func(service.Answer)) {
-		g.start(ctx, c, func(a service.Answer) { go post(func() { done(a) }) })
+		g.start(ctx, c, takeArrival(ctx), func(a service.Answer) { go post(func() { done(a) }) })
 	}}
 
 	for open := true; open || p.bytes() > 0; {

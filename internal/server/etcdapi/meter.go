@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -22,14 +23,17 @@ const (
 // A Meter charges one call that comes through Local to its caller's shares, as the transport does for gRPC.
 // Its methods are safe for concurrent use.
 type Meter struct {
-	server  *Server
-	holder  share.Holder
-	refusal error
+	server     *Server
+	holder     share.Holder
+	refusal    error
+	keepsTrace bool // see Arrived
 
 	mu                  sync.Mutex
 	request, response   int // charged
 	released, overdrawn bool
 	wrote               bool
+	arrivedAt           time.Duration
+	trace               *service.Trace
 }
 
 // NewMeter takes the caller from a context like those that Local's calls have. It returns the context for
@@ -73,6 +77,8 @@ func (m *Meter) Release() {
 	if m.overdrawn {
 		m.server.overdraft.Store(false)
 	}
+	m.server.tracer.End(m.trace)
+	m.trace = nil
 	m.request, m.response, m.released, m.overdrawn = 0, 0, true, false
 }
 

@@ -183,8 +183,10 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	ctx, op, body := s.Values(), request.op, request.body
 	c := &remoteCommand{request: request, generation: g, stream: s, shape: shapeOfCall(ctx, op, body)}
 	c.command = api.Command{Op: op, Body: body, Credential: g.credentialOf(ctx)}
-	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
+	c.write = !service.IsRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Tenant: s.Caller().Tenant, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
+	c.TraceParent = traceParentOf(ctx)
+	s.Trace(g.tracer, &c.Call)
 	c.Repeat = request.resubmitted                                         // so that it does not count as new demand
 	if op == api.Op_OP_AUTHENTICATE || c.Tenant == share.Unauthenticated { // who may have been recognized since
 		c.Tenant = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
@@ -288,6 +290,7 @@ func (c *remoteCommand) submit(err error) {
 // done runs on the replica's loop.
 func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
+	c.stream.Answered(a)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close(len(a.Body))
 	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) || c.bouncesLoginLater(a) {

@@ -153,7 +153,7 @@ func (r *renewals) read() (found bool, _ error) {
 }
 
 func (r *renewals) submitRenewals(c *api.Command, done func(service.Answer)) {
-	r.start(r.ctx, c, func(a service.Answer) {
+	r.start(r.ctx, c, r.stream.TakeArrival(), func(a service.Answer) {
 		r.post(func() { done(a) })
 	})
 }

@@ -61,7 +61,7 @@ func shapeOf(op api.Op, body []byte) shape {
 	case api.Op_OP_TXN:
 		return shapeOfTxn(body, new(2*maxFields), new(0))
 	}
-	return shape{writes: !isRead(op), returnsKeys: isRead(op)}
+	return shape{writes: !service.IsRead(op), returnsKeys: service.IsRead(op)}
 }
 
 // shapeOfTxn looks at no more fields than are left, and adds its operations to ops.

@@ -39,6 +39,7 @@ type Server struct {
 	calls  callstats.Table
 
 	backend  service.Backend
+	tracer   service.Tracer
 	log      *slog.Logger
 	leader   *leaderMonitor
 	callGate *callGate
@@ -78,7 +79,7 @@ type Server struct {
 
 // NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), callGate: newUsher(), limits: h2.Limits{
+	s := &Server{backend: b, tracer: service.NoTracer{}, log: log, leader: newLeaderMonitor(), callGate: newUsher(), limits: h2.Limits{
 		MessageBytes: api.DefaultBodyBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.streamLeader = newLeaderMonitor()

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -66,7 +67,8 @@ type conn struct {
 	passedOn       bool // the latest call that Method.PassOn applied to
 	odd            bool // see Stream.EveryOther
 	freeBytesUsed  int  // see freeCallBytes
-	waiters        int  // open calls whose method Waits
+	accepted       arrival.Connection
+	waiters        int // open calls whose method Waits
 
 	control      []byte      // frames that go ahead of the streams'
 	ending       streamQueue // those with only trailers to send, which need no window
@@ -88,6 +90,7 @@ func newConn(s *Server, socket Socket) *conn {
 	c := &conn{server: s, socket: socket, streams: map[uint32]*Stream{}, window: defaultWindow, streamWindow: defaultWindow}
 	c.secure, c.plain = socket.layers()
 	c.raw = poll.NewSocket(c.plain)
+	c.accepted = c.raw.Accepted()
 	c.servedAt = time.Now()
 	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr()})

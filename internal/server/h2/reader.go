@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
@@ -17,8 +19,10 @@ type reader struct {
 	preface   string // what is still expected of it
 	partial   []byte // the start of a frame
 	broken    bool
-	visits    int64 // see visitsPerCall
-	ungranted int   // of the connection's window
+	input     arrival.Read  // the latest
+	frameAt   time.Duration // when the frame in hand came
+	visits    int64         // see visitsPerCall
+	ungranted int           // of the connection's window
 
 	holder share.Holder // of the latest call that was not a stranger's
 	work   int          // done in this turn
@@ -32,6 +36,7 @@ type reader struct {
 // receiveOpening handles what has come with a client's first bytes: as a rule, the rest of the preface and its settings.
 // Those then need no turn of the poller, where a crowd would wait twice.
 func (c *conn) receiveOpening() (open bool) {
+	c.input = arrival.Read{From: arrival.Now(), Last: arrival.Now()}
 	opening := make([]byte, openingBytes)
 	n := c.raw.TryRead(opening)
 	return c.receiveSealed(opening[:n], new([]byte))
@@ -60,6 +65,7 @@ func (c *conn) polled(in poll.Input) {
 		c.close()
 		return
 	}
+	c.input = in.Arrival
 	if c.receiveSealed(in.Data, in.Scratch) && c.turnIsOver() {
 		c.unpark()
 	}
@@ -70,6 +76,7 @@ func (c *conn) readBlocking() {
 	defer c.close()
 	for buffer, opened := make([]byte, poll.SipBytes), new([]byte); ; {
 		n, err := c.plain.Read(buffer)
+		c.input = arrival.Read{}
 		if !c.receiveSealed(buffer[:n], opened) || !c.catchUp() || err != nil {
 			return
 		}
@@ -90,6 +97,7 @@ func (c *conn) receiveSealed(data []byte, opened *[]byte) (open bool) {
 		}
 		plain = *opened
 	}
+	c.input.Bytes = len(plain)
 	open = c.receive(plain)
 	c.work += len(data) / bytesPerWork // afterwards, when a user's first call has been seen
 	return open
@@ -152,6 +160,7 @@ func (c *conn) handleFrames(data []byte) (rest []byte) {
 				break
 			}
 			c.work += frameWork
+			c.frameAt = c.input.Take(n)
 			violation, data = c.handle(parseFrame(data[:n])), data[n:]
 		}
 		if c.broken = violation != http2.ErrCodeNo; c.broken {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
@@ -52,6 +53,9 @@ type Stream struct {
 	cancel            context.CancelFunc
 	onEnd             func(unavailable bool)
 	stats             callstats.Call
+	arrivedAt         time.Duration
+	tracer            service.Tracer
+	trace             *service.Trace
 	account
 
 	handler     Handler // nil unless it has one that is yet to be closed
@@ -310,6 +314,7 @@ func (s *Stream) interrupt() {
 func (s *Stream) forgetIfDone() {
 	if s.closed && s.started == s.finished && !s.scheduled && s.cost > 0 {
 		delete(s.conn.streams, s.id)
+		s.endTrace()
 		s.discharge()
 		s.cost = 0
 	}
@@ -359,6 +364,7 @@ func (s *Stream) consume(n int) (message []byte) {
 // received takes the client's data, and returns the stream if that makes it ready to start.
 func (s *Stream) received(data []byte, padding int, last bool) (started *Stream) {
 	c, late := s.conn, s.halfClosed
+	s.noteArrival()
 	s.halfClosed = s.halfClosed || last
 	s.lengthLeft -= int64(len(data))
 	switch {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
@@ -55,8 +57,10 @@ type conn struct {
 
 	// The reader's.
 	checker   api.FrameChecker
-	request   api.Request // scratch space
-	proof     []byte      // the latest credential that was valid; changed only under the mutex
+	request   api.Request   // scratch space
+	input     arrival.Read  // the poller's latest
+	arrivedAt time.Duration // of the frame in hand
+	proof     []byte        // the latest credential that was valid; changed only under the mutex
 	renewer   renewer
 	inspected bool         // it has had its free request for the status
 	owner     share.Tenant // see identify; changed only under the mutex
@@ -119,6 +123,8 @@ func (c *conn) polled(in poll.Input) {
 		*in.Scratch, err = c.secure.Open((*in.Scratch)[:0], data)
 		data, open = *in.Scratch, open && err == nil
 	}
+	c.input = in.Arrival
+	c.input.Bytes = len(data) // without the framing of TLS
 	if rest, violation := c.handleWhole(data); !open || len(rest) > 0 || violation != nil {
 		c.poller.Remove(c.raw)
 		go c.read(bytes.Clone(rest), violation)
@@ -180,6 +186,7 @@ func (c *conn) release() {
 	c.addUnsent(-c.unsentBytes)
 	c.addSpared(-c.sparedBytes)
 	c.server.results.unlist(c.queue)
+	c.endTraces(c.queue, false)
 	c.streams, c.stalled, c.queue = nil, nil, nil
 	c.mu.Unlock()
 	for _, s := range streams {
@@ -276,6 +283,7 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 			err = status.Error(codes.Internal, "steadyhand: a call's handler panicked")
 		}
 	}()
+	c.dateFrame(len(message), w)
 	switch kind {
 	case api.Kind_KIND_REQUEST:
 		err = c.submit(message, w)
@@ -301,6 +309,7 @@ type call struct {
 	service.Call
 	command    api.Command
 	conn       *conn
+	trace      *service.Trace
 	id         uint64
 	bytes      int
 	places     int // in the connection's count of calls
@@ -344,15 +353,18 @@ func (c *conn) submit(message []byte, w waiting) error {
 	}
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
-		Command:  &call.command,
-		Tenant:   party,
-		Client:   c.clientFor(c.request.Origin),
-		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
-		Repeat:   c.request.Repeat,
-		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
-		HeldBack: c.request.HeldBack,
-		Origin:   c.request.Origin,
-		Done:     call.done,
+		Command:     &call.command,
+		Tenant:      party,
+		Client:      c.clientFor(c.request.Origin),
+		From:        service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
+		Repeat:      c.request.Repeat,
+		Timeout:     time.Duration(c.request.TimeoutMs) * time.Millisecond,
+		HeldBack:    c.request.HeldBack,
+		Origin:      c.request.Origin,
+		Age:         time.Duration(c.request.AgeUs) * time.Microsecond,
+		Relayed:     c.request.Relayed,
+		TraceParent: strings.Clone(service.TraceParent(c.request.TraceParent)),
+		Done:        call.done,
 	}
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
@@ -377,6 +389,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		c.acknowledge()
 	}
 	c.mu.Unlock()
+	call.trace = c.server.tracer.Begin(&call.Call, c.arrivedAt)
 	c.server.backend.Submit(&call.Call)
 	return nil
 }
@@ -450,6 +463,7 @@ func (call *call) done(a service.Answer) {
 			a.Body, a.Err = body, nil
 		}
 	}
+	c.server.tracer.Answered(call.trace, a)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calls -= call.places
@@ -482,7 +496,7 @@ func (call *call) answer(a service.Answer) {
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws, result: result,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
-		unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes),
+		unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes), trace: call.trace,
 	})
 }
 
@@ -558,6 +572,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		if !described.MembersWithheld {
 			described.DataDir = current.DataDir
 			described.Relays = c.server.Relays()
+			described.LastMinute = c.server.lastMinuteFor(request.Command)
 		}
 		answer.body, answer.err = described.MarshalVT()
 	} else {

@@ -68,6 +68,7 @@ type Server struct {
 	running sync.WaitGroup // connections, and all goroutines but the shards'
 	shards  *poll.Shards[*conn]
 
+	tracer service.Tracer
 	hedges *hedge.Gate
 	clock  func() time.Duration // the gate's
 
@@ -98,7 +99,7 @@ type Server struct {
 
 // NewServer returns a server for b. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, limits: defaultLimits}
+	s := &Server{backend: b, log: log, limits: defaultLimits, tracer: service.NoTracer{}}
 	s.shards = poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush)
 	started := time.Now()
 	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
@@ -121,6 +122,9 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 func (s *Server) GateHedges(gate *hedge.Gate, clock func() time.Duration) {
 	s.hedges, s.clock = gate, clock
 }
+
+// TraceWith has a tracer follow every command. Call it before ServeConn.
+func (s *Server) TraceWith(tracer service.Tracer) { s.tracer = tracer }
 
 // LimitUnsent lets up to twice bytes wait for all clients together, and as much again of writes' results. Call it before ServeConn.
 func (s *Server) LimitUnsent(bytes int) {

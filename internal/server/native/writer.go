@@ -39,16 +39,24 @@ type outgoing struct {
 	notRun      bool
 	full        bool
 	unconfirmed bool
-	spared      bool       // see conn.spare
-	overdraws   bool       // its body is larger than what was left of its connection's share
-	result      *resultKey // unless nil, it is among the server's waitingResults
+	spared      bool           // see conn.spare
+	overdraws   bool           // its body is larger than what was left of its connection's share
+	result      *resultKey     // unless nil, it is among the server's waitingResults
+	trace       *service.Trace // of the call that it answers, or nil
 }
 
-func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
+func (o *outgoing) cost() int {
+	cost := overheadBytes + len(o.body) + len(o.tail)
+	if o.trace != nil {
+		cost += traceBytes
+	}
+	return cost
+}
 
 // enqueue needs c.mu. It always accepts: its callers apply the limits.
 func (c *conn) enqueue(o outgoing) {
 	if c.closed {
+		c.endTrace(o.trace, false)
 		return
 	}
 	if c.queue = append(c.queue, o); o.overdraws {
@@ -142,6 +150,7 @@ func (c *conn) drain(rest []byte, frames []outgoing) {
 		frames, err = b.frames, b.writeTo(socket)
 	}
 	c.server.results.unlist(frames)
+	c.endTraces(frames, false)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.server.log.Warn("closing a client that has stopped reading", "client", c.socket.RemoteAddr())
 	}
@@ -160,6 +169,7 @@ func (c *conn) sent(frames []outgoing) {
 		}
 	}
 	c.server.results.unlist(frames)
+	c.endTraces(frames, true)
 	c.mu.Lock()
 	for i := range frames {
 		if s := frames[i].from; s != nil {
@@ -194,6 +204,7 @@ type encoder struct {
 	out    *bufio.Writer
 	answer api.Answer
 	data   api.WatchData
+	stages []byte
 	// scratch holds a frame without its body, unless that has a long error.
 	scratch [256]byte
 }
@@ -236,6 +247,10 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun, Full: o.full,
 			Unconfirmed: o.unconfirmed, ResultBytes: o.resultBytes,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
+		}
+		if o.trace != nil && o.trace.Relayed {
+			e.stages = o.trace.Append(e.stages[:0])
+			e.answer.Stages = e.stages
 		}
 		m = &e.answer
 	case api.Kind_KIND_WATCH_DATA:

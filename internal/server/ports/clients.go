@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 	"github.com/quarrystone/steadyhand/internal/server/netio/unread"
 )
 
@@ -52,7 +53,7 @@ func AcceptClients(
 			gauge.Add(socket)
 			etcdServer.ServeConn(conn, greeting, leave)
 		case answersAsHTTP1(greeting):
-			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
+			ServeHTTP(httpServer, &rewoundConn{Conn: conn, unread: greeting, leave: leave, socket: socket, accepted: rawtcp.Accepted(socket)})
 		default:
 			hangUp(conn)
 			leave()

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
 const (
@@ -143,6 +145,14 @@ type lineCounter struct {
 
 var errTooManyHeaders = errors.New("too many headers")
 
+// Arrival tells the gateway when the request that has just been read came, as package arrival has that.
+func (c *lineCounter) Arrival() time.Duration {
+	if own, ok := c.Conn.(*rewoundConn); ok {
+		return own.accepted.Backdate(arrival.Now() - rawtcp.InputAge(own.socket))
+	}
+	return 0
+}
+
 func (c *lineCounter) restart(counting bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -177,6 +187,9 @@ type rewoundConn struct {
 	net.Conn
 	unread []byte
 	leave  func()
+
+	socket   net.Conn // beneath any TLS
+	accepted arrival.Connection
 }
 
 func (c *rewoundConn) Read(p []byte) (int, error) {

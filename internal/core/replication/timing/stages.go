@@ -11,6 +11,9 @@ const Never = unknown
 
 // Stamps are the times of a call's steps in the frontend. One that is earlier than the step before counts as simultaneous.
 type Stamps struct {
+	// Age is how long the call had taken before all these. Members are named only for a large part of the whole.
+	Age time.Duration
+
 	Queued time.Duration // for the loop
 	Taken  time.Duration // by the loop
 	Sent   time.Duration // to the leader or the voters, for the first time; or Never
@@ -75,12 +78,13 @@ type walk struct {
 	tracker        *Tracker
 	timing         service.Timing
 	began, at, now time.Duration
+	age            time.Duration
 	voters         service.MemberSet // that its quorum waited for
 }
 
 func (t *Tracker) begin(s Stamps, now time.Duration) walk {
 	began := min(s.Queued, now)
-	w := walk{tracker: t, began: began, at: began, now: now}
+	w := walk{tracker: t, began: began, at: began, now: now, age: s.Age}
 	w.timing.Stages[service.StageFrontend] = w.advance(s.Taken)
 	return w
 }
@@ -133,7 +137,7 @@ func (w *walk) awaitInVain(s Stamps, until time.Duration) {
 
 // end gives the rest to the state loop, and names the members behind the stages that matter.
 func (w *walk) end() service.Timing {
-	stages, committedAt, total := &w.timing.Stages, w.at, w.now-w.began
+	stages, committedAt, total := &w.timing.Stages, w.at, w.age+w.now-w.began
 	stages[service.StageApply] = w.advance(w.now)
 	if service.Matters(stages[service.StageSync]+stages[service.StageQuorum], total) {
 		w.timing.Awaited = w.voters

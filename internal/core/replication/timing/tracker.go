@@ -171,10 +171,10 @@ func (t *Tracker) Applying(index uint64) {
 		t.unapplied = t.unapplied[1:]
 	}
 	t.applying = committed{}
-	if len(t.unapplied) > 0 {
-		t.applying = t.unapplied[0]
+	if len(t.unapplied) == 0 {
+		return
 	}
-	if t.applying.last == index {
+	if t.applying = t.unapplied[0]; t.applying.last == index {
 		t.unapplied = t.unapplied[1:]
 	}
 }

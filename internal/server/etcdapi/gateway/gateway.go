@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -76,6 +77,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		}
 		meter, ctx := server.NewMeter(callerOf(r))
 		defer meter.Release()
+		meter.Arrived(arrivalOf(r), strings.Contains(r.URL.Path, "/kv/"))
 		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r), length: r.ContentLength}
 		if err := meter.Hold(body.headers); err != nil {
 			w.Header().Set("Connection", "close") // or the server would wait for the body, and keep the headers meanwhile
@@ -166,11 +168,19 @@ func callerOf(r *http.Request) context.Context {
 	md := metadata.MD{}
 	for name, values := range r.Header {
 		name = strings.ToLower(name)
-		if key, prefixed := strings.CutPrefix(name, "grpc-metadata-"); prefixed || name == "authorization" || name == api.RequestIDKey {
+		if key, prefixed := strings.CutPrefix(name, "grpc-metadata-"); prefixed || name == "authorization" || name == api.RequestIDKey || name == service.TraceParentKey {
 			md.Append(key, values...)
 		}
 	}
 	return metadata.NewIncomingContext(r.Context(), md)
+}
+
+// arrivalOf returns when a request came, as package arrival has that.
+func arrivalOf(r *http.Request) time.Duration {
+	if conn, ok := r.Context().Value(progressKey{}).(interface{ Arrival() time.Duration }); ok {
+		return conn.Arrival()
+	}
+	return 0
 }
 
 // ConnContext must be that of the http.Server. It records the connection's address, which

@@ -87,6 +87,7 @@ func (c *grpcCall) serve(server *etcdapi.Server, r *http.Request) error {
 	}
 	c.meter, c.ctx = server.NewMeter(ctx)
 	defer c.meter.Release()
+	c.meter.Arrived(arrivalOf(r), strings.HasPrefix(r.URL.Path, "/etcdserverpb.KV/"))
 	c.w, c.headers = meteredWriter{c.w, ctx, c.meter}, costOfHeaders(r)
 	if err := c.meter.Hold(c.headers); err != nil {
 		return err

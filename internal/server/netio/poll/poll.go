@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
@@ -34,6 +35,7 @@ type Socket struct {
 	sipped      atomic.Bool
 	established atomic.Bool
 	firstRead   time.Duration // by its poller's clock, or 0
+	readUpTo    time.Duration // when the last byte that its poller read had come
 }
 
 // SipBytes is the most that is read at a time from a socket that is sipped.
@@ -45,6 +47,14 @@ func (s *Socket) Sip(on bool) {
 	if s != nil {
 		s.sipped.Store(on)
 	}
+}
+
+// Accepted says how long the connection waited to be accepted.
+func (s *Socket) Accepted() arrival.Connection {
+	if s == nil {
+		return arrival.Connection{}
+	}
+	return rawtcp.Accepted(s.Conn)
 }
 
 // AnswerUrgency is Prompt, unless the socket is so new that it may be one of a crowd that is connecting.
@@ -61,6 +71,8 @@ type Input struct {
 	Data []byte
 	// HungUp says that the other end will send no more, though more than Data may be unread.
 	HungUp bool
+	// Arrival says when Data came.
+	Arrival arrival.Read
 	// Scratch is for the receiver's use, so that connections need no buffer of their own to decrypt into.
 	Scratch *[]byte
 }

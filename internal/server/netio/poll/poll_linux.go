@@ -141,9 +141,12 @@ func (p *Poller[C]) Run() {
 		return
 	}
 	r := newReader()
+	r.dater = newDater(p.sockets)
+	defer r.dater.close()
 	p.sockets.Run(func(events []unix.EpollEvent) (more bool) {
 		began := time.Now()
 		r.filled = false
+		r.dater.beginRound()
 		p.serve(events, r)
 		if p.elastic.Load() {
 			r.resize(time.Since(began))
@@ -151,7 +154,9 @@ func (p *Poller[C]) Run() {
 			r.buffer = r.buffer[:readBytes]
 		}
 		p.behind.Store(len(events)+len(p.deferred) >= swampedSockets)
-		return r.filled || len(p.deferred) > 0
+		more = r.filled || len(p.deferred) > 0
+		r.dater.endRound(!more && len(events) < epoll.MaxReady)
+		return more
 	})
 	for len(p.deferred) > 0 {
 		p.takeDeferred()
@@ -209,7 +214,7 @@ func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
 		p.makeLevelTriggered(e)
 	}
 	if ok {
-		p.receive(e.conn, Input{Data: data, HungUp: e.hungUp, Scratch: &r.scratch})
+		p.receive(e.conn, Input{Data: data, HungUp: e.hungUp, Arrival: r.dater.date(e.socket, len(data), mayHaveMore), Scratch: &r.scratch})
 	}
 }
 
@@ -259,6 +264,7 @@ func (p *Poller[C]) Close() {
 
 // A reader holds what all of a poller's reads share.
 type reader struct {
+	dater           *dater
 	buffer, scratch []byte
 	offered         []byte           // of buffer, to the latest read
 	attempt         func(fd uintptr) // made once, since a closure for each read would be allocated
@@ -324,10 +330,13 @@ func (s *Socket) TryRead(p []byte) (n int) {
 }
 
 // Unacknowledged is how many of the bytes written may not have reached the other machine. It does not block.
-func (s *Socket) Unacknowledged() int {
+func (s *Socket) Unacknowledged() int { return s.queued(unix.SIOCOUTQ) }
+
+// queued returns the size of one of the socket's queues in the kernel.
+func (s *Socket) queued(which uint) int {
 	var n uint32
 	if s != nil {
-		_ = s.control.Control(func(fd uintptr) { n, _ = unix.IoctlGetUint32(int(fd), unix.SIOCOUTQ) })
+		_ = s.control.Control(func(fd uintptr) { n, _ = unix.IoctlGetUint32(int(fd), which) })
 	}
 	return int(n)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrystone/steadyhand/api/dial"
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 )
 
 // epoch makes a deadline a number on the monotonic clock.
@@ -27,6 +28,7 @@ var epoch = time.Now()
 type conn struct {
 	listener *listener
 	remote   net.TCPAddr
+	accepted arrival.Connection
 
 	mu     sync.RWMutex
 	fd     int32

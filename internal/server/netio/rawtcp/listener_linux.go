@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 )
 
 // Accepted sockets inherit these options. They are the ones that package net sets on each.
@@ -121,7 +123,8 @@ func (l *listener) accept(listening int) (*conn, error) {
 		case err == nil:
 			l.count()
 			l.waits.hold()
-			return &conn{listener: l, fd: int32(fd), remote: addressOf(remote)}, nil
+			accepted := arrival.Connection{AcceptedAt: arrival.Now(), Waited: inputAge(fd)}
+			return &conn{listener: l, fd: int32(fd), remote: addressOf(remote), accepted: accepted}, nil
 		case errors.Is(err, unix.EAGAIN):
 			return nil, nil
 		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ECONNABORTED):

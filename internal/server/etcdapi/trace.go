@@ -1,0 +1,50 @@
+package etcdapi
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// TraceWith has a tracer follow every command. Call it before serving.
+func (s *Server) TraceWith(tracer service.Tracer) { s.tracer = tracer }
+
+func traceParentOf(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, service.TraceParentKey); len(values) > 0 {
+		return service.TraceParent(values[0])
+	}
+	return ""
+}
+
+// takeArrival returns when the request that a handler serves came. Only the handler's first command is dated so.
+func takeArrival(ctx context.Context) (at time.Duration) {
+	switch room := roomOf(ctx).(type) {
+	case streamRoom:
+		at = room.TakeArrival()
+	case *Meter:
+		room.mu.Lock()
+		defer room.mu.Unlock()
+		at, room.arrivedAt = room.arrivedAt, 0
+	}
+	return at
+}
+
+// Arrived is told when the meter's request came, as package arrival has that. If the request is for keys, its
+// command's trace lasts until Release, since converting and writing a large response takes long.
+func (m *Meter) Arrived(at time.Duration, forKeys bool) { m.arrivedAt, m.keepsTrace = at, forKeys }
+
+// answered ends the trace of a handler's command, or leaves that to its meter. It does not block.
+func (s *Server) answered(ctx context.Context, trace *service.Trace, a service.Answer) {
+	s.tracer.Answered(trace, a)
+	if m, ok := roomOf(ctx).(*Meter); ok && m.keepsTrace {
+		m.mu.Lock()
+		if !m.released {
+			m.trace, trace = trace, m.trace
+		}
+		m.mu.Unlock()
+	}
+	s.tracer.End(trace)
+}
