@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -50,11 +51,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
-	for _, l := range listeners {
-		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
-			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
-		}
-	}
+	warnIfRelayIsExposed(cfg.Log, listeners)
 	observer, stopObserver, err := cfg.startObserver(explain.Config{Relay: true, Members: r.MemberNames})
 	if err != nil {
 		return err
@@ -99,6 +96,14 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, heap.Crowded, nil, nativeServer, etcdServer, httpServer)
 	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil
+}
+
+func warnIfRelayIsExposed(log *slog.Logger, listeners []net.Listener) {
+	for _, l := range listeners {
+		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
+			log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
+		}
+	}
 }
 
 // relayDiagnostics is what both a relay's client URLs and its metrics URLs serve.
