@@ -312,9 +312,9 @@ func TestAnAnswerThatItsClientIsSlowToReadIsExplained(t *testing.T) {
 	requireLine(t, func() string { return c.Log(0) }, "scan big", "answer")
 }
 
-func TestTheLastMinuteIsOnlyForUsers(t *testing.T) {
+func TestTheLastMinuteAndSlowCallsAreOnlyForUsers(t *testing.T) {
 	t.Parallel()
-	c, _ := explainingCluster(t, 1, "--bcrypt-cost=4")
+	c, _ := explainingCluster(t, 1, "--bcrypt-cost=4", "--warning-unary-request-duration=1ns")
 	s, ctx := &secured{Cluster: c, t: t, root: connect(t, c.Endpoints()...)}, patient(t)
 	s.do(s.root.UserAdd(ctx, "root", "root"))
 	s.do(s.root.UserGrantRole(ctx, "root", "root"))
@@ -325,5 +325,10 @@ func TestTheLastMinuteIsOnlyForUsers(t *testing.T) {
 	})
 	if stdout, _, code := steadyhand(t, "status", "--last-minute", "--timeout=1m", endpointsFlag(c)); code != 1 || !strings.HasPrefix(stdout, c.Endpoints()[0]+": permission denied") {
 		t.Errorf("a stranger got exit code %d, and: %s", code, stdout)
+	}
+	console := strings.TrimSuffix(strings.TrimPrefix(c.MetricsURL(0), "http://"), "/")
+	awaitPage(t, "root:root@"+console+"/activity.json", "Slow requests")
+	if _, page := overHTTP(t, http.MethodGet, console+"/activity.json", ""); strings.Contains(page, "Slow requests") {
+		t.Errorf("a stranger's console has: %s", page)
 	}
 }

@@ -45,8 +45,11 @@ func (n *node) serveConsole() (stop func(), err error) {
 	}
 	board, pages, mux := new(console.Board), http.NewServeMux(), http.NewServeMux()
 	board.Register(pages, "")
-	mux.Handle("/", n.forUsers(pages, http.HandlerFunc(askForPassword)))
-	(&console.ActivityPanel{Ask: n.publicActivity, Slow: n.slowCalls}).Register(mux)
+	(&console.ActivityPanel{Ask: n.publicActivity, Slow: n.slowCalls}).Register(pages)
+	strangers := http.NewServeMux()
+	strangers.HandleFunc("/", askForPassword)
+	(&console.ActivityPanel{Ask: n.publicActivity}).Register(strangers) // Slow calls name members.
+	mux.Handle("/", n.forUsers(pages, strangers))
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)

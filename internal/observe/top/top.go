@@ -97,7 +97,7 @@ func slowestOf(activities []*api.Activity, limit int) []Request {
 	return worstOf(activities, (*api.Activity).GetSlow, limit, (*api.SampledCall).GetTook)
 }
 
-// AnonymousSlow is a report of only the slow calls, without their callers, keys and errors. Anyone may see it.
+// AnonymousSlow is a report of only the slow calls, without their callers, keys and errors. It still names members.
 func AnonymousSlow(a *api.Activity, limit int) *Report {
 	bare := &api.Activity{Member: a.Member}
 	for i, c := range a.Slow {
