@@ -35,7 +35,7 @@ func (s *Store) riseTo(cluster uint32) {
 		s.auth = s.auth.WithoutEmptyKeys()
 	}
 	if before < version.Fourth && s.runs(version.Fourth) {
-		s.digestTickets()
+		s.locks.DigestTickets(s.lockRules())
 	}
 }
 
@@ -53,25 +53,17 @@ func (s *Store) versionedStages() codec.Stages {
 		return nil
 	}
 	head := codec.AppendNumbers(nil, int64(s.clusterVersion))
-	if s.runs(version.Third) {
-		head = s.departures.evicted.export(head)
-	}
-	if s.runs(version.Fourth) {
-		head = s.departures.withdrawn.export(head)
-	}
+	head = s.locks.AppendRecords(head, s.lockRules())
 	return append(codec.Stages{codec.BytesStage(&head)}, s.leases.HoldersStages()...)
 }
 
 func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
-	s.clusterVersion, s.departures = version.First, departures{}
-	if version.Newest >= version.LeaseHolders && format >= version.HoldersState {
+	s.clusterVersion = version.First
+	versioned := version.Newest >= version.LeaseHolders && format >= version.HoldersState
+	if versioned {
 		s.clusterVersion = uint32(d.Uint())
-		if format >= version.ThirdState {
-			s.departures.evicted = restoreEvictions(d)
-		}
-		if format >= version.FourthState {
-			s.departures.withdrawn = restoreEvictions(d)
-		}
+	}
+	if s.locks.ImportRecords(d, format); versioned {
 		s.leases.ImportHolders(d)
 	}
 	return !d.Short()

@@ -165,8 +165,8 @@ func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
 	d.resume = d.key
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
 	w.byKey.ClearLive(o.Key, o.End)
-	w.withdrawable.removeRange(o.Key, o.End)
-	w.departures.noteDelete(o.Key, o.End)
+	w.locks.NoteRangeDetached(o.Key, o.End)
+	w.locks.NoteDelete(o.Key, o.End)
 	w.liveKeys -= count
 	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
 	w.written += count * (usualRecordPrefix + int64(len(o.Key)))

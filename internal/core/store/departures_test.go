@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 )
 
 func lockComparison(key []byte, result pb.Compare_CompareResult, number int64) *pb.Compare {
@@ -77,12 +78,12 @@ func TestWithdrawalsHaveTheirOwnLimit(t *testing.T) {
 	s := storeWithLine(t, version.Fourth, "l", 1)
 	var key []byte
 	for line := range 16 {
-		key = fmt.Appendf(nil, "%s%d/1", strings.Repeat("m", evictionsBytes*3/40), line)
+		key = fmt.Appendf(nil, "%s%d/1", strings.Repeat("m", lockqueue.RecordsBytes*3/40), line)
 		for _, step := range []proto.Message{joinWith(key, 6), joinWith(key, 8), withdrawalOf(key, 0)} {
 			must[proto.Message](t, s, step)
 		}
 	}
-	if kept := s.departures.withdrawn.byName.Len(); kept != 14 {
+	if _, _, kept := s.locks.Len(); kept != 14 {
 		t.Errorf("%d withdrawals are recorded, want 14", kept)
 	}
 	question := &pb.TxnRequest{Compare: []*pb.Compare{lockComparison(key, api.MayBeWithdrawn, s.Revision())}}

@@ -218,7 +218,7 @@ func (s *Store) revoke(id int64) error {
 // endLease removes a lease, and deletes its keys in one revision.
 func (s *Store) endLease(id int64) {
 	s.leases.Remove(id)
-	s.departures.noteEndOf(id)
+	s.locks.NoteEndOf(id)
 	s.writeRev = s.rev + 1
 	entries := s.attachedTo(id)
 	delete(s.largeLeases, id) // rather than take them out of it one by one

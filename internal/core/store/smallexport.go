@@ -4,7 +4,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -63,7 +62,7 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
-	e.stages = append(e.stages, s.withdrawable.stage(s.runs(version.Third)))
+	e.stages = append(e.stages, s.locks.WithdrawableStage(s.lockRules()))
 	e.stages = append(e.stages, codec.BytesStage(&head), s.leases.Stage())
 	e.stages = append(e.stages, s.versionedStages()...)
 	e.stages = append(e.stages, e.sessions.Append, codec.BytesStage(&rest))

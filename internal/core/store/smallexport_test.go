@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -136,7 +137,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
-	noneWithdrawable, _ := from.withdrawable.stage(false)(nil, 1)
+	noneWithdrawable, _ := from.locks.WithdrawableStage(lockqueue.Rules{})(nil, 1)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes+len(noneWithdrawable))
 	newer := from.exportDeletions(from.exporter.appendFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)

@@ -43,7 +43,7 @@ func (m *Importer) restoreFloorsAndSkips(d *codec.Decoder, format uint8) (ok boo
 
 func (m *Importer) restoreSmallState(d *codec.Decoder, format uint8) error {
 	s := m.into
-	s.withdrawable = restoreWithdrawableSet(d, format)
+	s.locks.ImportWithdrawable(d, format)
 	hash, index, term, rev := d.Uint(), d.Uint(), d.Uint(), d.Int()
 	newest := s.rev
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.Int(), d.Int(), d.Uint()

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -62,8 +63,7 @@ type Store struct {
 	jump        jump
 	skipped     skips
 
-	withdrawable   withdrawableSet
-	departures     departures
+	locks          lockqueue.Queues
 	clusterVersion uint32
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
@@ -93,7 +93,6 @@ type Store struct {
 	renewed   func(*wire.Batch, []Renewed)
 
 	longestKeys longestKeys
-	turns       missedTurns
 
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
@@ -180,7 +179,7 @@ func (s *Store) Reset() {
 	s.resetTable()
 	s.leases.Clear(0)
 	s.sessions.Reset()
-	s.withdrawable = newWithdrawableSet()
+	s.locks = lockqueue.New(lockKeys{&s.table})
 }
 
 // Close empties the store and returns its memory to the system.
@@ -301,8 +300,7 @@ func (s *Store) tick(t *wire.Tick) {
 	}
 	s.advanceDeletions()
 	s.expireLeases(t)
-	s.evict(t.MissedTurns)
-	s.timeTurns(t)
+	s.tickLocks(t)
 	s.noteRoom()
 	s.sessions.Expire(s.clock)
 	s.exporter.expire(s.clock)
@@ -328,7 +326,7 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
 	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.deletionsHash()
-	parts += uint64(s.jump) + s.withdrawable.hash + s.departures.hash()
+	parts += uint64(s.jump) + s.locks.Hash()
 	return parts + mix(s.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),

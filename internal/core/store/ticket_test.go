@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 func TestATicketUndoesItsOwnWriteAndNothingElse(t *testing.T) {
@@ -66,7 +67,13 @@ func TestWhatABackupHoldsOfATicketUndoesNothing(t *testing.T) {
 		must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 60})
 		must[proto.Message](t, s, joinWith(key, 7))
 		s.riseTo(version.Fourth)
-		if kept := transferred(t, s).latestContender(key).ticket; s.hasTicket(key, kept) || !s.hasTicket(key, 7) {
+		exported, _ := transferred(t, s).locks.WithdrawableStage(s.lockRules())(nil, 1<<10)
+		d := codec.NewDecoder(exported)
+		_, _, kept := d.Int(), d.Blob(), d.Int() // The key's revision and name come first.
+		lacks := func(ticket int64) bool {
+			return must[*pb.TxnResponse](t, s, &pb.TxnRequest{Compare: []*pb.Compare{lockComparison(key, api.LacksTicket, ticket)}}).Succeeded
+		}
+		if kept == 0 || !lacks(kept) || lacks(7) {
 			t.Errorf("after a join at version %d, the state keeps the ticket 7 as %d", joinedAt, kept)
 		}
 	}

@@ -8,8 +8,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 func joinWith(key []byte, ticket int64) *pb.TxnRequest {
@@ -27,6 +30,15 @@ func storeWithLine(t *testing.T, cluster uint32, name string, waiters int) *Stor
 		must[proto.Message](t, s, joinWith(fmt.Appendf(nil, "%s/%x", name, i), 6))
 	}
 	return s
+}
+
+// wasEvicted reports whether the store has a record that the key which was created at a revision was evicted.
+func wasEvicted(s *Store, key []byte, created int64) bool {
+	fails := func(result pb.Compare_CompareResult) bool {
+		holds, known := s.locks.Holds(&request.Comparison{Key: key, Result: result, Target: pb.Compare_MOD, Number: created}, s.lockRules())
+		return known && !holds
+	}
+	return fails(api.NotEvicted) || fails(api.NotPutBack)
 }
 
 // leadFor applies ticks of some length as a leader makes them, and returns how many revisions they wrote.
@@ -54,7 +66,7 @@ func TestOnlyAKeyThatMissesItsTurnIsEvicted(t *testing.T) {
 			}
 			last, created := []byte(name+"/a"), int64(12)
 			for _, want := range []bool{true, false} {
-				if known := transferred(t, s).departures.evicted.has(last, created); known != want {
+				if known := wasEvicted(transferred(t, s), last, created); known != want {
 					t.Errorf("a copy knows of the last eviction: %t, want %t", known, want)
 				}
 				must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: last})
@@ -128,7 +140,7 @@ func TestWhateverWouldHaveDeletedAKeyCancelsItsEviction(t *testing.T) {
 			must[proto.Message](t, s, each.later)
 			copied := newStore(t)
 			transfer(t, s, copied, nil, 1<<20)
-			if counts := copied.departures.evicted.has(key, 3); counts == each.cancels || copied.Hash() != s.Hash() {
+			if counts := wasEvicted(copied, key, 3); counts == each.cancels || copied.Hash() != s.Hash() {
 				t.Errorf("%d bytes, after %s: the eviction counts: %t, with hashes %x and %x", len(key), name, counts, copied.Hash(), s.Hash())
 			}
 		}
@@ -150,15 +162,15 @@ func TestASecondEvictionSpeaksForTheFirstUnlessADeleteCameBetween(t *testing.T) 
 			must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
 			leadFor(s, 60, 100)
 		}
-		if first, second := s.departures.evicted.has(key, created[0]), s.departures.evicted.has(key, created[1]); first == deleted || !second {
+		if first, second := wasEvicted(s, key, created[0]), wasEvicted(s, key, created[1]); first == deleted || !second {
 			t.Errorf("deleted: %t. The first counts: %t, and the second: %t", deleted, first, second)
 		}
 	}
 }
 
 func TestNoEvictionIsForgottenToMakeRoomForAnother(t *testing.T) {
-	const lines, room = 16_000, evictionsBytes/(evictionCharge+contenderPrefixBytes) + 1
-	key := func(line, place int) []byte { return fmt.Appendf(nil, "%0*d/%d", contenderPrefixBytes-2, line, place) }
+	const lines, room = 16_000, lockqueue.RecordsBytes/(lockqueue.RecordCharge+lockqueue.PrefixBytes) + 1
+	key := func(line, place int) []byte { return fmt.Appendf(nil, "%0*d/%d", lockqueue.PrefixBytes-2, line, place) }
 	s := storeWithLine(t, version.Third, "l", 0)
 	for line := range lines {
 		must[proto.Message](t, s, &pb.PutRequest{Key: key(line, 0)})
@@ -178,22 +190,22 @@ func TestNoEvictionIsForgottenToMakeRoomForAnother(t *testing.T) {
 			apply(follower, tick)
 		}
 		for line := deleted; line < lines; line++ {
-			if stays := s.isWithdrawable(key(line, 1)); stays == s.departures.evicted.has(key(line, 1), s.Revision()) {
+			if stays := s.locks.IsWithdrawable(key(line, 1)); stays == wasEvicted(s, key(line, 1), s.Revision()) {
 				t.Fatalf("key %d stays, and is known to be evicted: both %t", line, stays)
 			}
 		}
-		if kept := s.departures.evicted.byName.Len(); kept != room || s.Hash() != follower.Hash() {
+		if _, kept, _ := s.locks.Len(); kept != room || s.Hash() != follower.Hash() {
 			t.Fatalf("%d evictions are kept, want %d; the hashes are %x and %x", kept, room, s.Hash(), follower.Hash())
 		}
 	}
 	must[proto.Message](t, follower, &pb.LeaseRevokeRequest{ID: 1})
-	if left := &follower.departures.evicted; left.bytes != 0 || left.hash != 0 || left.byLease.Len() > 0 {
-		t.Errorf("%d bytes of evictions outlast their lease", left.bytes)
+	if _, left, _ := follower.locks.Len(); left != 0 || follower.locks.Hash() != 0 {
+		t.Errorf("%d evictions outlast their lease", left)
 	}
 }
 
 func TestEvictionsExceedTheirLimitByOneKeyAtMost(t *testing.T) {
-	name := strings.Repeat("l", evictionsBytes*3/40)
+	name := strings.Repeat("l", lockqueue.RecordsBytes*3/40)
 	s := storeWithLine(t, version.Third, name, 16)
 	must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte(name + "/0")})
 	if n := leadFor(s, 200, 100); n != 14 || len(s.MissedTurns()) > 0 {
@@ -201,8 +213,11 @@ func TestEvictionsExceedTheirLimitByOneKeyAtMost(t *testing.T) {
 	}
 	copied := newStore(t)
 	transfer(t, s, copied, nil, 1<<20)
-	if !copied.departures.evicted.full() || copied.Hash() != s.Hash() {
-		t.Errorf("a copy has %d bytes of evictions, of %d", copied.departures.evicted.bytes, s.departures.evicted.bytes)
+	if n := leadFor(copied, 200, 100); n != 0 {
+		t.Errorf("a copy evicted %d more", n)
+	}
+	if leadFor(s, 200, 100); copied.Hash() != s.Hash() {
+		t.Errorf("the hashes are %x and %x", copied.Hash(), s.Hash())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 )
 
 func leasedPut(key []byte) []*pb.RequestOp {
@@ -25,7 +26,7 @@ func putIfAbsent(key []byte) *pb.TxnRequest {
 }
 
 func TestOnlyAKeyThatTheServiceAloneHasUsedIsWithdrawable(t *testing.T) {
-	for _, key := range [][]byte{keyName(1), append(keyName(1), bytes.Repeat([]byte("x"), contenderPrefixBytes)...)} {
+	for _, key := range [][]byte{keyName(1), append(keyName(1), bytes.Repeat([]byte("x"), lockqueue.PrefixBytes)...)} {
 		nested := &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: putIfAbsent(key)}}}}
 		sibling := append(bytes.Clone(key), '2')
 		for name, test := range map[string]struct {
@@ -52,7 +53,7 @@ func TestOnlyAKeyThatTheServiceAloneHasUsedIsWithdrawable(t *testing.T) {
 			}
 			ask := &pb.TxnRequest{Compare: []*pb.Compare{{Key: key, Result: api.Withdrawable}}}
 			got := must[*pb.TxnResponse](t, s, ask).Succeeded
-			if held := s.withdrawable.keys.Len(); got != test.want || int64(held) != boolInt(test.want) {
+			if held, _, _ := s.locks.Len(); got != test.want || int64(held) != boolInt(test.want) {
 				t.Errorf("%s, %d bytes: withdrawable is %t, and the set has %d keys", name, len(key), got, held)
 			}
 		}
@@ -73,7 +74,7 @@ func TestAdoptingAKeyTakesNoRevisionAndReachesACopy(t *testing.T) {
 	}
 	transfer(t, s, other, cursor, 300)
 	for i := range 100 {
-		if got := other.isWithdrawable(keyName(i)); got != (i != 7) {
+		if got := other.locks.IsWithdrawable(keyName(i)); got != (i != 7) {
 			t.Errorf("in the copy, key %d is withdrawable: %t", i, got)
 		}
 	}

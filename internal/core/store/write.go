@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -134,7 +133,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 			r.PrevRev, cost = old.Rev, max(cost, old.Size())
 		}
 		if old.Lease != 0 && old.Lease != r.Lease {
-			s.withdrawable.remove(newContender(s.keyOf(old), old.Create))
+			s.locks.NoteDetached(s.keyOf(old), old.Create)
 		}
 	}
 	s.nextSeq++
@@ -229,7 +228,7 @@ func (w *writer) deleteRange(o *request.Operation) {
 	})
 	s.deleteEntries(s.batch)
 	if !w.withdraws {
-		s.departures.noteDelete(o.Key, o.End)
+		s.locks.NoteDelete(o.Key, o.End)
 	}
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
 	if len(victims) > 0 && w.fits(victimBytes) {
@@ -270,14 +269,10 @@ func (w *writer) checkedTxn(t *request.Txn) error {
 	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
 		return err
 	}
-	if c := withdrawalIn(t); c != nil && w.runs(version.Fourth) && w.isWithdrawable(c.Key) {
-		r := w.live(w.find(c.Key))
-		w.withdraws = true
-		w.departures.noteWithdrawal(eviction{string(c.Key), r.Lease, r.Create}, r.Version > 1,
-			c.Result == api.Withdrawable && c.Number == api.AfterPutBack)
-	}
+	rules := w.lockRules()
+	w.withdraws = w.locks.BeforeTxn(t, rules)
 	w.txn(t)
-	w.updateWithdrawable(t)
+	w.locks.AfterTxn(t, rules, w.running.GetSession(), w.writeRev)
 	if !w.overflow {
 		var header [16]byte
 		w.out = w.nesting.insert(w.out, appendHeader(header[:0], w.rev))
@@ -318,20 +313,10 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 	if c.Result == api.UnchangedSince && s.rules >= 2 {
 		return s.unchangedSince(c.Key, c.Number)
 	}
-	if c.Result == api.Withdrawable && s.rules >= withdrawableRules {
-		return s.isWithdrawable(c.Key)
-	}
-	if c.Result == api.LacksTicket && s.runs(version.Third) {
-		return !s.hasTicket(c.Key, c.Number)
-	}
-	if c.Result == api.NotEvicted && s.runs(version.Third) {
-		return !s.departures.mayUndo(c) || s.live(s.find(c.Key)) != nil
-	}
-	if c.Result == api.NotPutBack && s.runs(version.Third) {
-		return !s.departures.mayUndo(c) || s.live(s.find(c.Key)) == nil
-	}
-	if c.Result == api.MayBeWithdrawn && s.runs(version.Fourth) {
-		return s.departures.withdrawn.has(c.Key, c.Number) || s.departures.withdrawn.full()
+	if c.Result > api.UnchangedSince { // etcd's own are far below.
+		if holds, known := s.locks.Holds(c, s.lockRules()); known {
+			return holds
+		}
 	}
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {

@@ -1,28 +1,25 @@
-package store
+package lockqueue
 
 import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
-	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
-	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 const (
-	// withdrawableRules and withdrawableFormat are the first rules, and the first format of the state, that have the set.
-	withdrawableRules  = 3
+	// withdrawableFormat is the first format of the state that has the set.
 	withdrawableFormat = 10
-	// contenderPrefixBytes is as much of a key as the set copies.
-	contenderPrefixBytes = 256
+	// PrefixBytes is as much of a key as the set copies.
+	PrefixBytes = 256
 )
 
 // A withdrawableSet holds the keys for which api.Withdrawable holds. It is replicated state, but
@@ -48,14 +45,14 @@ func newContender(key []byte, create int64) contender {
 	return contender{prefix: contenderPrefix(key), create: create}
 }
 
-func contenderPrefix[K string | []byte](key K) K { return key[:min(len(key), contenderPrefixBytes)] }
+func contenderPrefix[K string | []byte](key K) K { return key[:min(len(key), PrefixBytes)] }
 
 func (c contender) less(other contender) bool {
 	return cmp.Or(bytes.Compare(c.prefix, other.prefix), cmp.Compare(c.create, other.create)) < 0
 }
 
 func (c contender) hash() uint64 {
-	return mix(xxhash.Sum64(c.prefix)+uint64(c.ticket), uint64(c.create+c.written)+c.server)
+	return splitmix.Hash(xxhash.Sum64(c.prefix)+uint64(c.ticket), uint64(c.create+c.written)+c.server)
 }
 
 func newWithdrawableSet() withdrawableSet {
@@ -135,72 +132,10 @@ func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 	return w
 }
 
-func (s *Store) isWithdrawable(key []byte) bool {
-	r := s.live(s.find(key))
-	return r != nil && s.withdrawable.has(newContender(key, r.Create))
-}
-
-// updateWithdrawable is given each transaction that has just run.
-func (s *Store) updateWithdrawable(t *request.Txn) {
-	i := slices.IndexFunc(t.Compares, func(c request.Comparison) bool { return c.Result == api.Contending })
-	switch {
-	case s.rules < withdrawableRules:
-	case i >= 0:
-		s.noteContender(t.Compares[i].Key, t.Compares[i].Number)
-	case s.withdrawable.keys.Len() > 0:
-		t.EachPut(func(key []byte) {
-			if r := s.live(s.find(key)); r != nil && r.Lease != 0 {
-				s.withdrawable.remove(newContender(key, r.Create))
-			}
-		})
-	}
-}
-
-func (s *Store) noteContender(key []byte, ticket int64) {
-	server := s.running.GetSession() | 1
-	delete(s.turns.suspects, server)
-	r := s.live(s.find(key))
-	if r == nil || r.Lease == 0 {
-		return
-	}
-	c, known := s.withdrawable.keys.Get(newContender(key, r.Create))
-	if !known && r.Create != s.writeRev {
-		return
-	}
-	if !known {
-		c = newContender(key, r.Create)
-	}
-	if s.runs(version.Third) && r.Rev == s.writeRev {
-		waits := c.server != 0 || !known && s.countLive(lineOf(key)) > 1
-		if c.ticket, c.written = s.keptTicket(ticket), r.Rev; waits {
-			c.server = server
-		}
-	}
-	if willClaim := ticket != 0 && ticket%2 == 0; !willClaim {
-		c.server = 0
-	}
-	s.withdrawable.add(c)
-}
-
-// latestContender returns the zero value unless a key is withdrawable, and a service made its latest write.
-func (s *Store) latestContender(key []byte) contender {
-	if r := s.live(s.find(key)); r != nil {
-		if c, _ := s.withdrawable.keys.Get(newContender(key, r.Create)); c.written == r.Rev {
-			return c
-		}
-	}
-	return contender{}
-}
-
-// hasTicket is the opposite of api.LacksTicket.
-func (s *Store) hasTicket(key []byte, ticket int64) bool {
-	return ticket != 0 && s.latestContender(key).ticket == s.keptTicket(ticket)
-}
-
 // keptTicket returns what the set keeps of a ticket. From version.Fourth that is a digest, since the set is in
 // every backup, and a ticket deletes its key without a credential.
-func (s *Store) keptTicket(ticket int64) int64 {
-	if ticket == 0 || !s.runs(version.Fourth) {
+func (r Rules) keptTicket(ticket int64) int64 {
+	if ticket == 0 || r.Cluster < version.Fourth {
 		return ticket
 	}
 	var text [8]byte
@@ -209,29 +144,10 @@ func (s *Store) keptTicket(ticket int64) int64 {
 	return int64(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// digestTickets is for the entry at which version.Fourth begins.
-func (s *Store) digestTickets() {
-	for _, c := range s.withdrawable.keys.Items() {
-		c.ticket = s.keptTicket(c.ticket)
-		s.withdrawable.add(c)
+// DigestTickets is for the entry at which version.Fourth begins.
+func (q *Queues) DigestTickets(rules Rules) {
+	for _, c := range q.withdrawable.keys.Items() {
+		c.ticket = rules.keptTicket(c.ticket)
+		q.withdrawable.add(c)
 	}
-}
-
-// showsTicket reports whether a command only undoes the write whose ticket it has. If so, it has been parsed.
-func (s *Store) showsTicket(c *api.Command) bool {
-	if !s.runs(version.Third) || c.GetOp() != api.Op_OP_TXN {
-		return false
-	}
-	const besideKeys = 48 // which leaves a stranger little to have parsed
-	if key := request.LikelyKey(c); len(c.Body) > 2*len(key)+besideKeys || !s.isWithdrawable(key) {
-		return false
-	}
-	_, err := s.request.Parse(c.Op, c.Body, request.Limits{Bytes: len(c.Body), TxnOps: 1})
-	t := &s.request.Txn
-	if err != nil || len(t.Compares) != 1 || len(t.Failure) != 1 {
-		return false
-	}
-	shown, undo := &t.Compares[0], &t.Failure[0]
-	onlyDeletes := undo.Kind == request.OpDelete && bytes.Equal(undo.Key, shown.Key) && len(undo.End) == 0 && !undo.PrevKV
-	return onlyDeletes && shown.Result == api.LacksTicket && s.hasTicket(shown.Key, shown.Number)
 }

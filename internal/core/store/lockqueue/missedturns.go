@@ -1,8 +1,9 @@
-package store
+package lockqueue
 
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -44,27 +45,28 @@ type head struct {
 }
 
 // MissedTurns returns the keys that the next tick should evict. They never change.
-func (s *Store) MissedTurns() []*wire.MissedTurn { return s.turns.missed }
+func (q *Queues) MissedTurns() []*wire.MissedTurn { return q.turns.missed }
 
-// timeTurns follows each tick.
-func (s *Store) timeTurns(t *wire.Tick) {
-	m := &s.turns
-	m.clock += min(t.ElapsedMs, turnTickMillis)
+// TimeTurns follows each tick, which counted elapsedMillis and spared leases for lagMillis.
+// Nothing is evicted unless putsAllowed, since a waiter that was only held up could not put its key back.
+func (q *Queues) TimeTurns(elapsedMillis, lagMillis int64, putsAllowed bool) {
+	m := &q.turns
+	m.clock += min(elapsedMillis, turnTickMillis)
 	m.missed = nil
-	if s.noSpace || s.noPuts || s.liveBytes > s.quotaLimit || len(s.Alarms()) > 0 || s.departures.evicted.full() {
-		return // A waiter that was only held up could not put its key back.
+	if !putsAllowed || q.departures.evicted.full() {
+		return
 	}
-	s.findHeads()
+	q.findHeads()
 	maps.DeleteFunc(m.suspects, func(_ uint64, at int64) bool { return m.clock-at > suspectMillis })
 	var late []string
 	for key, h := range m.heads {
-		if m.clock-h.since >= m.patience(h.server)+ExpiryLag(t) {
+		if m.clock-h.since >= m.patience(h.server)+lagMillis {
 			late = append(late, key)
 		}
 	}
 	slices.Sort(late)
 	for _, key := range late[:min(len(late), evictionsPerTick)] {
-		if c, found := s.unclaimed([]byte(key)); found && c.written == m.heads[key].written {
+		if c, found := q.unclaimed([]byte(key)); found && c.written == m.heads[key].written {
 			m.missed = append(m.missed, &wire.MissedTurn{Key: []byte(key), Written: c.written})
 			m.suspects[c.server] = m.clock
 		} else {
@@ -82,16 +84,16 @@ func (m *missedTurns) patience(server uint64) int64 {
 }
 
 // findHeads goes on round the lines that have unclaimed keys.
-func (s *Store) findHeads() {
-	m := &s.turns
+func (q *Queues) findHeads() {
+	m := &q.turns
 	m.credit = min(m.credit, 0) + visitsPerTick
 	done := true
-	s.withdrawable.keys.Ascend(m.next, func(c contender) bool {
+	q.withdrawable.keys.Ascend(m.next, func(c contender) bool {
 		if m.next, done = c, m.credit > 0; !done {
 			return false
 		}
 		if m.credit--; c.server != 0 {
-			s.timeHeadOfLine(s.wholeKey(c))
+			q.timeHeadOfLine(q.wholeKey(c))
 		}
 		return true
 	})
@@ -101,46 +103,47 @@ func (s *Store) findHeads() {
 }
 
 // wholeKey returns a contender's key, or only its prefix if too many others have that.
-func (s *Store) wholeKey(c contender) []byte {
-	if len(c.prefix) < contenderPrefixBytes {
+func (q *Queues) wholeKey(c contender) []byte {
+	if len(c.prefix) < PrefixBytes {
 		return c.prefix
 	}
 	key := c.prefix
-	s.eachLive(c.prefix, []byte{0}, func(e ref) bool {
-		s.turns.credit--
-		found := s.live(e).Create == c.create
+	q.keys.Each(c.prefix, []byte{0}, func(name []byte, k Key) bool {
+		q.turns.credit--
+		found := k.Created == c.create
 		if found {
-			key = bytes.Clone(s.entry(e).Key())
+			key = bytes.Clone(name)
 		}
-		return !found && s.turns.credit > -longestLine
+		return !found && q.turns.credit > -longestLine
 	})
 	return key
 }
 
 // timeHeadOfLine starts to time the head of a key's line, if that is unclaimed.
-func (s *Store) timeHeadOfLine(key []byte) {
-	m := &s.turns
+func (q *Queues) timeHeadOfLine(key []byte) {
+	m := &q.turns
 	if m.line != nil && bytes.Equal(m.line, key[:bytes.LastIndexByte(key, '/')+1]) {
 		return
 	}
 	from, end := lineOf(key)
 	m.line = from
-	m.credit -= visitsPerCount
-	length := s.countLive(from, end)
+	m.credit -= q.keys.CountCost()
+	length := q.keys.Count(from, end)
 	if length == 0 || length > longestLine {
 		return
 	}
 	m.credit -= int(length)
-	var first *record
-	s.eachLive(from, end, func(e ref) bool {
-		if r := s.live(e); first == nil || r.Create < first.Create {
-			first = r
+	var first []byte
+	oldest := int64(math.MaxInt64)
+	q.keys.Each(from, end, func(name []byte, k Key) bool {
+		if k.Created < oldest {
+			first, oldest = name, k.Created
 		}
 		return true
 	})
 	// A key of a line within this one is first in both, if it is first here.
-	if c, found := s.unclaimed(s.keyOf(first)); found {
-		m.time(string(s.keyOf(first)), c)
+	if c, found := q.unclaimed(first); found {
+		m.time(string(first), c)
 	}
 }
 

@@ -1,4 +1,4 @@
-package store
+package lockqueue
 
 import (
 	"bytes"
@@ -20,19 +20,19 @@ func lineOf(key []byte) (from, end []byte) {
 }
 
 // unclaimed returns a key's place in its line, if it has yet to claim that.
-func (s *Store) unclaimed(key []byte) (_ contender, found bool) {
-	c := s.latestContender(key)
+func (q *Queues) unclaimed(key []byte) (_ contender, found bool) {
+	c := q.latestContender(key)
 	return c, c.server != 0
 }
 
-// evict deletes those of some keys that have been neither claimed nor written since, in one revision.
-func (s *Store) evict(turns []*wire.MissedTurn) {
-	s.writeRev = s.rev + 1
-	for _, turn := range turns {
-		if c, found := s.unclaimed(turn.Key); found && c.written == turn.Written && !s.departures.evicted.full() {
-			e := s.find(turn.Key)
-			s.departures.evicted.add(eviction{string(turn.Key), s.live(e).Lease, c.create})
-			s.change(e, record{}, nil)
-		}
+// Evict records the eviction of a key that a tick names, and reports whether the store must now delete it.
+// It spares a key that has been claimed or written since the leader chose it.
+func (q *Queues) Evict(turn *wire.MissedTurn) bool {
+	c, found := q.unclaimed(turn.Key)
+	if !found || c.written != turn.Written || q.departures.evicted.full() {
+		return false
 	}
+	key, _ := q.keys.Find(turn.Key)
+	q.departures.evicted.add(eviction{string(turn.Key), key.Lease, c.create})
+	return true
 }

@@ -1,4 +1,4 @@
-package store
+package lockqueue
 
 import (
 	"bytes"
@@ -32,17 +32,6 @@ func (d *departures) noteWithdrawal(key eviction, rewritten, afterPutBack bool) 
 	if (rewritten || wasEvicted) && !d.withdrawn.full() {
 		d.withdrawn.add(key)
 	}
-}
-
-// noteDelete is told of a client's delete, whether or not that finds any key.
-func (d *departures) noteDelete(key, end []byte) {
-	d.evicted.noteDelete(key, end)
-	d.withdrawn.noteDelete(key, end)
-}
-
-func (d *departures) noteEndOf(lease int64) {
-	d.evicted.noteEndOf(lease)
-	d.withdrawn.noteEndOf(lease)
 }
 
 // mayUndo reports whether there is a record of the kind that an api.NotEvicted or api.NotPutBack comparison asks about.

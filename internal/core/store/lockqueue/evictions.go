@@ -1,4 +1,4 @@
-package store
+package lockqueue
 
 import (
 	"encoding/binary"
@@ -7,22 +7,23 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
-// Each eviction counts as its name and evictionCharge. No key is evicted while they have evictionsBytes, since to
+// Each eviction counts as its name and RecordCharge. No key is evicted while they have RecordsBytes, since to
 // forget one would fail its waiter. So they exceed that by one key at most. Both are part of the state machine.
-const evictionCharge, evictionsBytes = 64, 4 << 20
+const RecordCharge, RecordsBytes = 64, 4 << 20
 
-// An eviction says that nothing but missed turns has removed a key since it was created at some revision.
+// An eviction says that no client has deleted a key since it was created at some revision. A withdrawal has the same record.
 type eviction struct {
 	name           string
 	lease, created int64
 }
 
 func (e eviction) hash() uint64 {
-	return mix(xxhash.Sum64String(e.name), uint64(e.lease), uint64(e.created))
+	return splitmix.Hash(xxhash.Sum64String(e.name), uint64(e.lease), uint64(e.created))
 }
 
 func (e eviction) leaseAndName() string {
@@ -38,7 +39,7 @@ type evictions struct {
 	hash    uint64
 }
 
-func (es *evictions) full() bool { return es.bytes >= evictionsBytes }
+func (es *evictions) full() bool { return es.bytes >= RecordsBytes }
 
 // add keeps an earlier eviction of the key, which speaks for both.
 func (es *evictions) add(e eviction) {
@@ -47,7 +48,7 @@ func (es *evictions) add(e eviction) {
 	}
 	es.byName.Set(e.name, e)
 	es.byLease.Insert(e.leaseAndName())
-	es.bytes += evictionCharge + len(e.name)
+	es.bytes += RecordCharge + len(e.name)
 	es.hash += e.hash()
 }
 
@@ -55,7 +56,7 @@ func (es *evictions) cancel(names ...string) {
 	for _, name := range names {
 		if e, found := es.byName.Delete(name); found {
 			es.byLease.Delete(e.leaseAndName())
-			es.bytes -= evictionCharge + len(name)
+			es.bytes -= RecordCharge + len(name)
 			es.hash -= e.hash()
 		}
 	}
