@@ -6,7 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
+	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -35,19 +37,20 @@ func (r *Replica) stepApply() {
 			return
 		}
 		a.pending++
-		r.handoff.apply(r.requestFor(r.memLog.At(handed + 1)))
+		r.handoff.apply(a.requestFor(r.memLog.At(handed+1), r.frontend))
 	}
 }
 
-func (r *Replica) requestFor(e *raftpb.Entry) *state.Apply {
-	request := r.applier.newRequest()
+// requestFor also lists the commands whose results this replica's frontend awaits.
+func (a *applier) requestFor(e *raftpb.Entry, f *frontend.Frontend) *state.Apply {
+	request := a.newRequest()
 	request.Index = e.GetIndex()
 	request.Term = e.GetTerm()
 	request.Entry = memlog.Decode(e)
 	request.Bytes = memlog.EntryBytes(e)
 	noteAwaited := func(b *wire.Batch) {
 		for _, command := range b.GetCommands() {
-			if r.frontend.Awaits(command) {
+			if f.Awaits(command) {
 				request.Awaited = append(request.Awaited, command)
 			}
 		}
@@ -105,7 +108,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	r.dropUntracedEntries()
 	r.background.Wrote(max(logBytes, written))
 	r.frontend.ClockMoved(clock, r.summary.Clock, r.now)
-	r.gossip.meter.Applied(commands, took, r.now)
+	r.monitor.Applied(commands, took, r.now)
 	r.replacement.Applied(commands, r.now)
 	r.tally.applied += commands
 	r.memLog.MarkApplied(r.applied(), r.now)
@@ -149,8 +152,11 @@ func (r *Replica) answerEntry(e *state.Apply) {
 
 func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 	for _, b := range e.Entry.GetBatches() {
-		r.noteBatchApplied(b)
-		r.gossip.busyAt = r.now
+		if b.Boot == r.incarnation {
+			behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.commit)+r.limits.BatchBytes
+			r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
+		}
+		r.reports.NoteRequest(r.now)
 		commands += b.Calls()
 	}
 	if e.Entry.GetChange() != nil {
@@ -160,7 +166,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		if !r.memLog.Recovered(e.Index) { // or else it ended before this run began
 			r.clock.TickApplied(r.view(), e.Term, e.Index, tick)
 		}
-		r.noteHash(e.Index, e.Hash)
+		r.hashes.Add(e.Index, e.Hash)
 		r.again() // the leader may owe the next
 	}
 	if r.rejoin.EntersAt(r.view(), e.Term, e.Index, e.Entry) {
@@ -177,4 +183,35 @@ func (r *Replica) noteStateReplaced() {
 	r.adoptRoster(r.summary.Roster)
 	r.frontend.DoubtCalls()
 	r.frontend.ResendWrites(r.frontendView())
+}
+
+const misreadAdvice = "a command has read history that this replica lacks, as after a start with less memory: first try one restart"
+
+func (r *Replica) divergeIfMisread() {
+	if r.summary.Misread && !r.diverged {
+		r.log.Error(misreadAdvice)
+		r.diverge()
+	}
+}
+
+// diverge takes this replica out of service for good, since its state differs from the others'.
+func (r *Replica) diverge() {
+	if !r.diverged {
+		r.diverged = true
+		r.reports.Announce()
+		r.log.Error(serving.DivergedAdvice, "index", r.applied())
+	}
+}
+
+// LendToPeers says whether their catch-ups may hold memory beyond the tail's share. If not, what they hold is taken back.
+func (r *Replica) LendToPeers(lend bool) {
+	r.limits.CatchUpTailBytes = r.cfg.Limits.CatchUpTailBytes
+	if lend {
+		return
+	}
+	r.limits.CatchUpTailBytes = r.limits.TailBytes
+	if !r.fetcher.importing() {
+		r.memLog.Trim(r.applied(), r.tailBytes())
+	}
+	r.OnStateLoop((*state.Loop).EndStalledExports, 0)
 }

@@ -32,9 +32,9 @@ func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
 			continue
 		}
 		d := r.reconfig.Decide(r.view(), c, frontend)
-		r.announceIf(d.Announce)
+		r.reports.AnnounceIf(d.Announce)
 		if d.Leave {
-			r.announceIf(r.handover.Leave(r.now))
+			r.reports.AnnounceIf(r.handover.Leave(r.now))
 		}
 		if d.HandOver {
 			r.handover.ToLastVoter(r.view())

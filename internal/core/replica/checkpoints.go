@@ -22,7 +22,8 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		},
 		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
-			Due: r.due, LoopDelay: r.loopDelay, UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			Due: r.due, UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			LoopDelay:       func() time.Duration { return r.monitor.LoopDelay(r.now) },
 			PutsRefused:     func() bool { return r.disks.PutsRefused(r.view()) },
 			OthersHaveItAll: func() bool { return r.view().OthersHaveItAll() },
 		},

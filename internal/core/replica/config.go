@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/gossip"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -103,7 +104,7 @@ type Effects interface {
 }
 
 // Packets counts those sent, and those of them that had to be sent again.
-type Packets = struct{ Sent, Lost uint64 }
+type Packets = gossip.Packets
 
 // Limits bounds every queue of a replica, and sets its pace.
 type Limits struct {
@@ -199,6 +200,14 @@ func DefaultLimits() Limits {
 
 		HeavyLogBytesASecond: 32 << 20,
 	}
+}
+
+// costUnit is the limit from which the frontend's allowances derive. The leader's may differ.
+func (l *Limits) costUnit() int64 {
+	if l.MaxCost == 0 {
+		return store.DefaultMaxCost
+	}
+	return min(l.MaxCost, store.DefaultMaxCost)
 }
 
 func (c *Config) check() error {

@@ -106,7 +106,7 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 		return
 	}
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
-	if fromLeader && r.fenced(m.Term) {
+	if fromLeader && r.replacement.Fenced(m.Term, r.now) {
 		return
 	}
 	if fromLeader && m.Term >= r.term {
@@ -147,14 +147,16 @@ func (r *Replica) hasRoom() bool {
 	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.filler.Bytes() < r.limits.WindowBytes
 }
 
-// diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of
-// the window is the time that clients have to leave, before this replica gets its entries late.
-func (r *Replica) diskBacklogged() bool {
-	return r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > windowAppends/4*3
-}
-
 func (r *Replica) stepRaft(m *raftpb.Message) {
 	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored
+}
+
+// countActive counts p towards the quorum without which a leader steps down. Raft takes a stale rejection
+// for that and nothing else. The answer to a heartbeat could make it send a long entry again.
+func (r *Replica) countActive(p *group.Peer) {
+	if r.role == raft.StateLeader {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &p.ID, Term: new(r.term), Reject: new(true)})
+	}
 }
 
 // nextIndex has Raft log every proposal so far, and returns the index of the next.
@@ -284,7 +286,8 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 }
 
 func (r *Replica) leadershipChanged() {
-	r.statusChanged, r.gossip.urgent = true, true
+	r.statusChanged = true
+	r.reports.Announce()
 	r.election.LeadershipChanged(r.view())
 	if electors := r.election.Electors(r.view()); electors != nil {
 		r.obey(r.rejoin.LearnMarks(r.view(), r.election.Newcomers()))
@@ -292,7 +295,7 @@ func (r *Replica) leadershipChanged() {
 	}
 	r.election.Postpone(r.view(), r.unfit())
 	r.resetLeaderState()
-	r.inheritLongWrite()
+	r.longWrite.NewTerm(r.view())
 	r.frontend.ResendWrites(r.frontendView())
 	r.frontend.ResendReads()
 	r.again()
@@ -351,10 +354,14 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 	}
+	entries := entriesToWire(m.Entries)
+	for _, e := range entries {
+		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
+	}
 	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: &wire.Raft{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Newcomers: newcomers, Warning: warning,
+		Context: m.Context, Entries: entries, Unanimous: unanimous, Newcomers: newcomers, Warning: warning,
 	}})
 }
 

@@ -31,7 +31,7 @@ func (r *Replica) stepElection() {
 	if !r.election.CampaignIsDue(r.view()) {
 		return
 	}
-	switch choice, voters := r.election.Choose(r.view(), r.stopping); choice {
+	switch choice, voters := r.election.Choose(r.view(), r.gate.Stopping()); choice {
 	case election.Wait:
 	case election.Ordinary:
 		_ = r.raft.Campaign()
@@ -76,13 +76,13 @@ func (r *Replica) campaignUnanimously(voters []*group.Peer) {
 func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	r.advance(now)
 	err := r.election.AcceptRisk(r.view(), credential)
-	r.announceIf(err == nil)
+	r.reports.AnnounceIf(err == nil)
 	return err
 }
 
 func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 	m := envelope.Raft
-	r.announceIf(r.handover.VoteRequested(p, r.now))
+	r.reports.AnnounceIf(r.handover.VoteRequested(p, r.now))
 	if !r.election.IsEligible(r.view(), envelope) {
 		return
 	}

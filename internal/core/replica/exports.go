@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -39,7 +40,7 @@ func (r *Replica) stepExports() {
 	e := m.waiting[0]
 	m.waiting[0], m.waiting = Export{}, m.waiting[1:]
 	r.again()
-	if r.lifecycle() != lifeServing {
+	if r.gate.Stage(r.view()) != serving.Serving {
 		e.Done(nil, api.ErrNotServing)
 		return
 	}

@@ -66,7 +66,7 @@ func (r *Replica) fetcherView() *catchup.View {
 // is then only on its disk, so its owner must end this run and start another. That one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
-	return r.fetcher.Stranded(r.now) && !r.stopping && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
+	return r.fetcher.Stranded(r.now) && !r.gate.Stopping() && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
 }
 
 func (r *Replica) receivePiece(from *group.Peer, piece *wire.Piece) {
@@ -112,7 +112,7 @@ func (h fetcherHost) StartJob(job state.Job)          { h.r.handoff.start(job) }
 func (h fetcherHost) CopyEnded()                      { h.r.noteStateReplaced() }
 func (h fetcherHost) Lineage() lineage.Lineage        { return h.r.forks.Lineage(h.r.view()) }
 func (h fetcherHost) Outdated(l lineage.Lineage) bool { return forks.Outdated(h.r.view(), l) }
-func (h fetcherHost) Announce()                       { h.r.gossip.urgent = true }
+func (h fetcherHost) Announce()                       { h.r.reports.Announce() }
 func (h fetcherHost) Due(at time.Duration) bool       { return h.r.due(at) }
 func (h fetcherHost) Again()                          { h.r.again() }
 

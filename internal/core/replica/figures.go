@@ -21,7 +21,7 @@ func (r *Replica) Figures() *service.Figures {
 	traffic := r.frontend.Traffic()
 	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
-		Traffic: traffic, DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.loopDelay(),
+		Traffic: traffic, DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.monitor.LoopDelay(r.now),
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
@@ -31,7 +31,7 @@ func (r *Replica) Figures() *service.Figures {
 		f.CopiedBytes = r.checkpoints.FileBytes()
 	}
 	for _, p := range r.group.Peers() {
-		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: r.gossip.peers.Of(p).roundTrips})
+		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: r.monitor.RoundTrips(p)})
 	}
 	return f
 }
@@ -68,17 +68,6 @@ func (r *Replica) queues() []service.Queue {
 		})
 	}
 	return queues
-}
-
-// observe adds what only operators need to know of a member.
-func (r *Replica) observe(m *service.Member) {
-	if p := r.group.Peer(m.ID); p != nil {
-		m.Applied = p.Report.Applied
-		m.Via = r.routes.Via(m.ID)
-	} else {
-		m.Applied = r.applied()
-	}
-	m.SlowFor, m.QuietFor = r.health.Spell(m.ID, r.now)
 }
 
 // space measures the state against each limit that refuses its growth. They are the leader's limits, which apply to all.

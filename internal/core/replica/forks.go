@@ -18,7 +18,8 @@ func (r *Replica) stopIfOutgrown(theirs *wire.Roster) {
 	if !r.forks.NoteRoster(r.view(), theirs) {
 		return
 	}
-	r.statusChanged, r.gossip.urgent = true, true
+	r.statusChanged = true
+	r.reports.Announce()
 	if r.role != raft.StateFollower {
 		r.adoptTerm(r.term + 1)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -28,7 +27,7 @@ func (r *Replica) startFrontend() {
 		BatchSpacing: l.BatchSpacing,
 		CallTimeout:  l.CallTimeout,
 		MaxCost:      l.MaxCost,
-		CostUnit:     r.costUnit(),
+		CostUnit:     l.costUnit(),
 		Recorder:     r.cfg.Recorder,
 		Timing:       r.timing,
 		Effects: frontend.Effects{
@@ -43,22 +42,28 @@ func (r *Replica) startFrontend() {
 }
 
 func (r *Replica) frontendView() frontend.View {
+	// This dates a write that was lent its identity. This replica's own state may be older than
+	// sessions that the cluster has since forgotten, and the write would then pass for a late retry.
+	latestApplied := r.applied()
+	if p := r.group.Peer(r.leader); p != nil {
+		latestApplied = max(latestApplied, p.Report.Applied)
+	}
 	return frontend.View{
-		Now: r.now, TickAt: r.clock.TickAt(), Applied: r.applied(), LatestApplied: r.latestApplied(),
+		Now: r.now, TickAt: r.clock.TickAt(), Applied: r.applied(), LatestApplied: latestApplied,
 		Auth: r.Auth(), Roster: r.group.Roster(),
-		Serving: r.serving, Stopping: r.stopping, Importing: r.fetcher.importing(),
-		HasLeader: r.leader != raft.None, CutOff: r.cutOff, Diverged: r.diverged, PutsWait: r.putsWait(),
+		Serving: r.gate.Serving(), Stopping: r.gate.Stopping(), Importing: r.fetcher.importing(),
+		HasLeader: r.leader != raft.None, CutOff: r.gate.CutOff(), Diverged: r.diverged, PutsWait: r.putsWait(),
 	}
 }
 
 // Submit takes a call whose command store.Check found to be of the given kind.
 func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Duration) {
 	r.advance(now)
-	r.gossip.busyAt = now
+	r.reports.NoteRequest(now)
 	if request.RelayWait > 0 {
 		r.clock.Relayed(request.RelayWait, r.now)
 	}
-	if kind == store.Write && r.serving && r.disks.PutsRefused(r.view()) {
+	if kind == store.Write && r.gate.Serving() && r.disks.PutsRefused(r.view()) {
 		if refusal, refused := r.disks.Ration(r.view(), r.unfit(), request); refused {
 			r.frontend.TurnAway(r.frontendView(), request, refusal)
 			return
@@ -87,42 +92,18 @@ func (r *Replica) forward(batch *wire.Batch) {
 		return
 	}
 	m := &wire.Message{Forward: encoded, Applied: r.applied()}
-	if batch.Calls() > 0 && r.worthCopying(len(encoded)) {
-		m.Holders = r.spreadBatch(&wire.Copy{Boot: batch.Boot, Number: batch.Number, Data: encoded})
+	if v := r.view(); batch.Calls() > 0 && r.spreader.WorthCopying(v, r.monitor.Link(), len(encoded)) {
+		c := &wire.Copy{Boot: batch.Boot, Number: batch.Number, Data: encoded}
+		r.filler.Keep(c)
+		m.Holders = append(make([]uint64, 0, len(v.Peers())), r.cfg.ID)
+		for _, p := range v.Peers() {
+			if r.spreader.WouldUseCopy(v, p) {
+				r.send(p, wire.Log, &wire.Message{Copy: c})
+				m.Holders = append(m.Holders, p.ID)
+			}
+		}
 	}
 	r.send(leader, wire.Log, m)
-}
-
-func (r *Replica) noteBatchApplied(b *wire.Batch) {
-	if b.Boot == r.incarnation {
-		behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.commit)+r.limits.BatchBytes
-		r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
-	}
-}
-
-// costUnit is the limit from which the frontend's allowances derive. The leader's may differ.
-func (r *Replica) costUnit() int64 {
-	if r.limits.MaxCost == 0 {
-		return store.DefaultMaxCost
-	}
-	return min(r.limits.MaxCost, store.DefaultMaxCost)
-}
-
-// swampedLikeItsPeers reports whether this replica is swamped, and has no fault that would make another a better frontend.
-// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.
-func (r *Replica) swampedLikeItsPeers() bool {
-	fault := r.health.Verdict(r.cfg.ID).Resource
-	return r.frontend.CPUOverloaded(r.now) && !r.health.Lesser(r.cfg.ID) &&
-		fault != health.Network && fault != health.Narrowed && fault != health.Cores
-}
-
-// latestApplied dates a write that was lent its identity. This replica's own state may be older than
-// sessions that the cluster has since forgotten, and the write would then pass for a late retry.
-func (r *Replica) latestApplied() uint64 {
-	if p := r.group.Peer(r.leader); p != nil {
-		return max(r.applied(), p.Report.Applied)
-	}
-	return r.applied()
 }
 
 // putsWait reports whether puts are held back for want of disk space. It is asked for every call, so the usual answer comes first.

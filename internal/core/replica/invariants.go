@@ -28,7 +28,7 @@ func (r *Replica) assertStepped() {
 		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
-		!r.serving || r.rejoin.Current() && r.summary.Whole)
+		!r.gate.Serving() || r.rejoin.Current() && r.summary.Whole)
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.rejoin.Confirmed() || onDisk.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
 	r.walQueue.AssertInvariants()

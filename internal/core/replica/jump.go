@@ -5,15 +5,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// awaitsJump reports whether this replica is in a new history whose jump in the revision it has not applied.
-// It serves nothing meanwhile, which also ends the watches of the old history.
-func (r *Replica) awaitsJump() bool {
-	return r.summary.JumpDue || lineage.Era(r.term) > lineage.Era(r.summary.Term)
-}
-
 // clockForJump returns the time of day for an entry that may be the first of a new history, and otherwise zero.
 func (r *Replica) clockForJump() (micros int64) {
-	if !r.awaitsJump() && !r.fetcher.importing() {
+	if !r.view().AwaitsJump() && !r.fetcher.importing() {
 		return 0
 	}
 	now := r.cfg.TimeOfDay()

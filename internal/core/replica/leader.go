@@ -26,9 +26,6 @@ type leaderState struct {
 	proposer *proposer.Proposer
 	elider   *fanout.Elider
 
-	longWriteIndex uint64 // of the latest entry with one
-	longWriteUntil time.Duration
-
 	heartbeatAt time.Duration
 	rejoinsAt   time.Duration
 
@@ -66,7 +63,7 @@ func (r *Replica) takeReadRequest(request readindex.Request) {
 	if r.role != raft.StateLeader {
 		return
 	}
-	r.gossip.busyAt = r.now
+	r.reports.NoteRequest(r.now)
 	request.At = r.now
 	r.leaderState.readRounds.Ask(request)
 }
@@ -84,10 +81,8 @@ func (r *Replica) stepLeader() {
 		}
 	}
 	r.noteLaggards()
-	r.announceIf(r.disks.Decide(r.view(), r.unfit()))
-	if r.commit < o.longWriteIndex {
-		o.longWriteUntil = r.now + longWriteLingers
-	}
+	r.reports.AnnounceIf(r.disks.Decide(r.view(), r.unfit()))
+	r.longWrite.Reached(r.commit, r.now)
 	if r.disks.MustResign(r.view(), r.rejoin.Admitted()) {
 		r.adoptTerm(r.term + 1)
 		return
@@ -113,7 +108,9 @@ func (r *Replica) stepLeader() {
 		r.raft.ReadIndex(o.readRounds.Start())
 	}
 	for proposing && o.proposer.Waiting() {
-		r.noteLongWrite()
+		if o.proposer.HasLongWrite() && r.longWrite.Begin(r.nextIndex(), r.now) {
+			r.broadcast(wire.Control)
+		}
 		r.propose(new(wire.Entry), o.proposer.Pop(r.now)...)
 	}
 }

@@ -8,11 +8,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
-
-const removedAdvice = "this replica has been removed from the cluster: stop it. To use the machine again, " +
-	"add it as a new member, and start it on an empty data folder with --initial-cluster-state existing"
 
 func (r *Replica) startMembership() {
 	first, unstored := r.firstRoster()
@@ -69,9 +67,10 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	r.drainRaft() // those who are leaving should still hear of the commit
 	before, voters := r.group.Roster(), r.group.Voters()
 	r.group.Adopt(next, r.memLog.Last().Index+1)
-	r.statusChanged, r.gossip.urgent = true, true
+	r.statusChanged = true
+	r.reports.Announce()
 	r.obey(r.rejoin.LearnRosterMarks(r.view()))
-	r.routes.SetPeers(r.group.PeerIDs(), r.now)
+	r.router.RosterChanged(r.now)
 	r.cfg.Effects.SetRoster(next)
 	r.health.SetMembers(r.group.Voters(), members.Learners(next), r.now)
 	if !slices.Equal(voters, r.group.Voters()) {
@@ -83,7 +82,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	}
 	switch {
 	case r.group.Removed():
-		r.log.Warn(removedAdvice)
+		r.log.Warn(serving.RemovedAdvice)
 	case before.Version != 0 && (!slices.Equal(voters, r.group.Voters()) || len(before.Members) != len(next.Members)):
 		r.log.Info("the members have changed", "voters", len(r.group.Voters()), "learners", len(next.Members)-len(r.group.Voters()))
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 func (r *Replica) askIndex(round uint64, needsClock bool) {
-	if r.poll(round) && !needsClock {
+	if r.direct.Poll(r.view(), r.directSelf(), round) && !needsClock {
 		return
 	}
 	if p := r.group.Peer(r.leader); p != nil {
@@ -40,7 +40,7 @@ func (r *Replica) stepReads() {
 
 // hugeReadsRest keeps them from taking a whole core from a replica that has other uses for it.
 func (r *Replica) hugeReadsRest() bool {
-	return r.now-r.gossip.busyAt < busyForReads && !r.due(r.background.ReadsReadyAt(r.now))
+	return r.reports.QuietFor(r.now) < busyForReads && !r.due(r.background.ReadsReadyAt(r.now))
 }
 
 // passBarrier makes the cheapest linearizable read. Cut off, it fails soon, so that the client goes elsewhere, but not in a spin.
@@ -52,15 +52,9 @@ func (r *Replica) passBarrier(b state.Barrier) {
 			r.handoff.control(b)
 		},
 	}
-	if r.cutOff {
+	if r.gate.CutOff() {
 		call.Timeout = frontend.NudgeAfter
 	}
 	r.Submit(call, store.Read, r.now)
 	r.again()
-}
-
-// refuseReads sends every read elsewhere, which costs a read nothing.
-func (r *Replica) refuseReads() {
-	r.frontend.RefuseReads(r.frontendView())
-	r.handoff.control(state.RefuseReads{})
 }

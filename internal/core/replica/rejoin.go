@@ -1,23 +1,20 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
-	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // This file carries out the decisions of package rejoin, which states the rules for restarted processes.
 
 func (r *Replica) obey(d rejoin.Decision) {
-	r.gossip.urgent = r.gossip.urgent || d.Announce
+	r.reports.AnnounceIf(d.Announce)
 	if d.DropPolls {
-		r.direct = direct.Tally{}
+		r.direct.Forget()
 	}
 	for _, term := range d.AdoptTerms {
 		r.adoptTerm(term)
@@ -71,15 +68,6 @@ func (r *Replica) isSuperseded(p *group.Peer, m *wire.Message) bool {
 	return superseded
 }
 
-// renewClaim looks at p's latest report, which may let this process's record count in a later epoch.
-func (r *Replica) renewClaim(p *group.Peer) {
-	if r.rejoin.MayRenewClaim(p) {
-		r.adoptTerm(p.Report.LastTerm)
-		r.obey(r.rejoin.LearnMarks(r.view(), p.Report.Testimony))
-		r.obey(r.rejoin.RenewClaim(r.view()))
-	}
-}
-
 // readmit names p's process in an entry that the leader is about to propose, if the rules allow it.
 func (r *Replica) readmit(p *group.Peer, e *wire.Entry) {
 	canCommit := 1+r.view().CountVoters(r.wantsEntries) >= r.group.Quorum()
@@ -92,12 +80,4 @@ func (r *Replica) readmit(p *group.Peer, e *wire.Entry) {
 		r.rejoin.MarkRejoin(r.view(), p)
 	}
 	e.Rejoins = append(e.Rejoins, p.Incarnation)
-}
-
-// onlyRestarted reports whether nobody has accused this replica since just after it caught up.
-// Any verdict against it is then for its absence, and no reason to turn clients away.
-func (r *Replica) onlyRestarted() bool {
-	const accusationsLinger = time.Second
-	_, quiet := r.health.Spell(r.cfg.ID, r.now)
-	return r.rejoin.Confirmed() && !r.health.Accused(r.cfg.ID) && r.now-quiet < r.rejoin.ConfirmedAt()+accusationsLinger
 }

@@ -1,22 +1,14 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/gossip"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 )
 
 // This file joins package replacement to the rest of the replica.
-
-func (r *Replica) startReplacement() {
-	r.replacement = replacement.New(replacement.Config{
-		Self: r.cfg.ID, Health: r.health, Log: r.log, Name: r.group.Name, MaxRoundTrip: group.HeartbeatInterval,
-		WakeAt: func(at time.Duration) { r.due(at) },
-	})
-}
 
 func (r *Replica) replacementView() replacement.View {
 	last := r.memLog.Last()
@@ -30,8 +22,8 @@ func (r *Replica) replacementView() replacement.View {
 		v.LeaderReport = p.Report
 	}
 	if r.leader != raft.None {
-		v.LongWrite = r.longWriteMayExplain()
-		v.NoLongWrite = !r.leaderSendsLongWrite()
+		v.LongWrite = gossip.LongWriteMayExplain(r.view())
+		v.NoLongWrite = !gossip.LeaderSendsLongWrite(r.view())
 	}
 	return v
 }
@@ -44,9 +36,7 @@ func (r *Replica) stepReplacement() {
 		}
 	}
 	order := r.replacement.Step(r.replacementView(), voters)
-	if order.Announce {
-		r.gossip.urgent = true
-	}
+	r.reports.AnnounceIf(order.Announce)
 	switch {
 	case order.ForgetLeader:
 		r.forgetLeader()
@@ -61,9 +51,8 @@ func (r *Replica) stepReplacement() {
 	}
 }
 
-func (r *Replica) fenced(term uint64) bool { return r.replacement.Fenced(term, r.now) }
-
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || r.stateLoopStuck()
+	stateLoopStuck := r.handoff.delay(r.now) >= group.LeaderTimeout // as long as would cost a silent leader its place
+	return r.gate.Stopping() || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || stateLoopStuck
 }

@@ -39,9 +39,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
+	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/detour"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/gossip"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/router"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -51,66 +54,71 @@ import (
 // A Replica is one run of one member. Each of its parts has a file of its own, and only
 // that file changes the part.
 type Replica struct {
-	cfg         Config
-	limits      Limits
-	log         *slog.Logger
-	incarnation uint64 // names this run
+	cfg           Config
+	limits        Limits
+	log           *slog.Logger
+	incarnation   uint64 // as in group.Group
+	newestVersion uint32 // the newest cluster version that this program knows
 
-	startedAt time.Duration
-	now       time.Duration
-	timer     group.Timer // when Step next has work to do
+	now   time.Duration
+	timer group.Timer // when Step next has work to do
 
-	stateLoop *state.Loop // only stateloop.go uses it
-	handoff   handoff
-	summary   state.Summary // of the store, as of the latest result
-
-	health *health.Detector
-	routes *detour.Table
-	// background meters checkpoints, backups, catch-ups and huge reads.
-	background *background.Budget
-
+	// Raft, its log, and what a leader does with it.
 	consensus
-	walQueue      *walqueue.Queue
 	group         *group.Group
-	rejoin        *rejoin.Process
-	forks         *forks.Guard
-	lastForwarded group.PerPeer[wire.BatchID]
-	judge         *authority.Judge
-	election      *election.Driver
-	handover      *handover.Handover
-	reconfig      *reconfig.Planner
-	replacement   *replacement.Replacer
+	walQueue      *walqueue.Queue
 	leaderState   leaderState
-	frontend      *frontend.Frontend
-	timing        *timing.Tracker
-	filler        *fanout.Filler
-	direct        direct.Tally
-	applier       applier
+	lastForwarded group.PerPeer[wire.BatchID]
 	clock         *leaseclock.Clock
-	gossip        gossip
-	fetcher       fetcher
-	checkpoints   *checkpointer.Checkpointer
-	disks         *disklimit.Governor
-	readers       readers
-	donor         *catchup.Donor
-	archive       *catchup.Archive
-	exports       exports
-	tally         tally
-	upgrade       upgrade
-	rest          rest
+	direct        *direct.Agent
+	spreader      *fanout.Spreader
+	filler        *fanout.Filler
 
-	leaderChanges    uint64
+	// Who may take part, and who leads.
+	rejoin   *rejoin.Process
+	forks    *forks.Guard
+	hashes   forks.Hashes
+	election *election.Driver
+	handover *handover.Handover
+	reconfig *reconfig.Planner
+	judge    *authority.Judge
+
+	// Finding and avoiding slowness.
+	reports     *gossip.Schedule
+	monitor     *gossip.Monitor
+	longWrite   gossip.LongWrite
+	linkTest    *gossip.LinkTest
+	health      *health.Detector
+	routes      *detour.Table
+	router      *router.Router
+	replacement *replacement.Replacer
+
+	// Clients, and the state loop that serves them.
+	gate             *serving.Gate
+	frontend         *frontend.Frontend
+	timing           *timing.Tracker
+	stateLoop        *state.Loop // only stateloop.go uses it
+	handoff          handoff
+	applier          applier
+	summary          state.Summary // of the store, as of the latest result
+	readers          readers
+	rest             rest
 	hugeReadsResting bool
+	diverged         bool // as in group.View
+	statusChanged    bool
 
-	leftBehindAt time.Duration // or zero; see noteLeftBehind
-	staleness    staleness
-
+	// Checkpoints, backups and catch-ups, which share the background budget with huge reads.
+	background      *background.Budget
+	checkpoints     *checkpointer.Checkpointer
+	disks           *disklimit.Governor
+	exports         exports
+	fetcher         fetcher
+	donor           *catchup.Donor
+	archive         *catchup.Archive
 	folderUnaltered bool // as in datadir.Recovered
-	diverged        bool // as in group.View
-	stopping        bool
-	serving         bool
-	cutOff          bool
-	statusChanged   bool
+
+	tally         tally
+	leaderChanges uint64
 }
 
 // New starts a replica from what datadir.Open recovered into st, by way of Machine.
@@ -131,8 +139,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 		cfg.Stopwatch = func() time.Duration { return 0 }
 	}
 	r := &Replica{
-		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, timer: group.Timer{At: now},
-		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, upgrade: upgrade{newest: st.NewestVersion()},
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, now: now, timer: group.Timer{At: now},
+		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, newestVersion: st.NewestVersion(),
 	}
 	r.group = group.New(cfg.ID, r.incarnation)
 	r.forks = forks.New(cfg.Log)
@@ -142,16 +150,24 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}, now)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
-	r.startReplacement()
+	r.router = router.New(r.group, r.routes, cfg.Effects, cfg.Log)
+	r.reports = gossip.NewSchedule(r.limits.BusyProbeEvery, r.limits.IdleProbeEvery)
+	r.monitor = gossip.NewMonitor(gossip.Config{Health: r.health, Processor: cfg.Processor, Uplink: cfg.Uplink, Log: cfg.Log})
+	r.replacement = replacement.New(replacement.Config{
+		Self: cfg.ID, Health: r.health, Log: cfg.Log, Name: r.group.Name, MaxRoundTrip: group.HeartbeatInterval,
+		WakeAt: func(at time.Duration) { r.due(at) },
+	})
+	r.linkTest = gossip.NewLinkTest(r.replacement, r.routes, cfg.Log)
 	r.startCatchUp()
 	r.startStateLoop(st)
 	// A donor earns by whole entries, of up to proposer.BatchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
+	r.direct = direct.New(direct.Config{From: r.limits.DirectFrom, Send: r.send, Release: r.leaderState.readRounds.Release})
+	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, laggardAfter)
 	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
-	r.gossip.busyAt = group.LongAgo
-	r.startWALQueue(from)
+	r.walQueue, r.folderUnaltered = walqueue.New(cfg.ID, from.State), from.Unaltered()
 	r.startCheckpoints(from)
 	r.judge = authority.New(r.rejoin)
 	r.election = election.New(election.Config{
@@ -161,7 +177,11 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.handover = handover.New()
 	r.reconfig = reconfig.New(reconfig.Config{
 		Self: &wire.Member{Name: cfg.Name, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
-		NewestVersion: r.upgrade.newest, Rand: cfg.Rand, Routes: r.routes, Progress: r.progress, NextIndex: r.nextIndex,
+		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.progress, NextIndex: r.nextIndex,
+	})
+	r.gate = serving.New(serving.Config{
+		Process: r.rejoin, Forks: r.forks, Election: r.election, Handover: r.handover,
+		Clock: r.clock, Disks: r.disks, WAL: r.walQueue, Routes: r.routes,
 	})
 	r.resetLeaderState()
 	if err := r.startConsensus(from); err != nil {
@@ -176,7 +196,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 // Receive handles a message from a peer. It ignores one that makes no sense.
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
-	r.noteDirectLink(from, m)
+	r.router.Received(from, m, r.now)
 	switch {
 	case m.Arriving:
 		r.noteArriving(r.group.Peer(from), m.Boot)
@@ -185,7 +205,9 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	case m.Detour == nil:
 		r.receive(from, m)
 	case r.group.Peer(from) != nil:
-		r.receiveDetour(m.Detour)
+		if unwrapped := r.router.Unwrap(m.Detour); unwrapped != nil {
+			r.receive(m.Detour.From, unwrapped)
+		}
 	}
 }
 
@@ -219,11 +241,13 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 			r.takeBatch(proposer.Forwarded{Batch: m.Forward, Applied: m.Applied, Holders: m.Holders})
 		}
 	case m.Poll != nil:
-		r.answerPoll(p, m)
+		r.reports.NoteRequest(r.now)
+		r.direct.AnswerPoll(r.view(), r.directSelf(), p, m)
 	case m.Durable != nil && forMe:
-		r.countDurable(from, m.Durable)
+		r.direct.Count(r.view(), from, m.Durable)
 	case m.Copy != nil:
-		r.receiveCopy(m.Copy)
+		r.filler.Keep(m.Copy)
+		r.releaseAppends()
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
@@ -233,9 +257,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.ReadReply != nil && forMe:
 		r.takeReadReply(m.ReadReply, timing.WaitIn(m))
 	case m.Echo != nil && forMe:
-		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
-		p.Echoed(m.Boot, time.Duration(m.Echo.SentAt))
-		r.noteRoundTrip(p, r.now-time.Duration(m.Echo.SentAt))
+		r.monitor.Echoed(p, m, r.fetcher.LoadsLink(), r.now)
 		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
@@ -246,6 +268,16 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	}
 }
 
+// send stamps a message with what every receiver checks first, and sends it to p by the present route.
+func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
+	m.Boot, m.Lineage, m.Footing = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
+	r.timing.Sending(m)
+	if m.ToBoot == 0 {
+		m.ToBoot = p.Incarnation
+	}
+	r.router.Send(p.ID, lane, m)
+}
+
 // Step does the work that events and the passing of time have made due, in a bounded
 // amount. It returns when it wants to be called again, which may be now.
 func (r *Replica) Step(now time.Duration) (next time.Duration) {
@@ -254,10 +286,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.timer.At = now + r.limits.IdleProbeEvery
 	r.drainRaft()
 
-	r.assessHealth()
-	r.stepRoutes()
-	r.stepReplacement()
-	r.stepLinkTest()
+	r.stepSlowness()
 	r.stepRejoin()
 	r.stepElection()
 	r.stepFiller()
@@ -283,8 +312,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 
 	r.updateServing()
 	r.postLateRequests()
-	r.measureStateDelay()
-	r.stepGossip()
+	r.stepReports()
 	r.stepTally()
 	r.planRest()
 	if invariant.Enabled {
@@ -294,7 +322,10 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 }
 
 // Stop makes the replica refuse new calls and hand over its leadership. It goes on working.
-func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
+func (r *Replica) Stop() {
+	r.gate.Stop()
+	r.reports.Announce()
+}
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
@@ -324,11 +355,13 @@ func (r *Replica) view() group.View {
 // advance moves the clock, and notes whether the loop has been kept waiting.
 func (r *Replica) advance(now time.Duration) {
 	if late := now - max(r.now, r.timer.At); late > 0 {
-		r.noteLoopDelay(late, now)
+		r.monitor.Late(late, now)
+		r.health.Paused(late, now)
+		r.handoff.excuse(late)
 		r.timing.Late(late, now)
 	}
 	r.now = max(r.now, now)
-	r.clock.Advance(!r.cutOff, r.now)
+	r.clock.Advance(!r.gate.CutOff(), r.now)
 }
 
 // due reports whether the time has come, and otherwise asks for a Step when it does.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
@@ -58,4 +59,11 @@ func (r *readers) trimTo(v group.View) int64 {
 		return rev
 	}
 	return 0
+}
+
+// ShedHistory keeps a store that is being loaded within its memory and spareBytes more, as far as its history is to blame.
+// The replica then serves only once a leader has trimmed what was shed, as it does itself at once.
+func ShedHistory(st *store.Store, l *Limits, spareBytes int64) {
+	// The keys' bytes are less than their footprint, so this is no less than the limit that it would log.
+	st.Shedder().Shed(l.historyCeiling(st.Bytes()), l.Memory.ArenaBytes+spareBytes)
 }

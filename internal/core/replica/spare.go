@@ -16,6 +16,6 @@ func (r *Replica) paceDonor() {
 			p.CatchUp.SlowUntil = r.now + slowLingers
 		}
 	}
-	crowded := r.gossip.capacity.Link.Queues && r.health.UsualQueueing(r.now) > crowdedFrom
+	crowded := r.monitor.Link().Queues && r.health.UsualQueueing(r.now) > crowdedFrom
 	r.due(r.donor.Pace(crowded, r.now))
 }

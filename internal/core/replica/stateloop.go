@@ -9,10 +9,19 @@ import (
 
 // This file is the consensus loop's side of its exchange with the state loop.
 
+// The state loop takes all its batches between any two steps, so its delay is one step however long its backlog is.
+// Reports carry that delay, and package health tells a loop that stands still from one that is busy.
+const (
+	// stateDelayInterval is how often the delay is measured while there is one.
+	stateDelayInterval = 10 * time.Millisecond
+	// hopelessStateDelay fails the liveness probe. It is long, since one job of a copy can take seconds.
+	hopelessStateDelay = 20 * time.Second
+)
+
 func (r *Replica) startStateLoop(st *store.Store) {
 	r.stateLoop = state.New(state.Config{
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID,
-		StepBytes: r.limits.BatchBytes, CostUnit: r.costUnit(), Memory: r.limits.Memory, Retention: r.limits.Retention,
+		StepBytes: r.limits.BatchBytes, CostUnit: r.limits.costUnit(), Memory: r.limits.Memory, Retention: r.limits.Retention,
 		ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
 		Watches: r.limits.Watches, WatchProgressEvery: r.cfg.WatchProgressEvery,
 		Stopwatch: r.cfg.Stopwatch,
@@ -35,7 +44,7 @@ func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
 // postRequests sends the state loop what has been gathered for it, and reports whether there was anything.
 func (r *Replica) postRequests() (posted bool) {
 	conditions := state.Conditions{
-		Term: r.term, Serving: r.serving, Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
+		Term: r.term, Serving: r.gate.Serving(), Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
 	}
 	batch, posted := r.handoff.seal(conditions, r.now)
 	switch {
@@ -56,10 +65,15 @@ func (r *Replica) stepStateLoop() {
 	}
 }
 
-// postLateRequests posts those that the end of a Step has made.
+// postLateRequests posts those that the end of a Step has made, and measures how long the state loop keeps them waiting.
 func (r *Replica) postLateRequests() {
-	if r.postRequests() && r.cfg.PostRequests == nil {
+	ownerRunsIt := r.cfg.PostRequests != nil
+	if r.postRequests() && !ownerRunsIt {
 		r.again()
+	}
+	if ownerRunsIt && r.handoff.taken() < r.handoff.number {
+		r.monitor.Late(r.handoff.delay(r.now), r.now)
+		r.due(r.now + stateDelayInterval)
 	}
 }
 

@@ -15,7 +15,7 @@ func (r *Replica) stepTally() {
 		r.log.Debug("traffic", "received", calls.Received, "refused", calls.Refused, "twins", calls.Duplicates, "resent", calls.Resent,
 			"timed_out", calls.TimedOut, "applied", t.applied, "gaps_filled", gaps.Filled, "gaps_missed", gaps.Missed,
 			"door_bytes", r.frontend.HeldBytes(), "backlog_bytes", r.walQueue.BacklogBytes(),
-			"unapplied_bytes", r.memLog.BytesAfter(r.applied()), "loop_delay", r.loopDelay(),
+			"unapplied_bytes", r.memLog.BytesAfter(r.applied()), "loop_delay", r.monitor.LoopDelay(r.now),
 			"overloaded", r.frontend.Overloaded(r.now), "window_bytes", r.frontend.Window())
 		*t = tally{since: r.now}
 	}

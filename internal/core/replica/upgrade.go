@@ -2,25 +2,21 @@ package replica
 
 import "github.com/quarrystone/steadyhand/internal/base/version"
 
-// An upgrade is how this run's program stands to the cluster version. Package members decides when that rises.
+// This file is how this program stands to the cluster version. Package members decides when that rises.
 //
 // No check by a leader can keep a member from being given its old program just afterwards. So each run looks after
 // itself: it takes part until it learns that a version beyond its own is committed, and then ends. Until then
 // it may store, pass on and vote by entries that it cannot read, but its store applies none of them.
-type upgrade struct {
-	newest   uint32
-	outdated error
-}
 
 // Outdated returns a version.OutdatedError once this run can go no further. Its owner must then end it.
-func (r *Replica) Outdated() error { return r.upgrade.outdated }
+func (r *Replica) Outdated() error { return r.gate.Outdated() }
 
 // meetVersion is shown a committed cluster version, and reports whether this run can go on.
 func (r *Replica) meetVersion(cluster uint32) bool {
-	if err := version.CheckCluster(cluster, r.upgrade.newest); err != nil {
-		r.upgrade.outdated = err
+	if err := version.CheckCluster(cluster, r.newestVersion); err != nil {
+		r.gate.SetOutdated(err)
 		r.diverged = true // Its state is no longer one to answer from, to save or to give away.
 		r.again()
 	}
-	return r.upgrade.outdated == nil
+	return r.gate.Outdated() == nil
 }

@@ -8,16 +8,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
-	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // This file joins package walqueue to Raft, to the run's record and to the disk.
-
-func (r *Replica) startWALQueue(from datadir.Recovered) {
-	r.walQueue = walqueue.New(r.cfg.ID, from.State)
-	r.folderUnaltered = from.Unaltered()
-}
 
 // sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
 // up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
@@ -76,5 +70,5 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.rejoin.LogSynced(r.view(), disk)
 	r.timing.Synced(disk.Last.Index, r.now)
 	r.walQueue.Release(r.sendRaft)
-	r.announceDurable()
+	r.direct.Synced(r.view(), r.directSelf())
 }

@@ -1,16 +1,19 @@
 // Package direct lets a follower that is far from its leader learn from the other voters what is committed.
 // That saves a write one hop, and a read two.
 //
-// A voter vouches, in a wire.Durable, for how much of its term's log is on its disk. It does so after each sync, and
+// A voter sends a notice, a wire.Durable, of how much of its term's log is on its disk. It does so after each sync, and
 // in answer to a poll. It must be one whose acknowledgements count, so it has forgotten none of that term's.
 //
-//   - Words count together only if they are of one term and one roster.
+//   - Notices count together only if they are of one term and one roster.
 //   - An entry of that term is committed if a quorum has it and the leader has released it. A leader releases
 //     nothing while a change of roster is pending, so a follower counts just as the leader would have.
 //   - A follower may thus know of a commit first. So the leader's own reads wait for all that it has released.
 //   - Whatever was committed before a poll began is on the disk of one of any quorum that answers. So reads may run
 //     once a quorum has answered, each with nothing beyond this replica's commit index, if that is in this term.
 //   - A voter with two changes of roster still to come answers no poll, since quorums so far apart need not meet.
+//
+// For example, the leader and two voters report entry 9 of term 3, and the leader has released it. A far follower
+// that holds entry 9 commits it at once, without waiting for the leader to count the acknowledgements and tell it.
 //
 // It only saves time: the leader still announces each commit, and serves the reads that a poll does not.
 // The package does no I/O and reads no clock. model/direct.pml and model/rejoin.pml check the rules.
@@ -23,11 +26,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// maxPolls bounds the polls that are open. Further reads ask the leader.
-const maxPolls = 1024
-
-// A Tally counts the voters' words. The zero value has no voters, and counts nothing.
-type Tally struct {
+// A tally counts the voters' notices. The zero value has no voters, and counts nothing.
+type tally struct {
 	term, roster uint64
 	voters       []voter
 	released     uint64
@@ -50,18 +50,18 @@ type poll struct {
 type answer struct{ round, index uint64 }
 
 // Enter forgets all that was said, unless the term and the roster's version are as before.
-func (t *Tally) Enter(term, roster uint64, voters []uint64) {
+func (t *tally) Enter(term, roster uint64, voters []uint64) {
 	if term == t.term && roster == t.roster {
 		return
 	}
-	*t = Tally{term: term, roster: roster}
+	*t = tally{term: term, roster: roster}
 	for _, id := range voters {
 		t.voters = append(t.voters, voter{id: id})
 	}
 }
 
 // Count takes a member's word.
-func (t *Tally) Count(from uint64, d *wire.Durable) {
+func (t *tally) Count(from uint64, d *wire.Durable) {
 	i := slices.IndexFunc(t.voters, func(v voter) bool { return v.id == from })
 	if i < 0 || d.Term != t.term || d.RosterVersion != t.roster {
 		return
@@ -82,7 +82,7 @@ func (v *voter) lastAnswered() uint64 {
 }
 
 // Committed returns an index up to which the leader's log is committed, or zero.
-func (t *Tally) Committed() uint64 {
+func (t *tally) Committed() uint64 {
 	if t.released == 0 {
 		return 0
 	}
@@ -90,7 +90,7 @@ func (t *Tally) Committed() uint64 {
 }
 
 // ofQuorum returns the greatest value that a quorum has reached.
-func (t *Tally) ofQuorum(value func(*voter) uint64) uint64 {
+func (t *tally) ofQuorum(value func(*voter) uint64) uint64 {
 	t.sorted = t.sorted[:0]
 	for i := range t.voters {
 		t.sorted = append(t.sorted, value(&t.voters[i]))
@@ -101,7 +101,7 @@ func (t *Tally) ofQuorum(value func(*voter) uint64) uint64 {
 
 // Open begins a poll, and reports whether it did. It does not while an earlier one has been open for longer than patience.
 // Rounds must rise.
-func (t *Tally) Open(round uint64, patience, now time.Duration) bool {
+func (t *tally) Open(round uint64, patience, now time.Duration) bool {
 	overdue := len(t.polls) > 0 && now-t.polls[0].at > patience
 	if overdue || len(t.polls) == maxPolls {
 		return false
@@ -111,7 +111,7 @@ func (t *Tally) Open(round uint64, patience, now time.Duration) bool {
 }
 
 // Confirm closes the polls whose reads may run at commit, which must be of this term. It returns the latest one's round, or zero.
-func (t *Tally) Confirm(commit uint64) (round uint64) {
+func (t *tally) Confirm(commit uint64) (round uint64) {
 	if len(t.polls) == 0 {
 		return 0
 	}
@@ -131,7 +131,7 @@ func (t *Tally) Confirm(commit uint64) (round uint64) {
 }
 
 // Close ends the polls up to a round, whose reads have an index.
-func (t *Tally) Close(round uint64) {
+func (t *tally) Close(round uint64) {
 	t.polls = slices.DeleteFunc(t.polls, func(p poll) bool { return p.round <= round })
 	for i := range t.voters {
 		v := &t.voters[i]

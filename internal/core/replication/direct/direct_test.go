@@ -8,8 +8,8 @@ import (
 )
 
 func TestOnlyAQuorumOfOneTermAndRosterCommitsWhatIsReleased(t *testing.T) {
-	var tally Tally
-	tally.Enter(3, 2, []uint64{1, 2, 3, 4})
+	var count tally
+	count.Enter(3, 2, []uint64{1, 2, 3, 4})
 	for _, step := range []struct {
 		what            string
 		from, committed uint64
@@ -23,25 +23,25 @@ func TestOnlyAQuorumOfOneTermAndRosterCommitsWhatIsReleased(t *testing.T) {
 		{"a quorum", 3, 7, &wire.Durable{Term: 3, RosterVersion: 2, Index: 8}},
 		{"a release", 1, 8, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9, Released: 9}},
 	} {
-		tally.Count(step.from, step.word)
-		if got := tally.Committed(); got != step.committed {
+		count.Count(step.from, step.word)
+		if got := count.Committed(); got != step.committed {
 			t.Errorf("after %s, %d is committed", step.what, got)
 		}
 	}
-	tally.Enter(3, 3, []uint64{1, 2, 3})
-	if got := tally.Committed(); got != 0 {
+	count.Enter(3, 3, []uint64{1, 2, 3})
+	if got := count.Committed(); got != 0 {
 		t.Errorf("under new voters, the old words commit %d", got)
 	}
 }
 
 func TestReadsGoToTheLeaderWhileAPollIsOverdue(t *testing.T) {
-	var tally Tally
-	tally.Enter(1, 1, []uint64{1, 2, 3})
-	if !tally.Open(1, time.Second, 0) || tally.Open(2, time.Second, 2*time.Second) {
+	var count tally
+	count.Enter(1, 1, []uint64{1, 2, 3})
+	if !count.Open(1, time.Second, 0) || count.Open(2, time.Second, 2*time.Second) {
 		t.Error("it must poll at first, and not behind an overdue poll")
 	}
-	tally.Close(2)
-	if !tally.Open(3, time.Second, 3*time.Second) {
+	count.Close(2)
+	if !count.Open(3, time.Second, 3*time.Second) {
 		t.Error("it does not poll again once the leader has answered")
 	}
 }

@@ -20,6 +20,9 @@ import (
 // only once it is full, and clients are waiting by then (journal/fan-out.md).
 const ModestLink = 500e6 / 8
 
+// narrowLasts is how long a link is spared its copies. It looks well as soon as they stop.
+const narrowLasts = 30 * time.Second
+
 // overhead is about what a remembered batch or append costs in memory beyond its data.
 const overhead = 128
 

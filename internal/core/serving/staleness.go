@@ -1,23 +1,10 @@
-package replica
+package serving
 
 import "time"
 
-const (
-	// A replica is behind once it has lacked for behindAfter an entry that a quorum has applied, and then for as long as it lags.
-	behindAfter = time.Second
-	// It is lagging after laggingAfter. A write that it takes then waits for all that it lacks, which may come at a tenth of the speed.
-	laggingAfter = 200 * time.Millisecond
-	// It stays either for behindAtLeast after it has caught up, since moving its watches is not free.
-	behindAtLeast = time.Second
-	// One that is behind stays so for unheardLasts without hearing a quorum. A starved or lossy one often goes that long.
-	unheardLasts = 2 * time.Second
-	// sampleQuorumEvery is how often a replica that keeps up takes a new target.
-	sampleQuorumEvery = 50 * time.Millisecond
-)
-
 // A staleness decides service.Status's Behind and Lagging. It goes by the effect, so one rule covers a stalled disk, a stuck state loop and
 // any other cause. What delays a quorum too does not count, so the replicas are never all behind each other.
-// A run that has yet to serve is never behind, since its first answer tells an operator that the next replica may go.
+// A process that has yet to serve is never behind, since its first answer tells an operator that the next replica may go.
 type staleness struct {
 	behind    bool
 	lagsUntil time.Duration
@@ -29,8 +16,8 @@ type staleness struct {
 }
 
 // update reports whether behind has changed.
-func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func() uint64, now time.Duration) (changed bool) {
-	s.served = s.served || stage == lifeServing
+func (s *staleness) update(stage Stage, applied uint64, quorumApplied func() uint64, now time.Duration) (changed bool) {
+	s.served = s.served || stage == Serving
 	if !s.served {
 		return false
 	}
@@ -57,11 +44,11 @@ func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func()
 	if lag >= laggingAfter {
 		s.lagsUntil = now + behindAtLeast
 	}
-	endingACopy := s.behind && stage == lifeUnconfirmed
+	endingACopy := s.behind && stage == Unconfirmed
 	switch {
-	case stage.catchingUp(), endingACopy, stage == lifeServing && overdue:
+	case stage.catchingUp(), endingACopy, stage == Serving && overdue:
 		s.until = now + behindAtLeast
-	case stage != lifeServing:
+	case stage != Serving:
 		s.until = 0
 	}
 	was := s.behind

@@ -1,8 +1,10 @@
-package replica
+package serving
 
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 func TestAReplicaLagsBeforeItIsBehind(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAReplicaLagsBeforeItIsBehind(t *testing.T) {
 		{behindAfter + behindAtLeast, 10, false, false},
 	} {
 		now := time.Hour + c.at
-		s.update(lifeServing, c.applied, quorumApplied, now)
+		s.update(Serving, c.applied, quorumApplied, now)
 		if s.lags(now) != c.lagging || s.behind != c.behind {
 			t.Errorf("%+v: got %+v", c, s)
 		}
@@ -46,10 +48,22 @@ func TestAReplicaIsBehindUntilItIsSeenToKeepUp(t *testing.T) {
 	} {
 		var s staleness
 		for _, m := range append([]moment{{0, 5, 10, false}}, moments...) {
-			s.update(lifeServing, m.applied, func() uint64 { return m.quorum }, time.Hour+m.millis*time.Millisecond)
+			s.update(Serving, m.applied, func() uint64 { return m.quorum }, time.Hour+m.millis*time.Millisecond)
 			if s.behind != m.behind {
 				t.Errorf("%s: at %+v, behind is %v", name, m, s.behind)
 			}
 		}
+	}
+}
+
+func TestLimitsAgree(t *testing.T) {
+	if sampleQuorumEvery >= laggingAfter || laggingAfter >= behindAfter {
+		t.Error("a replica should be found lagging soon, and before it is found behind")
+	}
+	if max(sampleQuorumEvery+behindAfter, leftBehindAfter) > group.StalledAfter/2 {
+		t.Error("its clients would have too little time left to move")
+	}
+	if unheardLasts <= behindAtLeast {
+		t.Error("silence would keep a replica behind no longer than catching up does")
 	}
 }
