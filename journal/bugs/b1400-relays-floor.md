@@ -48,7 +48,13 @@ Replicas already had that wait, for a creation that their users might be too old
 | Make every watch from now linearizable, at replicas too | etcd creates one without a quorum, and a replica's own floor is sound, since it ends with the process. |
 
 **A crowd.** A holder's streams share one read for each step of the state loop, and all reads that are waiting share one round. So the rounds are bounded by time, and not by the number of watches.
-In the test 1,000 creations make one read. No crowd of 250,000 was run.
+In the test 1,000 creations make one read. These are three alternate runs of three replicas and a relay, on one busy machine's loopback:
+
+| | `dd9a6d4a` | Now |
+|---|--:|--:|
+| One creation at a time, median | 0.37, 0.34, 0.51 ms | 0.63, 0.67, 1.00 ms |
+| 20,000 streams with a watch each | 1.29, 1.39, 1.46 s | 1.25, 1.26, 1.28 s |
+| The same with 13 each, of which about 197,000 fit one address's share | 2.66, 2.19, 1.96 s | 2.64, 1.84, 2.47 s |
 
 **A fault of the first version.** A replica ends a stream whose waiting requests overrun its room, and the relay sent the next replica the same ones. So 500 watches with keys of 16 KiB on one stream were never created.
 A creation now follows fewer unanswered ones, the longer its keys are (`feeds.TestWatchesOfLongKeysDoNotOverrunAReplicaWhileTheyWait`).
