@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or has not caught up"
 
+      - alert: SteadyhandMemoryDamaged
+        expr: steadyhand_memory_damage_restarts_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted itself because its memory was damaged"
+          description: It has mended itself. Test the machine's memory, or move the replica. An ordinary restart ends this alert.
+
       - alert: SteadyhandRelayUnwell
         # A frozen relay cannot be scraped, so go by most of the replicas.
         expr: avg by (job, relay, verdict) (steadyhand_relay_verdict) > 0.5

@@ -51,6 +51,9 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
+			if err := restartOnDamage(cmd.Context(), &cfg); err != nil {
+				return err
+			}
 			if err := settleSecurity(&cfg); err != nil {
 				return err
 			}

@@ -64,6 +64,10 @@ type Config struct {
 
 	Log       *slog.Logger
 	LogOutput *logqueue.Writer // if Log writes to one, so that it can be measured
+	// Restart, if not nil, replaces the process when its memory proves damaged. If it is nil or returns, the process panics.
+	// Damage is what the last process gave it.
+	Restart func(MemoryDamage)
+	Damage  MemoryDamage
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(vfs.FS) vfs.FS
 	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.

@@ -46,6 +46,7 @@ func (n *node) loop(ctx context.Context) error {
 	defer n.looping.Store(false)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	defer n.restartIfDamaged()
 	stop, stopBy, publishedAt := ctx.Done(), time.Duration(0), time.Duration(0)
 	for {
 		n.makeWay()

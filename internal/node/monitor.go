@@ -125,6 +125,9 @@ func (n *node) shareFigures(ctx context.Context) {
 		if trouble := n.backupTrouble(); trouble != "" {
 			v.Troubles = append(slices.Clip(v.Troubles), trouble)
 		}
+		if damage := n.describeDamage(); damage != "" {
+			v.Troubles = append(slices.Clip(v.Troubles), damage)
+		}
 		m.heard(status.MemberID, v, n.now())
 		for _, member := range status.Members {
 			if member.ID != status.MemberID {
@@ -150,6 +153,7 @@ func (n *node) shareFigures(ctx context.Context) {
 		if s := m.servers.Load(); s != nil {
 			f.NativeClients, f.EtcdClients = s.native.Clients(), s.etcd.Clients()
 		}
+		f.MemoryDamages = n.cfg.Damage.Times
 		m.latest.Store(f)
 
 		now := n.now()

@@ -198,6 +198,9 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 		return err
 	}
 	defer closeAll()
+	if damage := n.describeDamage(); damage != "" {
+		n.log.Error(damage, "times", n.cfg.Damage.Times)
+	}
 	n.publishIdle(Starting + readingFolder)
 	owner, _ := datadir.Owner(folder) // Opening the folder reports any error.
 	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
@@ -313,7 +316,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		}
 		stopServing()
 	})()
-	go n.stateRunner.run(n.replica.StateLoop(), culprit) // The loop stops it.
+	go n.stateRunner.run(n.replica.StateLoop(), culprit, n.restartIfDamaged) // The loop stops it.
 	return keeper.afterLoop(n.loop(serving))
 }
 

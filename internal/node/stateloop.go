@@ -30,8 +30,9 @@ func (s *stateRunner) post(batch state.Requests)   { s.requests.Force(batch) }
 func (s *stateRunner) deliver(batch state.Results) { s.results.Force(batch) }
 
 // run steps the loop until stop is called.
-func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker) {
+func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker, restartIfDamaged func()) {
 	defer culprit.reportEnd()
+	defer restartIfDamaged()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var batches []state.Requests

@@ -49,6 +49,8 @@ type Figures struct {
 	CopiedBytes                   int64
 	NativeClients, EtcdClients    int
 
+	MemoryDamages uint64 // for which the replica has restarted itself
+
 	Queues []Queue
 }
 

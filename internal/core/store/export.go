@@ -164,6 +164,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 			return false
 		}
 		ahead.reach(&s.table, seq)
+		s.checkPlace(seq, at)
 		r := s.record(at)
 		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
 		omit := r.Until != 0 && r.Until <= max(w.omitUntil, s.hollowUntil) && !r.Deleted()
@@ -181,6 +182,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		switch before := len(b); {
 		case skip:
 		case omit:
+			s.checkHeader(r)
 			b = appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, s.keyOf(r), nil)
 			w.count++
 			if r.Until > s.hollowUntil {

@@ -154,7 +154,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 		known := false
 		s.each(v.key, v.end, func(e ref) bool {
 			if known && left <= 0 || v.resume != 0 {
-				v.key, v.scanned = bytes.Clone(s.entry(e).Key()), false
+				v.key, v.scanned = bytes.Clone(s.checkedKey(e)), false
 				return false
 			}
 			known = true

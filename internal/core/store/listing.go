@@ -49,7 +49,7 @@ func (s *Store) newKeyListing(id int64, withKeys bool, ceiling int64) *longRead 
 	l.measure = func(i int) (size, visits int, err error) {
 		return nestedSize(int(s.entry(entryAt(i)).Size())), 1, nil
 	}
-	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.entry(entryAt(i)).Key()) }
+	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.checkedKey(entryAt(i))) }
 	return &longRead{oldest: s.rev, present: true, out: head, listing: l}
 }
 

@@ -111,14 +111,18 @@ func (t *table) kvSize(r *record, d detail) int {
 }
 
 func (t *table) appendKV(b []byte, field byte, r *record, d detail) []byte {
-	value := t.checkedValue(r)
+	if d == whole {
+		t.checkRecord(r)
+	} else {
+		t.checkWithoutValue(r)
+	}
 	b = appendNested(b, field, t.kvSize(r, d))
 	b = appendBytes(b, 1, t.keyOf(r))
 	b = appendInt(b, 2, r.Create)
 	b = appendInt(b, 3, r.Rev)
 	b = appendInt(b, 4, r.Version)
 	if d == whole && r.Size() > 0 {
-		b = appendBytes(b, 5, value)
+		b = appendBytes(b, 5, r.Value())
 	}
 	if d != withoutValueOrLease {
 		b = appendInt(b, 6, r.Lease)

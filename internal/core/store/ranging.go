@@ -151,16 +151,16 @@ func (r *ranging) visitKeys(budget *int) (done bool) {
 		case enough && r.uncounted:
 			return false
 		case enough && present:
-			r.count += r.s.countLive(r.s.entry(e).Key(), o.End)
+			r.count += r.s.countLive(r.s.checkedKey(e), o.End)
 			*budget -= visitsPerCount
 			return false
 		case enough && r.sliced && r.rest == nil && len(o.End) > 0:
-			r.rest = r.newRemainder(bytes.Clone(r.s.entry(e).Key()))
+			r.rest = r.newRemainder(bytes.Clone(r.s.checkedKey(e)))
 			*budget -= 2 * visitsPerCount
 		case *budget > 0 && r.visitKey(e, enough, budget):
 			return true
 		}
-		r.from = bytes.Clone(r.s.entry(e).Key())
+		r.from = bytes.Clone(r.s.checkedKey(e))
 		done = false
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/idmap"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
@@ -38,7 +39,9 @@ type table struct {
 	liveBytes int64  // of the keys that exist, and those of unsettled deletions
 	liveHash  uint64 // sum over the same
 
-	longestKey int64 // that there has been
+	longestKey, longestValue int64 // that there have been
+
+	checkedSeq uint64 // the record from which the next HashKV looks for damage
 
 	scanned int64 // entries that each has visited, deleted or not; tests of cost read it
 }
@@ -55,7 +58,7 @@ func (t *table) resetTable() {
 	*t = table{
 		arena:    t.arena,
 		byHash:   index.NewByHash(&t.arena),
-		byKey:    index.NewByKey(&t.arena),
+		byKey:    index.NewByKey(&t.arena, &t.byHash),
 		bySeq:    index.NewBySeq(&t.arena),
 		attached: idmap.New[attachment](),
 
@@ -73,13 +76,14 @@ func (t *table) find(key []byte) ref    { return t.byHash.Find(key) }
 // is deleted.
 func (t *table) live(e ref) *record {
 	if e == 0 || t.entry(e).Head == 0 {
-		arena.RequireIntact(e == 0 || t.entry(e).Size() > 0)
+		intact.Require(e == 0 || t.entry(e).Size() > 0, damagedRecord)
 		return nil
 	}
 	r := t.record(t.entry(e).Head)
+	t.checkNumbers(r)
+	intact.Require(r.Entry == e, damagedRecord)
 	if t.arena.Overflowing() {
 		t.checkHeader(r)
-		arena.RequireIntact(r.Entry == e)
 	}
 	if !r.Deleted() && t.hiddenBy(r, latest) == nil {
 		return r
@@ -95,6 +99,7 @@ const latest = math.MaxInt64
 func (t *table) versionAt(from ref, rev int64, budget *int) (_ ref, found bool) {
 	for at, steps := from, 0; at != 0; steps++ {
 		r := t.record(at)
+		t.checkNumbers(r)
 		if t.arena.Overflowing() {
 			t.checkHeader(r)
 		}
@@ -123,7 +128,11 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 	}
 	t.byKey.Ascend(key, func(e ref) bool {
 		t.scanned++
-		return (index.Unbounded(end) || bytes.Compare(t.entry(e).Key(), end) < 0) && visit(e)
+		if !index.Unbounded(end) && bytes.Compare(t.entry(e).Key(), end) >= 0 {
+			t.byHash.Check(e) // Damage could have moved it beyond the end, and would cut the range short.
+			return false
+		}
+		return visit(e)
 	})
 }
 
@@ -202,6 +211,7 @@ func (t *table) addRecord(r *record, value []byte) {
 		t.detach(r.Entry, oldLease)
 		t.attach(r.Entry, r.Lease)
 	}
+	t.longestValue = max(t.longestValue, int64(len(value)))
 	e.Head = index.NewRecord(&t.arena, r, value)
 	t.bySeq.Add(e.Head)
 	t.arena.PrefetchNext(e.Head, prefetchBodyBytes)

@@ -324,7 +324,8 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 		if !found {
 			s.leases.Want(r.Lease)
 		}
-		if found = true; s.arena.Overflowing() {
+		found = true
+		if readsValue := c.Target == pb.Compare_VALUE && r.Size() <= int64(len(c.Value)); readsValue || s.arena.Overflowing() {
 			s.checkRecord(r)
 		}
 		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, r)

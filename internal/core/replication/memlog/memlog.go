@@ -9,11 +9,13 @@
 package memlog
 
 import (
+	"hash/crc32"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -44,8 +46,15 @@ type heldEntry struct {
 	raftForm *raftpb.Entry // nil once dropped
 	term     uint64
 	data     []byte
+	sum      uint32        // of term and data
 	end      int           // the running total of bytes, up to and including this entry
 	cameAt   time.Duration // unless it was recovered
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func entrySum(term uint64, data []byte) uint32 {
+	return crc32.Update(uint32(term^term>>32), castagnoli, data)
 }
 
 // Recover starts the log with the entries that were read from the disk, which follow base.
@@ -88,12 +97,13 @@ func (l *Log) Last() wal.Position {
 
 func (l *Log) held(index uint64) *heldEntry { return &l.entries[index-l.base.Index-1] }
 
-// At returns a held entry.
+// At returns a held entry. One that has been applied is checked first, since it may have been here for hours, and a peer would log it as it is.
 func (l *Log) At(index uint64) *raftpb.Entry {
 	e := l.held(index)
 	if e.raftForm != nil {
 		return e.raftForm
 	}
+	intact.Require(e.sum == entrySum(e.term, e.data), "an entry of the log")
 	return &raftpb.Entry{Index: new(index), Term: new(e.term), Data: e.data}
 }
 
@@ -123,7 +133,7 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	total := l.Total(l.Last().Index)
 	for _, e := range entries {
 		total += EntryBytes(e)
-		l.entries = append(l.entries, heldEntry{raftForm: e, term: e.GetTerm(), data: e.Data, end: total})
+		l.entries = append(l.entries, heldEntry{raftForm: e, term: e.GetTerm(), data: e.Data, sum: entrySum(e.GetTerm(), e.Data), end: total})
 	}
 }
 

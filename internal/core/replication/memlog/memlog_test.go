@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 )
 
 func entriesOfTerm(term, first, last uint64) (entries []*raftpb.Entry) {
@@ -49,5 +51,30 @@ func TestAppliedEntriesAreRebuiltAsTheyWere(t *testing.T) {
 	}
 	if got[0] == want[0] || got[3] == want[3] {
 		t.Error("raft's form of an applied entry was kept")
+	}
+}
+
+// B1503. A peer would log the entry as it came, with a checksum of its own.
+func TestAnAppliedEntryThatIsDamagedIsNotGivenOut(t *testing.T) {
+	for name, flip := range map[string]func(*heldEntry){
+		"data": func(e *heldEntry) { e.data[3] ^= 1 },
+		"term": func(e *heldEntry) { e.term ^= 4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			log, entries := new(Log), entriesOfTerm(1, 1, 3)
+			entries[1].Data = []byte("a put")
+			log.Append(entries)
+			log.Trim(3, math.MaxInt)
+			if _, err := log.Entries(1, 4, math.MaxUint64); err != nil {
+				t.Fatal(err)
+			}
+			flip(log.held(2))
+			defer func() {
+				if _, noticed := recover().(intact.Damage); !noticed {
+					t.Error("the damage was not noticed")
+				}
+			}()
+			_, _ = log.Entries(1, 4, math.MaxUint64)
+		})
 	}
 }

@@ -58,10 +58,3 @@ func (a *Arena) Recall() bool {
 	o.pages, o.bytes = o.pages[:len(o.pages)-1], o.bytes-resident
 	return true
 }
-
-// RequireIntact panics unless a check of a slot has passed.
-func RequireIntact(passed bool) {
-	if !passed {
-		panic("store: the disk has damaged a part of the state that did not fit the memory; check the disk, then start again")
-	}
-}

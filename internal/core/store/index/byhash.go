@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
@@ -46,9 +47,7 @@ func (x *ByHash) Find(key []byte) arena.Ref {
 		if e.hash == hash && bytes.Equal(e.Key(), key) {
 			return at
 		}
-		if x.arena.Overflowing() {
-			x.Check(at)
-		}
+		x.Check(at) // It may be the wanted key, damaged.
 		at = e.collision
 	}
 	return 0
@@ -57,7 +56,7 @@ func (x *ByHash) Find(key []byte) arena.Ref {
 // Check panics if an entry's key is not the one that was added.
 func (x *ByHash) Check(at arena.Ref) {
 	e := arena.View[Entry](x.arena, at)
-	arena.RequireIntact(EntryBytes+e.Size() <= int64(len(x.arena.At(at))) && e.hash == x.hash(e.Key()))
+	intact.Require(EntryBytes+e.Size() <= int64(len(x.arena.At(at))) && e.hash == x.hash(e.Key()), "a stored key")
 }
 
 // Add lists an entry with a new key.

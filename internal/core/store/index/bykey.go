@@ -27,13 +27,14 @@ const (
 // deleted keys this replica still remembers.
 type ByKey struct {
 	arena  *arena.Arena
+	hashes *ByHash
 	leaves directory
 	// recent is where SetLive last was. Keys are often deleted in order, so it tries the next place first.
 	recent KeyPlace
 }
 
-// NewByKey returns an empty index.
-func NewByKey(a *arena.Arena) ByKey { return ByKey{arena: a} }
+// NewByKey returns an empty index. Each entry must be added to hashes first, by which its key is checked for damage.
+func NewByKey(a *arena.Arena, hashes *ByHash) ByKey { return ByKey{arena: a, hashes: hashes} }
 
 type leaf struct {
 	len     int
@@ -119,9 +120,16 @@ func Unbounded(end []byte) bool { return len(end) == 1 && end[0] == 0 }
 
 func (x *ByKey) search(l *leaf, key []byte) int {
 	abbrev := l.abbreviate(key)
-	return sort.Search(l.len, func(i int) bool {
+	slot := sort.Search(l.len, func(i int) bool {
 		return l.abbrevs[i] > abbrev || l.abbrevs[i] == abbrev && bytes.Compare(x.key(l.entries[i]), key) >= 0
 	})
+	// A damaged key that misleads a bisection always ends up beside its result.
+	for i := max(slot-1, 0); i < min(slot+1, l.len); i++ {
+		if l.abbrevs[i] == abbrev {
+			x.hashes.Check(l.entries[i])
+		}
+	}
+	return slot
 }
 
 // Ascend visits the entries from a key on. Visit must not add or remove any.

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"unsafe"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/intact"
+)
+
+// noticesDamage reports whether use stops for it.
+func noticesDamage(use func()) (noticed bool) {
+	defer func() {
+		cause := recover()
+		if _, noticed = cause.(intact.Damage); cause != nil && !noticed {
+			panic(cause)
+		}
+	}()
+	use()
+	return false
+}
+
+func bytesOf[T any](field *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(field)), unsafe.Sizeof(*field))
+}
+
+// storeWithVictim returns a store, and the present record of its key 5, which has had an earlier value.
+func storeWithVictim(t *testing.T) (*Store, *record) {
+	s := newStore(t)
+	for i := range 20 {
+		must[*pb.PutResponse](t, s, putOf(keyName(i%10), 24))
+	}
+	return s, s.live(s.find(keyName(5)))
+}
+
+// eachFlip calls check while each bit of some memory in turn is flipped.
+func eachFlip(memory []byte, check func(bit int)) {
+	for bit := range 8 * len(memory) {
+		memory[bit/8] ^= 1 << (bit % 8)
+		check(bit)
+		memory[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+// B1503.
+func TestNoFlippedBitOfARecordIsServedOrExported(t *testing.T) {
+	s, r := storeWithVictim(t)
+	read := func(request proto.Message) func() {
+		return func() {
+			c := command(request)
+			finish(s.Read(c.Op, c.Body), 3)
+		}
+	}
+	uses := map[string]func(){
+		"a get":         read(&pb.RangeRequest{Key: keyName(5)}),
+		"a list":        read(everything()),
+		"HashKV":        read(&pb.HashKVRequest{}),
+		"an event":      func() { Change{&s.table, r}.AppendEvent(nil, false) },
+		"an export":     func() { _, _ = s.Export(nil, make([]byte, 0, 4096)) },
+		"a lean export": func() { _, _ = s.ExportLean(nil, make([]byte, 0, 4096)) },
+	}
+	parts := map[string][]byte{
+		"value": r.Value(), "key": s.keyOf(r), "hash": bytesOf(&r.Hash), "lease": bytesOf(&r.Lease),
+		"version": bytesOf(&r.Version), "creation": bytesOf(&r.Create),
+	}
+	for name, use := range uses {
+		if noticesDamage(use) {
+			t.Fatalf("%s finds damage in a sound store", name)
+		}
+		for part, memory := range parts {
+			eachFlip(memory, func(bit int) {
+				if !noticesDamage(use) {
+					t.Fatalf("%s does not notice bit %d of the %s", name, bit, part)
+				}
+			})
+		}
+	}
+	for part, memory := range map[string][]byte{"revision": bytesOf(&r.Rev), "position": bytesOf(&r.Seq), "end": bytesOf(&r.Until)} {
+		eachFlip(memory, func(bit int) {
+			if !noticesDamage(uses["an export"]) {
+				t.Fatalf("an export does not notice bit %d of the %s", bit, part)
+			}
+		})
+	}
+}
+
+// Either would write a result that depends on the damage, and give it a sound hash.
+func TestAWriteDoesNotActOnADamagedValue(t *testing.T) {
+	for name, request := range map[string]proto.Message{
+		"a put that keeps the value": &pb.PutRequest{Key: keyName(5), IgnoreValue: true},
+		"a comparison": &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: keyName(5), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: bytes.Repeat([]byte("x"), 24)}}},
+			Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(keyName(1), 1)}}},
+		},
+	} {
+		s, r := storeWithVictim(t)
+		r.Value()[7] ^= 2
+		if !noticesDamage(func() { apply(s, entryOf(command(request))) }) {
+			t.Errorf("%s does not notice", name)
+		}
+	}
+}
+
+func TestHashKVGoesOnWhereTheLastLeftOffInALargeStore(t *testing.T) {
+	s := newStore(t)
+	setLimits(s, 1<<30, 1<<30)
+	const keys = checksAHash + 1000
+	for first := 0; first < keys; first += 100 {
+		txn := new(pb.TxnRequest)
+		for i := range 100 {
+			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(fmt.Append(nil, first+i), 1)}})
+		}
+		must[*pb.TxnResponse](t, s, txn)
+	}
+	hashKV := func() { must[*pb.HashKVResponse](t, s, &pb.HashKVRequest{}) }
+	last := s.live(s.find(fmt.Append(nil, keys-1))).Value()
+	last[0] ^= 1
+	if noticesDamage(hashKV) {
+		t.Error("one HashKV read the whole store")
+	}
+	if !noticesDamage(hashKV) {
+		t.Error("two did not")
+	}
+	last[0] ^= 1
+}
