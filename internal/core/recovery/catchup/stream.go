@@ -207,7 +207,7 @@ func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s := &f.stream
 	f.Arriving(from, v.Now)
-	f.trial.flowing = true
+	f.trial.flowing = f.trial.flowing || len(piece.Entries)+len(piece.Chunk) > 0
 	f.grace.notePiece(piece.Fetch, s.number, from.Path.Patience())
 	if !s.open || from != f.donor || piece.Fetch != s.number || piece.Number < s.nextPiece {
 		return false

@@ -29,7 +29,7 @@ type trial struct {
 	donor *Peer // nil while the fetcher is not waiting for any
 	since time.Duration
 	bytes int
-	// flowing says that some piece has come, even of an abandoned stream, behind which the donor's may be waiting.
+	// flowing says that entries or state have come, even of an abandoned stream, behind which the donor's may be waiting.
 	flowing bool
 
 	next      *Peer // the donor to go on with, once nothing is on its way
