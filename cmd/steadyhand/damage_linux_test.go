@@ -132,7 +132,9 @@ func TestAReplicaMendsItsDamagedMemory(t *testing.T) {
 			if !strings.Contains(c.Log(damaged), "damaged in memory") {
 				t.Errorf("its log does not tell:\n%s", c.Log(damaged))
 			}
-			eventually(t, func() error { return requireMetric("http://"+c.Endpoints()[damaged], "steadyhand_memory_damage_restarts_total 1") })
+			eventually(t, func() error {
+				return requireMetric("http://"+c.Endpoints()[damaged], "steadyhand_memory_damage_restarts_total 1")
+			})
 		})
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -51,10 +52,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
-			if err := restartOnDamage(cmd.Context(), &cfg); err != nil {
-				return err
-			}
-			if err := settleSecurity(&cfg); err != nil {
+			if err := errors.Join(restartOnDamage(cmd.Context(), &cfg), settleSecurity(&cfg)); err != nil {
 				return err
 			}
 			if wishes.Retention, err = etcdflags.Retention(retentionMode, retention); err != nil {
