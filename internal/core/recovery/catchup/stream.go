@@ -201,6 +201,7 @@ func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 	f.patience = 4 * gap
 	s.heardAt = now
 	s.donorHeard = from == f.donor
+	f.trial.donorHeard = f.trial.donorHeard || s.donorHeard
 }
 
 // accept reports whether a piece is the next of the open stream, and accounts for it.

@@ -31,6 +31,8 @@ type trial struct {
 	bytes int
 	// flowing says that entries or state have come, even of an abandoned stream, behind which the donor's may be waiting.
 	flowing bool
+	// donorHeard says that some of the donor's own bytes have come. Without either, a longer wait would not have helped.
+	donorHeard bool
 
 	next      *Peer // the donor to go on with, once nothing is on its way
 	decidedAt time.Duration
@@ -93,7 +95,7 @@ func (f *Fetcher) bestRate(p *Peer) float64 {
 }
 
 // followTrial leaves the donor if a trial has decided so. It waits for what is on its way, and for the end of the small state, which
-// another donor would begin again. Once every peer has failed the wait doubles each time, so any piece can cross in the end.
+// another donor would begin again. The wait doubles each time that it loses the small state, or that every peer has failed, so both end at last.
 func (f *Fetcher) followTrial(v *View) {
 	t := &f.trial
 	if t.next == nil || t.donor != f.donor || f.copy.jobs > 0 {
@@ -114,7 +116,7 @@ func (f *Fetcher) followTrial(v *View) {
 	if wasteful {
 		f.copy.course.abandoned++
 	}
-	if wasteful && t.next.yield.failed {
+	if wasteful && (t.next.yield.failed || f.copy.tied()) && (t.flowing || t.donorHeard) {
 		f.drain = 2 * drain
 	}
 	f.closeStream(v.Now)
