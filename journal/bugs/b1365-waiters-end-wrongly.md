@@ -42,7 +42,8 @@ A withdrawal by ticket has no room for that mark, so if the write that put the k
 
 **The third way.** A call asks whether its key may have been withdrawn (`api.MayBeWithdrawn`), which a receipt allows. If not, a client deleted it or its lease ended, and etcd's error is right for both. So the lease need not be asked about.
 
-**The fourth way.** A call that has joined repeats a step that was refused, and a read or a claim that timed out, as it already did the claim. If its server says that it has stopped serving, it gives up after 10 s.
+**The fourth way.** A call that has joined repeats a step that was refused, and a read or a claim that timed out, as it already did the claim. Unless the cause is load, it gives up after 10 s.
+At first a read that timed out was repeated without limit. By reading, that would have kept a candidate that was already first at a cut-off replica, where a retry elsewhere would lead.
 Its watch still ends at once when the server sends its clients away, so only a call that is between two watches stays that long.
 
 **Cost.** A record has its key and 64 bytes, up to 4 MiB in all. A call whose key has gone makes one more read before it fails. Taking a lock costs what it did.

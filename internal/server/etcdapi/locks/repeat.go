@@ -31,18 +31,18 @@ func refused(err error) bool {
 	return errors.Is(err, service.ErrTryElsewhere) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
-// repeat calls attempt until that wants no other, or the caller leaves. A server that keeps turning steps away has
-// stopped serving, and the caller is better off elsewhere. So repeat gives up writeTimeout after the first such answer.
+// repeat calls attempt until that wants no other, or the caller leaves. A server whose steps keep failing for any
+// reason but load may be cut off, and the caller is better off elsewhere. So repeat gives up writeTimeout after the first such failure.
 func repeat(ctx context.Context, attempt func() (again bool, _ error)) error {
-	var turnedAwayAt time.Time
+	var failedAt time.Time
 	for {
 		again, err := attempt()
-		switch turnedAway := errors.Is(err, service.ErrTryElsewhere); {
+		switch unwell := !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests); {
 		case !again:
 			return err
-		case turnedAway && turnedAwayAt.IsZero():
-			turnedAwayAt = time.Now()
-		case turnedAway && time.Since(turnedAwayAt) >= writeTimeout:
+		case unwell && failedAt.IsZero():
+			failedAt = time.Now()
+		case unwell && time.Since(failedAt) >= writeTimeout:
 			return err
 		}
 		select {
