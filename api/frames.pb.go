@@ -430,7 +430,7 @@ type Answer struct {
 	Full bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
 	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
 	Unconfirmed bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// With ErrWantsRoom: how much to set aside. An older replica does not say, and is then to be allowed any amount.
+	// With ErrWantsRoom: how much to set aside.
 	// With OUTCOME_OFFERED: the size of the answer.
 	ResultBytes uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// For a request that was relayed: where its time went, its age included. The encoding is internal.

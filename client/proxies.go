@@ -56,9 +56,7 @@ func (l *link) connect(ctx context.Context) (net.Conn, []byte, error) {
 		return l.connectDirectly(ctx)
 	}
 	conn, first, streamErr = l.enterTunnel(ctx, stream)
-	// An older replica knows no tunnel either, but it hangs up only when it is full or stopping.
-	isOlderReplica := hungUp && strings.HasPrefix(status.Convert(streamErr).Message(), "steadyhand:")
-	if status.Code(streamErr) == codes.Unimplemented && !isOlderReplica {
+	if status.Code(streamErr) == codes.Unimplemented {
 		return nil, nil, ErrNotNative
 	}
 	return conn, first, streamErr

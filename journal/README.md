@@ -694,7 +694,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1260](bugs/b1260-late-answers-end-keepalive.md): with slow commits, KeepAlive gave up leases that it had just renewed.
 - [B1251](bugs/b1251-ousted-run-campaigns.md): a run that was ousted amid a change of leader campaigned, and committed entries were lost.
 - [B1340 to B1344](bugs/b1340-standing-that-falls.md): a serving voter lost its record, three guards against second majorities could lapse, and a copy waited long after a partition.
-- [B1345 and B1346](bugs/b1121-second-run-gaps.md#beside-the-last-release): a member that was moved amid an upgrade could make two majorities (B1347 to B1349 are open).
+- [B1345 and B1346](bugs/b1121-second-run-gaps.md#beside-the-last-release): a member that was moved amid an upgrade could make two majorities.
+- [B1347 to B1349](bugs/b1347-older-programs.md): what was left of that cannot be mended beside an older program, so such programs are refused.
 - [B1220](bugs/b1220-first-cluster-is-a-stranger.md): a relay or a client began with a stranger, and kept it. It now chooses none while its endpoints disagree.
 - [B1221 and B1222](bugs/b1221-faults-that-all-links-share.md): probes filled links that were all narrow, and loss on all had most replicas convict themselves.
 - [B1223](bugs/b1223-slow-learner.md): a slow learner was never judged.

@@ -135,7 +135,7 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 			st, path := backedUp(t, "--endpoints", endpoint)
 			_, held := st.LeaseView().Holder(int64(lease.ID))
 			said, err := exec.CommandContext(patient(t), older, "snapshot", "verify", path).CombinedOutput()
-			if !held || (err != nil) != finalized || strings.Contains(string(said), "has format 12") != finalized {
+			if !held || (err != nil) != finalized || strings.Contains(string(said), "has format 13") != finalized {
 				t.Fatalf("finalized: %t, holder: %t, and the older program says: %v\n%s", finalized, held, err, said)
 			}
 		}
@@ -144,15 +144,15 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 
 	roll(newer, 0)
 	mustRefuse(t, "too old on r2, r3", finalize...)
-	awaitStatus(t, c, 0, "(cluster versions 1 to 2): r2, r3.", "(cluster versions 1 to 3): r1.", "at version 2.\n")
+	awaitStatus(t, c, 0, "(cluster versions 1 to 3): r2, r3.", "(cluster versions 3 to 4): r1.", "at version 3.\n")
 	roll(newer, 1, 2)
 	requireFormat(false)
 	(&oldCluster{Cluster: c, t: t, cli: connect(t, c.Endpoints()...)}).fillUntilCheckpoint() // for the older program to start from
 	roll(older, 2, 1, 0)
 	roll(newer, 0, 1, 2)
-	awaitStatus(t, c, 0, "at version 2. Every member can run a newer one")
-	mustSay(t, "from version 2 to 3", finalize...)
-	mustSay(t, "at version 3 already", finalize...)
+	awaitStatus(t, c, 0, "at version 3. Every member can run a newer one")
+	mustSay(t, "from version 3 to 4", finalize...)
+	mustSay(t, "at version 4 already", finalize...)
 	roll(newer, 0)
 	requireFormat(true)
 	for _, finish := range loads {
@@ -183,7 +183,7 @@ func mustNotStart(t *testing.T, c *local.Cluster, i int, want string, flags ...s
 }
 
 func TestAnOlderProgramStaysOutOfAFinalizedCluster(t *testing.T) {
-	const why = "the cluster is at version 3, and this program runs none beyond 2"
+	const why = "the cluster is at version 4, and this program runs none beyond 3"
 	older, newer := localtest.PreviousBinary(t), localtest.Binary(t)
 	c := localtest.StartWith(t, local.Config{Binary: older, Replicas: 3})
 	check := plant(t, c)
@@ -198,7 +198,7 @@ func TestAnOlderProgramStaysOutOfAFinalizedCluster(t *testing.T) {
 	for i := range 3 {
 		upgrade(i)
 	}
-	mustSay(t, "to 3", "upgrade", "finalize", endpointsFlag(c))
+	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c))
 	check()
 
 	// Its flags name nobody to ask, so only its log can tell it.
@@ -235,7 +235,7 @@ func TestOnlyRootFinalizesAndEveryWayInNamesTheHolder(t *testing.T) {
 	did(admin.UserGrantRole(patient(t), "root", "root"))
 	did(admin.AuthEnable(patient(t)))
 	mustRefuse(t, "permission denied", "upgrade", "finalize", endpointsFlag(c), "--user=worker:secret")
-	mustSay(t, "at version 3 already", "upgrade", "finalize", "--endpoints", relay.Endpoint(), "--user=root:secret")
+	mustSay(t, "at version 4 already", "upgrade", "finalize", "--endpoints", relay.Endpoint(), "--user=root:secret")
 
 	var leases []int64
 	for _, endpoint := range []string{c.Endpoints()[0], relay.Endpoint()} {

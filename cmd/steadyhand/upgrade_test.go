@@ -93,9 +93,13 @@ func requireAsRecorded(t *testing.T, dir, name, got string) {
 }
 
 // startOnOldFolders waits until the archive's own ports are free.
-func startOnOldFolders(t *testing.T, archive, dir string, replicas int) (c *local.Cluster) {
+func startOnOldFolders(t *testing.T, archive, dir string, replicas int) *local.Cluster {
+	return startProgramOnOldFolders(t, localtest.Binary(t), archive, dir, replicas)
+}
+
+func startProgramOnOldFolders(t *testing.T, binary, archive, dir string, replicas int) (c *local.Cluster) {
 	lastPort := fmt.Sprint(":", firstPortOf(archive)+2*replicas-1)
-	cfg := local.Config{Binary: localtest.Binary(t), Replicas: replicas, Dir: dir, FirstPort: firstPortOf(archive)}
+	cfg := local.Config{Binary: binary, Replicas: replicas, Dir: dir, FirstPort: firstPortOf(archive)}
 	cfg.Prepare = func(_ int, identity []string) error {
 		if !strings.HasSuffix(identity[slices.Index(identity, "--initial-cluster")+1], lastPort) {
 			return fmt.Errorf("some port up to %s is in use", lastPort)
@@ -125,7 +129,7 @@ func checkOldFoldersServe(t *testing.T, archive, dir string, replicas int) {
 		must(t, c.Restart(i))
 	}
 	check()
-	mustSay(t, "to 3", "upgrade", "finalize", endpointsFlag(c), "--user=root:old root")
+	mustSay(t, "from version 3 to 4", "upgrade", "finalize", endpointsFlag(c), "--user=root:old root")
 	check()
 	_, err := connectAsOldRoot(t, c.Endpoints()...).Put(patient(t), "new", "write")
 	must(t, err)
@@ -194,7 +198,7 @@ func TestWhatAnOlderProgramStoredOpensWhole(t *testing.T) {
 	}
 	for _, archive := range []string{
 		"9e4ca84-of-1", "9e4ca84-of-3", "db2dd87-of-1", "db2dd87-of-3", "e153f93-of-1", "e153f93-of-3", "e153f93-skip-checkpointed",
-		"cae2f07e-of-1", "cae2f07e-of-3",
+		"cae2f07e-of-1", "cae2f07e-of-3", "dd9a6d4a-of-1", "dd9a6d4a-of-3",
 	} {
 		t.Run(archive, func(t *testing.T) {
 			dir := unpack(t, archive)

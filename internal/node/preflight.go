@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
 )
 
@@ -40,7 +42,8 @@ func (w *witnesses) objection(answer testimony) error {
 	case peer.IsOtherVersion(answer.err):
 		return answer.err
 	case w.isListedIn(answer.GetRoster()):
-		return version.CheckCluster(answer.Roster.ClusterVersion, version.Newest)
+		return cmp.Or(version.CheckCluster(answer.Roster.ClusterVersion, version.Newest),
+			members.CheckPeer(answer.Roster, version.Newest, answer.NewestVersion))
 	}
 	return nil
 }

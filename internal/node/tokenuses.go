@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 )
@@ -49,7 +48,7 @@ func (n *node) followTokenUses(ctx context.Context) {
 			if m.ID != status.MemberID && (status.AuthEnabled || !status.Serving || status.Behind) {
 				n.sendTokenUses(m.ID, n.tokenUses.Question(m.ID))
 			}
-			if m.ID != status.MemberID && status.AuthEnabled && status.ClusterVersion >= version.Third {
+			if m.ID != status.MemberID && status.AuthEnabled {
 				n.sendRightPasswords(m.ID, n.logins.RightPasswords().Question(m.ID))
 			}
 		}

@@ -265,7 +265,7 @@ func TestAWriteWhoseClientHasLeftGetsNoMoreRoom(t *testing.T) {
 	room := new(fakeRoom)
 	p := passDelete(t, room)
 	room.abandoned = true
-	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom)})
+	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: 200_000})
 	if p.call.route.Copies() > 0 || len(p.answers) != 1 {
 		t.Errorf("%d copies are out, and the answers are %v", p.call.route.Copies(), p.answers)
 	}
@@ -275,7 +275,6 @@ func TestARelaySetsAsideWhatAVoterAsksFor(t *testing.T) {
 	for asked, want := range map[uint32]struct{ reserved, limit int }{
 		200_000:              {200_000, 200_000},
 		store.DefaultMaxCost: {store.DefaultMaxCost, store.DefaultMaxCost},
-		0:                    {store.DefaultMaxCost, 0}, // an older voter
 	} {
 		room := new(fakeRoom)
 		p := passDelete(t, room)

@@ -82,9 +82,8 @@ type call struct {
 	uploadOn        *link
 	offers          offers
 
-	resultBytes int  // the room that was last set aside for its result
-	wantedBytes int  // if that is more, it must be set aside before another copy is sent
-	anyAmount   bool // an older voter has asked for more, and knows no limit above one value
+	resultBytes int // the room that was last set aside for its result
+	wantedBytes int // if that is more, it must be set aside before another copy is sent
 
 	restUntil time.Duration // no further copy before this
 	routing.RetryState
@@ -341,9 +340,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if c.lane == renewalLane {
 		r.request.RelayWaitMs = uint32((r.now.Sub(c.takenAt) + c.gatheredOver).Milliseconds())
 	}
-	if !c.anyAmount {
-		r.request.ResultBytes = uint32(c.resultBytes)
-	}
+	r.request.ResultBytes = uint32(c.resultBytes)
 	if c.kind() != routing.Costly && (c.isRead || c.returnsKeys) {
 		r.request.OfferBytes = out.meter.promptBytes()
 	}
@@ -433,8 +430,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	c.TurnedDown(a.Outcome == service.Refused || c.isRead)
 	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
 	if wantsRoom && c.resultBytes > 0 {
-		c.wantedBytes = max(c.wantedBytes, min(cmp.Or(a.ResultBytes, store.DefaultMaxCost), store.DefaultMaxCost))
-		c.anyAmount = c.anyAmount || a.ResultBytes == 0
+		c.wantedBytes = max(c.wantedBytes, min(a.ResultBytes, store.DefaultMaxCost))
 	}
 	if wantsRoom {
 		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0

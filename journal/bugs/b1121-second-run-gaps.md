@@ -106,7 +106,9 @@ Below version 3 that is now marked for each voter (`sim.TestAMoveIsNotForgottenI
 
 **Tests.** `sim.TestAFloorOfTheLastReleaseOustsOnceItsTermIsOver` and `sim.TestAFirstRunOfTheLastReleaseIsInNoQuorum`. The cases on real processes had lost writes in 5 runs of 5, and each of the three then held.
 
-### B1347 and B1348: what is left of that (open)
+### B1347 and B1348: what was left of that
+
+Both were later closed, with B1349, by [refusing such programs](b1347-older-programs.md). That deleted B1346's fix, and the tests named here.
 
 **Found by** the same attempt to break the two fixes, on real processes.
 

@@ -14,8 +14,9 @@ const (
 	// Fourth is not released yet, so it may still gain rules. docs/upgrades.md lists them.
 	Fourth = 4
 
-	// Oldest is the oldest at which this program can take part in a cluster. It replays the logs of any.
-	Oldest = First
+	// Oldest is the oldest at which this program can serve beside an older one. It replays the logs of any version,
+	// and a cluster that was stopped at an earlier version moves to this one as soon as it has a leader.
+	Oldest = Third
 )
 
 // The formats of the state that the cluster versions write.
@@ -74,4 +75,12 @@ func CheckCluster(cluster, newest uint32) error {
 		return &OutdatedError{Cluster: cluster, Newest: newest}
 	}
 	return nil
+}
+
+// A BehindError says that a cluster is still below Oldest, while a member runs an older program.
+type BehindError struct{ Cluster uint32 }
+
+func (e *BehindError) Error() string {
+	return fmt.Sprintf("it runs an older program at cluster version %d, and an upgrade rolls only from version %d: "+
+		"run `steadyhand upgrade finalize` while every member has the previous release, or stop every member before you start this program", e.Cluster, Oldest)
 }

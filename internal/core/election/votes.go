@@ -56,7 +56,7 @@ func (d *Driver) Voting(v group.View, candidate *group.Peer, request *wire.Messa
 type Ballot struct {
 	// Void says that the answer must be dropped. It is a grant from before this process was superseded.
 	Void bool
-	// Unanimous says that it is a grant in a unanimous election. Newcomers must then go to rejoin.Process.GrantingVote first.
+	// Unanimous says that it is a grant in a unanimous election. Newcomers must then go to rejoin.Process.LearnMarks first.
 	Unanimous bool
 	Newcomers *wire.Floors
 }

@@ -19,11 +19,27 @@ import (
 // reaches a returning member in the first greeting.
 //
 //   - It never falls.
-//   - It rises only when the founders are first logged, and when an operator finalizes an upgrade.
-//   - It rises only to one that every member, learners included, has said it can run.
+//   - It rises when the founders are first logged, and when an operator finalizes an upgrade. It then rises
+//     only to one that every member, learners included, has said it can run.
+//   - One below version.Oldest rises to that unasked, since no program that cannot run it may connect.
 
 // ClusterVersion returns that of a roster, which may be nil.
 func ClusterVersion(r *wire.Roster) uint32 { return max(r.GetClusterVersion(), version.First) }
+
+// IsBehind reports whether a roster was logged at a cluster version below version.Oldest. The rules for restarted and
+// moved members were weaker then, and this program does not have them. So it leaves that version by a full stop.
+func IsBehind(r *wire.Roster) bool {
+	return r.GetVersion() > Founders && ClusterVersion(r) < version.Oldest
+}
+
+// CheckPeer returns a version.BehindError if a program may not work with a peer under a roster.
+// Each program is given by the newest cluster version that it can run.
+func CheckPeer(r *wire.Roster, own, peer uint32) error {
+	if peer < own && IsBehind(r) {
+		return &version.BehindError{Cluster: ClusterVersion(r)}
+	}
+	return nil
+}
 
 // SharedVersion returns the newest cluster version that every member can run, or zero if one has not said.
 func SharedVersion(r *wire.Roster, view View) uint32 {

@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/handover"
@@ -141,10 +142,11 @@ func (pl *Planner) Proposed(index uint64) { pl.term.index = index }
 
 // LeastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
 func (pl *Planner) LeastNextVersion(v group.View) uint32 {
+	least := max(v.ClusterVersion(), version.Oldest)
 	if v.Roster().Version == members.Founders {
-		return max(v.ClusterVersion(), members.SharedVersion(v.Roster(), pl.membersView(v)))
+		return max(least, members.SharedVersion(v.Roster(), pl.membersView(v)))
 	}
-	return v.ClusterVersion()
+	return least
 }
 
 // A leaver is a member whose removal waits for it to drain.

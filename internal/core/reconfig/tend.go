@@ -17,7 +17,7 @@ func (pl *Planner) Tend(v group.View) *wire.Change {
 	pl.term.tendAt = v.Now + tendEvery
 	roster := v.Roster()
 	untraced := roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
-	due := untraced || v.Store.Roster.GetVersion() < max(roster.Version, v.Epoch())
+	due := untraced || members.IsBehind(roster) || v.Store.Roster.GetVersion() < max(roster.Version, v.Epoch())
 	if !due && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.WantsVote || pl.introductionOf(v, m) != nil }) {
 		return nil
 	}

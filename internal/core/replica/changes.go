@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
@@ -68,9 +67,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 		if !slices.Equal(voters, r.group.Voters()) {
 			e.Mark = forks.Tag(r.view(), index)
 		}
-		if c.Roster.ClusterVersion >= version.Third {
-			c.Roster.Floors = r.rejoin.Marks()
-		}
+		c.Roster.Floors = r.rejoin.Marks()
 		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.term, e.Mark).WithVoters(voters).Encode()
 	}
 	r.propose(e)

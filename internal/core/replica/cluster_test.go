@@ -33,9 +33,9 @@ type cluster struct {
 	rand     *rand.Rand
 	// replacement lets followers agree to replace an unfit leader. Otherwise only the script does.
 	replacement bool
-	// unnamed makes unanimous campaigns name no newcomers, like those of the last release.
+	// unnamed makes unanimous campaigns name no newcomers, so that a script can test another rule alone.
 	unnamed bool
-	// footless makes messages show no footing, like those of the last release, so that no run is ousted.
+	// footless makes messages show no footing, so that no run is ousted.
 	footless bool
 	// processor is what every replica's system says.
 	processor health.Processor

@@ -341,7 +341,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 		if ballot.Unanimous {
-			r.obey(r.rejoin.GrantingVote(r.view(), m.GetTerm(), ballot.Newcomers))
+			r.obey(r.rejoin.LearnMarks(r.view(), ballot.Newcomers))
 		}
 		lane, warning, known = wire.Control, r.election.Warning(r.view()), r.rejoin.Marks()
 	case raftpb.MsgApp:

@@ -19,7 +19,7 @@ const busyDiskDelay = 25 * time.Millisecond
 
 func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
-		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Floors: r.rejoin.MarksForCatchUp(r.view(), f.State), Piece: piece})
+		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Piece: piece})
 	})
 }
 

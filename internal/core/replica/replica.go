@@ -223,7 +223,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveRoster(m.Roster)
 	}
 	p := r.group.Peer(from)
-	if p == nil || r.isSuperseded(p, m) {
+	if p == nil || !r.admitsProgram(p, m) || r.isSuperseded(p, m) {
 		return
 	}
 	r.health.Received(from, r.now)

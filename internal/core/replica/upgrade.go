@@ -1,6 +1,14 @@
 package replica
 
-import "github.com/quarrystone/steadyhand/internal/base/version"
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
 
 // This file is how this program stands to the cluster version. Package members decides when that rises.
 //
@@ -8,7 +16,7 @@ import "github.com/quarrystone/steadyhand/internal/base/version"
 // itself: it takes part until it learns that a version beyond its own is committed, and then ends. Until then
 // it may store, pass on and vote by entries that it cannot read, but its store applies none of them.
 
-// Outdated returns a version.OutdatedError once this run can go no further. Its owner must then end it.
+// Outdated returns a version.OutdatedError or BehindError once this run can go no further. Its owner must then end it.
 func (r *Replica) Outdated() error { return r.gate.Outdated() }
 
 // meetVersion is shown a committed cluster version, and reports whether this run can go on.
@@ -19,4 +27,15 @@ func (r *Replica) meetVersion(cluster uint32) bool {
 		r.again()
 	}
 	return r.gate.Outdated() == nil
+}
+
+// admitsProgram reports whether a message may be heard. Below version.Oldest, that takes a report which shows
+// that its sender's program is as new as this one. A process that finds an older program at its own roster ends.
+func (r *Replica) admitsProgram(p *group.Peer, m *wire.Message) bool {
+	roster := r.group.Roster()
+	err := members.CheckPeer(roster, r.newestVersion, cmp.Or(m.Report, p.Report).NewestVersion)
+	if err != nil && m.Report.GetRosterVersion() == roster.Version {
+		r.gate.SetOutdated(fmt.Errorf("this program cannot work with %s: %w", p.Name, err))
+	}
+	return err == nil
 }

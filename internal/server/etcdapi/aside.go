@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"cmp"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -78,18 +77,6 @@ func (g *generation) passesLoginOn(s *h2.Stream) bool {
 func (g *generation) anyHasVerdict() bool {
 	st, _ := g.backend.Status()
 	return slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.Slow != "" })
-}
-
-// isAmidRoll reports whether the members run different releases. The older may pass no login on.
-func (g *generation) isAmidRoll() bool {
-	st, _ := g.backend.Status()
-	versions := map[uint32]bool{}
-	for _, m := range st.Members {
-		if build := m.Vitals.GetBuild(); build != nil {
-			versions[build.NewestVersion] = true
-		}
-	}
-	return len(versions) > 1
 }
 
 // sawLogin reports whether a login follows another at once.
@@ -169,9 +156,6 @@ func (g *generation) outOfStep(m h2.Method) h2.Method {
 				go endWatches(s, time.Now(), cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
 				return
 			}
-		} else if m.Renews && g.mayBeStuck(s) && g.isAmidRoll() {
-			// The client connects again at once, and then takes its turns from a random endpoint. So a login soon comes here.
-			s.DismissClient(func(net.Addr, bool) {})
 		}
 		start(s)
 	}

@@ -211,24 +211,6 @@ func TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt(t *testing.T) {
 	knownbug.Expect(t, "B126", "no connection available", keepLoggingIn(requiringLeader, t, false))
 }
 
-func TestRenewalsWithAPasswordGetPastACutOffMemberInTheMiddleOfARoll(t *testing.T) {
-	t.Parallel()
-	older, cutOff := start(t), start(t)
-	older.server.KeepClients() // so that it passes no login on
-	older.answerAll(t, tokenAnswer("confirmed"))
-	cutOff.answerAll(t, tokenAnswer("old"))
-	cli := inStepWith(t, older.address, cutOff.address)
-	cutOff.update(func(s *service.Status) {
-		for _, version := range []uint32{2, 3} {
-			s.Members = append(s.Members, service.Member{Vitals: &api.Vitals{Build: &api.Build{NewestVersion: version}}})
-		}
-	})
-	cutOff.keepAdopting(t, CutOff)
-	if err := renewalsReach(t, cli, older.address, 30); err != nil { // Each has an even chance.
-		t.Error(err)
-	}
-}
-
 func TestOtherStreamsWithAPasswordGetPastAMemberThatCannotServe(t *testing.T) {
 	t.Parallel()
 	streams := map[string]func(context.Context, *clientv3.Client){

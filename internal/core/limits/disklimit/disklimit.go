@@ -24,7 +24,7 @@ import (
 type voter struct {
 	Holds         int64 // the largest base, or zero if the state is far from it
 	NoRoomForBase bool
-	LogRoom       int64 // from soon after no base fits, which is before NoRoomForBase; an older program does not say
+	LogRoom       int64 // from soon after no base fits, which is before NoRoomForBase; otherwise zero
 	SyncDelay     time.Duration
 	Unfit         bool
 	Present       bool

@@ -14,7 +14,7 @@ import (
 func (d disks) logRoom() int64 {
 	rooms := make([]int64, 0, 8)
 	for _, v := range d.Voters {
-		if v.Present && v.LogRoom > 0 { // An older program does not say.
+		if v.Present && v.LogRoom > 0 {
 			rooms = append(rooms, v.LogRoom)
 		}
 	}

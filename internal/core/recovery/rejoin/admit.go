@@ -71,16 +71,6 @@ func (p *Process) Newcomers(v group.View, c Campaign) *wire.Floors {
 	return set.known
 }
 
-// GrantingVote is given a candidate's Newcomers just before this replica's vote in its unanimous election leaves.
-// An election that this replica refuses, or never answers, admits nobody.
-func (p *Process) GrantingVote(v group.View, term uint64, newcomers *wire.Floors) Decision {
-	if newcomers == nil { // The candidate is of the last release.
-		p.raiseMark(v, everyone, &wire.Mark{Term: term})
-		return Decision{}
-	}
-	return p.LearnMarks(v, newcomers)
-}
-
 // MarkElector gives a process that has elected this leader unanimously a mark that any entry of the term reaches,
 // since a power cut may have taken the earlier marks.
 func (p *Process) MarkElector(v group.View, member, incarnation uint64) {

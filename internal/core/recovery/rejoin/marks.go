@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
@@ -19,8 +18,8 @@ import (
 //
 //   - A rejoin entry is that mark itself, and a quorum of the others records it before acknowledging it.
 //   - A unanimous election's term is a mark for everyone, and each voter records it before its vote leaves.
-//   - Marks only rise. They are passed on with votes, rejoin entries, changes of members and pieces of
-//     catch-up, so a confirmed process knows of all that took effect with the help of its predecessors.
+//   - Marks only rise. They are passed on with votes, rejoin entries and rosters,
+//     so a confirmed process knows of all that took effect with the help of its predecessors.
 //
 // A mark that never took effect costs the member its record and its standing (superseded.go), but only until its log passes it.
 type marks struct {
@@ -178,11 +177,6 @@ func (p *Process) PassMarks(v group.View) (d Decision) {
 			pass(mark.At)
 			p.nameOldMark(v, mark.Member, mark.At)
 		}
-		if v.ClusterVersion() < version.Third { // A unanimous election of the last release leaves only a mark for everyone.
-			for _, voter := range v.Voters() {
-				p.nameOldMark(v, voter, p.marks.own(everyone))
-			}
-		}
 	}
 	return d
 }
@@ -191,17 +185,4 @@ func (p *Process) PassMarks(v group.View) (d Decision) {
 func (p *Process) assumeMarks(v group.View) {
 	p.marks.raise(everyone, markOf(v.Log.Last()))
 	p.marks.raise(everyone, &wire.Mark{Term: v.Term})
-}
-
-// MarksForCatchUp returns the marks that go with a piece. What a piece holds was committed without the help of its receiver,
-// who needs only the marks of earlier voters. Until the roster has those, a copy of state comes with marks as high as any behind it.
-func (p *Process) MarksForCatchUp(v group.View, ofState bool) *wire.Floors {
-	if v.ClusterVersion() >= version.Third || p.AwaitsEpoch(v) {
-		return nil
-	}
-	given := p.marks
-	if ofState && !p.Confirmed() { // it may know nothing of those that earlier processes saw
-		given.raise(everyone, markOf(v.Log.Last()))
-	}
-	return given.known
 }

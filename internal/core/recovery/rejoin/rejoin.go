@@ -159,7 +159,7 @@ func (p *Process) NoteElectors(v group.View, term uint64, electors []uint64) Dec
 // NoteLeader does the same for a peer's report, which may be a leader's.
 func (p *Process) NoteLeader(v group.View, m *wire.Message) Decision {
 	report := m.Report
-	spent := report.Term <= p.leftIn && m.Footing != nil // A leader of the last release has no other way to let an elector in.
+	spent := report.Term <= p.leftIn
 	// With an older roster, its electors may not have been all the voters.
 	if !report.Leading || spent || report.RosterVersion < v.Roster().Version {
 		return Decision{}

@@ -1,10 +1,8 @@
 package rejoin
 
 import (
-	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -25,9 +23,10 @@ func (p *Process) claim(v group.View) *wire.Mark {
 }
 
 // CanAttest reports whether this process can be one of a quorum that resumes: it has forgotten no mark that it should know.
+// The marks of earlier voters come with the roster, so a cluster whose roster predates that rule waits for every member.
 func (p *Process) CanAttest(v group.View) bool {
 	remembers := p.Confirmed() || p.claim(v) != nil && !p.named(v).Outnumbered()
-	return remembers && !p.cfg.Forks.WasAbandoned(v) && (v.ClusterVersion() >= version.Third || p.sawVotersChosen(v)) && v.RosterIsRecent()
+	return remembers && !p.cfg.Forks.WasAbandoned(v) && !members.IsBehind(v.Roster()) && v.RosterIsRecent()
 }
 
 // Attestation returns the marks by which a peer may judge its claim, or nil if it has no claim, or these may be incomplete.
@@ -37,20 +36,6 @@ func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.Floors {
 		return nil
 	}
 	return p.marks.known
-}
-
-// sawVotersChosen reports whether this replica has applied the log as far as the present voters, and so
-// has learnt the marks of earlier ones from the entries.
-func (p *Process) sawVotersChosen(v group.View) bool {
-	applied := v.Store.Roster
-	if applied.GetVersion() == 0 && p.cfg.Roster.GetVersion() == members.Founders {
-		applied = p.cfg.Roster
-	}
-	if applied.GetVersion() == 0 {
-		return false
-	}
-	noneCameAndWent := slices.Equal(applied.Removed, v.Roster().Removed) || applied.Version+1 == v.Roster().Version
-	return noneCameAndWent && slices.Equal(members.Voters(applied), v.Voters())
 }
 
 // mayResume reports whether a quorum agrees that this process's record is current.

@@ -3,7 +3,6 @@ package rejoin
 import (
 	"cmp"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 )
@@ -58,10 +57,10 @@ func namesElector(mark *wire.Mark, incarnation uint64) bool {
 // unknownIncarnation is no process's, since those are odd.
 const unknownIncarnation = 2
 
-// nameOldMark lets a mark of the last release supersede too, once a later term has been committed and a confirmed process has passed it.
-// Until then it could supersede the very process that it admitted, since such a leader raises it with every entry that names that process.
+// nameOldMark is for a stored mark that names no process, as those of cae2f07e. It lets that supersede too, once a later term has been committed and a confirmed process has passed it.
+// Until then it could supersede the very process that it admitted, since its leader raised it with every entry that named that process.
 func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
-	if at == nil || at.Run != 0 || at.Term >= v.Store.Term {
+	if at.Run != 0 || at.Term >= v.Store.Term {
 		return
 	}
 	var reached *wire.Mark
@@ -82,26 +81,12 @@ func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
 // campaign that came to nothing.
 func (p *Process) IsSuperseded(v group.View, peer *group.Peer, m *wire.Message) (superseded bool, reply *wire.Floors) {
 	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Boot, m.Footing) {
-		return p.mayBeSupersededUnawares(v, peer, m), nil
+		return false, nil
 	}
 	if m.Report == nil {
 		return true, nil
 	}
 	return true, p.marks.admissionsAfter(m.Footing)
-}
-
-// mayBeSupersededUnawares reports whether a message would count in a quorum, and may be from such a process of the last release. That shows
-// no progress mark, so its latest report stands in. It cannot be told either, so it may need a restart to count again (B1348).
-func (p *Process) mayBeSupersededUnawares(v group.View, peer *group.Peer, m *wire.Message) bool {
-	if m.Footing != nil || m.Raft == nil && m.Durable == nil || v.ClusterVersion() >= version.Third || !p.Admitted() {
-		return false
-	}
-	mark := p.admission(v, peer.ID)
-	if mark == nil || mark.Run == m.Boot {
-		return false
-	}
-	counts := peer.Report.NewestVersion < version.Third && peer.Confirmed()
-	return m.Boot != peer.Incarnation || counts && precedes(peer.LogEnd(), mark)
 }
 
 // AdmissionsAheadOf returns the marks that go with a report to a peer, whose log has yet to pass them.

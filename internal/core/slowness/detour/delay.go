@@ -137,8 +137,7 @@ func (t *Table) weigh(to *peer, excused bool, elapsed, now time.Duration) {
 	if !t.slowLink(to) {
 		l.cost = to.timer.mean
 	}
-	answersProbes := len(to.timings.RoundTrips) > 0 // The previous release does not, once the link is bypassed.
-	l.late = answersProbes && to.timer.mean > farSlowerThan(best)
+	l.late = to.timer.mean > farSlowerThan(best)
 	if l.late && !excused {
 		l.level = min(l.level+elapsed, patience)
 	} else {
