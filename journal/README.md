@@ -148,6 +148,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.
 - [robustness](robustness.md): etcd's robustness validators all run, on the committed requests exported from our own log.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
+- [access-that-lasts](access-that-lasts.md): why a cut-off replica, a token in use and an open connection outlast a revocation or an expiry.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
 - [on-call](on-call.md): a fixed sample of calls, half by work and half by number, names who causes load.

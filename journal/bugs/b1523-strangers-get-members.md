@@ -19,8 +19,10 @@ and a user without a password has an error of its own.
 Refusing a stranger's scrape would blind every existing Prometheus at the upgrade, whereas IDs keep the alerts working.
 A fixed delay for failed logins would need a guess at bcrypt's time under load.
 
+Nine wrong logins each now had medians of 62 ms for a real user and 64 ms for none, on a busy machine. etcd 3.7.4 had 67 and 2.
+
 **What remains.** AuthStatus still has the cluster's ID and revision: so has etcd's, clients need it before they can log in, and it names no member.
-A user whose hash has another cost than root's can be told by the time. A client that has yet to log in does not know which of its silent endpoints are members, so its first choice of a cluster can take a second longer.
+A user whose hash has another cost than root's can be told by the time. A client that has yet to log in does not know which of its silent endpoints are members, so its first choice of a cluster can take a second longer, and it chooses none if an endpoint leads to another.
 
 **Tests.** `steadyhand.TestOnlyAUserIsToldTheMembers`, `steadyhand.TestAClientAndARelayFindTheOtherMembersByAUsersCredential`, `login.TestALoginOfNoUserTakesTheSameStepsAsAWrongPassword`
 and `service.TestAStrangerIsToldWhyAReplicaWaitsButNotTheNames`. `differential.TestAuth` now reads etcd's error for a user without a password as the usual one.

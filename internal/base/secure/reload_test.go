@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
 )
 
@@ -117,5 +118,33 @@ func TestOpenConnectionsAreCheckedAgain(t *testing.T) {
 		must(t, err)
 		_, err = conn.Read(make([]byte, 1))
 		must(t, err)
+	}
+}
+
+func TestARevocationEndsTheConnectionOfAnExpiredCertificate(t *testing.T) {
+	ca, err := pki.New(t.TempDir())
+	must(t, err)
+	cert, err := ca.Issue("user", "127.0.0.1")
+	must(t, err)
+	list, err := ca.Revoke()
+	must(t, err)
+	k, err := Load(Settings{CertFile: cert.CertFile, KeyFile: cert.KeyFile, TrustedCAFile: ca.File, CRLFile: list}, slog.New(slog.DiscardHandler))
+	must(t, err)
+	conn := openTo(t, k, ca, cert, false).(*tlsconn.Conn)
+	conn.State().VerifiedChains[0][0].NotAfter = time.Now().Add(-time.Hour)
+	isOpen := func() bool {
+		k.dropDistrusted()
+		_, writeErr := conn.Write([]byte{1})
+		_, readErr := conn.Read(make([]byte, 1))
+		return writeErr == nil && readErr == nil
+	}
+	if !isOpen() {
+		t.Fatal("the expiry alone ended the connection, which etcd keeps")
+	}
+	_, err = ca.Revoke(cert)
+	must(t, err)
+	_, err = k.reload()
+	if must(t, err); isOpen() {
+		t.Error("the connection outlasts the revocation")
 	}
 }
