@@ -103,7 +103,11 @@ func summarize(out io.Writer, jobs []*job, took time.Duration) (passed bool) {
 	fmt.Fprint(w, "\nstage\tbegan at\tseconds\tCPU seconds\t\n")
 	var skipped, failures, failed []string
 	for _, j := range jobs {
-		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t\n", j.name, j.beganAt.Seconds(), j.took.Seconds(), j.cpu.Seconds())
+		cpu := "-" // The job ran no command of its own.
+		if j.cpu > 0 {
+			cpu = fmt.Sprintf("%.0f", j.cpu.Seconds())
+		}
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%s\t\n", j.name, j.beganAt.Seconds(), j.took.Seconds(), cpu)
 		for _, what := range j.skipped {
 			skipped = append(skipped, "  "+what+"\n")
 		}
