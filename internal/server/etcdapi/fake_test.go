@@ -59,7 +59,7 @@ func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte) error { return
 
 func (*fakeBackend) Tenant(_ []byte, address share.Tenant) share.Tenant { return address }
 
-func (b *fakeBackend) Snapshot(context.Context, []byte, io.Writer) error { return nil }
+func (b *fakeBackend) Snapshot(context.Context, []byte, bool, io.Writer) error { return nil }
 func (b *fakeBackend) MoveLeader(context.Context, []byte, uint64) error  { return nil }
 
 func (b *fakeBackend) FreshStatus(context.Context) *service.Status {
@@ -178,3 +178,6 @@ func async[T any](call func() (T, error)) <-chan error {
 	}()
 	return done
 }
+
+// The server takes a backend that is no Maintainer for a relay's.
+var _ service.Maintainer = (*fakeBackend)(nil)
