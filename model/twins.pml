@@ -2,6 +2,10 @@
  * Two processes of one member, both alive: internal/core/recovery/rejoin's superseded.go. Processes 0 and N are that member, which
  * alone has floors. The second starts on an empty disk, or on a copy of the first's. The others may reboot, and so forget the floor.
  * A restart with a record changes nothing here. Any message may be lost, and an append may arrive at any later time.
+ *
+ * With SEEN, the others remember how far that member has got, and may make that its floor at any later time: rollback.go.
+ * With RESTORES, process 0 is also put back with its memory, once. Every other member must have heard how far it had got, and it
+ * must not have voted since. Beyond that, no rule can tell: journal/bugs/b1631-restored-with-its-memory.md.
  */
 
 #define N 3
@@ -26,11 +30,11 @@
 #define holds(last, e) has(entry[last].path, e)
 
 typedef Entry { byte term, index, path, names, floor, acks, committedIn }
-typedef Process { byte term, vote, log, standing, footing, floor, role, votes, asked, newcomer }
+typedef Process { byte term, vote, log, standing, footing, floor, role, votes, asked, newcomer, seen }
 Entry entry[ENTRIES + 2]; /* one more for heal */
-Process r[N + 1];
+Process r[N + 1], saved;
 byte entries, reboots, tip[TERMS + 1], led = only(1);
-bool secondNamed, ended;
+bool secondNamed, ended, restored;
 hidden byte j, n, latest;
 
 /* The properties. */
@@ -189,9 +193,20 @@ inline grant(p, c, heard) {
 
 inline reboot(p) {
 	reboots++;
-	giveWay(p); r[p].floor = 0;
+	giveWay(p); r[p].floor = 0; r[p].seen = 0;
 	for (j : 0 .. entries) { entry[j].names = entry[j].names & ~only(p) };
 	for (j : 0 .. N) { r[j].asked = r[j].asked & ~only(p) }
+}
+
+#define copyProcess(to, from) to.term = from.term; to.vote = from.vote; to.log = from.log; to.standing = from.standing; \
+	to.footing = from.footing; to.floor = from.floor
+
+/* The others make their floors when they first hear from it, which is before they count it. */
+inline restore() {
+	restored = true; copyProcess(r[0], saved); follow(0);
+#ifndef BUG_NOBODY_REMEMBERS
+	for (n : 1 .. N - 1) { learn(n, floorFor(0, r[n].seen)) }
+#endif
 }
 
 /* The faults end, with the other members working under the latest leader. Whichever process p is left must come to count. */
@@ -215,8 +230,14 @@ inline heal(p, l) {
 	fi
 }
 
+#ifdef RESTORES
+#define LAST (N - 1) /* the second process takes no step, which keeps the search small */
+#else
+#define LAST N
+#endif
+
 /* A step is taken with any arguments, up to the given ones, that its guard allows. */
-#define WITH3(can, a, b, c, mostB, mostC) :: a <= N && b <= mostB && c <= mostC && !ended && can(a, b, c) -> who = a; other = b; which = c
+#define WITH3(can, a, b, c, mostB, mostC) :: a <= LAST && b <= mostB && c <= mostC && !ended && can(a, b, c) -> who = a; other = b; which = c
 #define EACH_C(can, a, b, mostB, mostC) WITH3(can, a, b, 0, mostB, mostC) WITH3(can, a, b, 1, mostB, mostC) WITH3(can, a, b, 2, mostB, mostC) \
 	WITH3(can, a, b, 3, mostB, mostC) WITH3(can, a, b, 4, mostB, mostC)
 #define NO_C(can, a, b, mostB, mostC) WITH3(can, a, b, 0, mostB, 0)
@@ -240,6 +261,11 @@ inline heal(p, l) {
 #define canBeAdmitted(p, l, c) canAdmit(p, l)
 #define canBeConfirmed(p, e, c) canConfirm(p, e)
 #define canGrant(p, c, heard)  (entries < ENTRIES && canVote(p, c))
+#define canHear(p, q, c)       (member(p) != 0 && member(q) == 0 && r[p].standing != UNCONFIRMED && r[q].standing == CONFIRMED && \
+	!ousted(q, p) && r[q].footing % 16 > 1 && r[q].footing / 16 <= r[p].term && r[q].footing > r[p].seen)
+#define canSuspect(p, b, c)    (r[p].seen > r[p].floor / 2)
+#define canSave(p, b, c)       (p == 0 && saved.term == 0 && r[0].role == FOLLOWER)
+#define canRestore(p, b, c)    (p == 0 && saved.term != 0 && !restored && r[0].term == r[0].footing / 16 && r[1].seen == r[0].footing && r[2].seen == r[0].footing)
 
 init {
 	byte who, other, which;
@@ -253,6 +279,15 @@ end:	do
 	:: STEP1("stands", canStand, latest = r[who].term; stand(who, latest + 1))
 	:: STEP1("reboots", canReboot, reboot(who))
 	:: STEP1("gets a copied disk", canClone, r[N].term = r[0].term; r[N].vote = r[0].vote; r[N].log = r[0].log)
+#ifdef SEEN
+	:: STEP2("hears the footing of", canHear, N, r[who].seen = r[other].footing)
+#endif
+#if defined(SEEN) && !defined(RESTORES)
+	:: STEP1("makes a floor of what it has heard", canSuspect, learn(who, floorFor(0, r[who].seen)))
+#elif defined(RESTORES)
+	:: STEP1("is saved with its memory", canSave, copyProcess(saved, r[0]))
+	:: STEP1("is restored", canRestore, restore())
+#endif
 	:: STEP2("stands unanimously, with the twin", canAskAll, N, standUnanimously(who, other))
 	:: STEP2("names", canName, N, readmit(who, other))
 	:: STEP2("is admitted by", canBeAdmitted, N, admit(who, other))

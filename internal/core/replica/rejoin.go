@@ -60,6 +60,7 @@ func (r *Replica) restartRaftUnder(leader *group.Peer) {
 
 // isSuperseded reports whether a message is from a process that another has superseded, and answers its reports with the reason.
 func (r *Replica) isSuperseded(p *group.Peer, m *wire.Message) bool {
+	r.rejoin.CheckProgress(r.view(), p, m)
 	superseded, reply := r.rejoin.IsSuperseded(r.view(), p, m)
 	if superseded && m.Report != nil {
 		p.HeardSuperseded(r.now)

@@ -59,6 +59,7 @@ type Process struct {
 	standing standing
 	record   record
 	marks    marks
+	furthest group.PerPeer[furthest]
 
 	supersededIn uint64 // the term in which this process last gave way to another
 	leftIn       uint64 // the term that it last left for a later epoch, whose election no longer admits it

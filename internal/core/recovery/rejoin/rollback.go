@@ -1,0 +1,65 @@
+package rejoin
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+)
+
+// A machine that is restored with its memory, as from a snapshot of a running virtual machine, takes its process and its
+// record back with its disk. Nothing on it shows that, but its peers may have heard its later life.
+//
+// So each replica remembers the furthest progress mark that each peer has reported. If that peer then shows less, the
+// remembered position becomes its member's rejoin mark, and superseded.go does the rest. A process that has not gone back
+// is past that mark already, so a mistake costs only the messages that it sent earlier. model/twins.pml checks both cases.
+//
+// A peer that was not heard between the snapshot and the restore looks like one that was paused, and no rule can tell.
+
+// noProcess is the incarnation in a mark that admits nobody. Real incarnations are odd.
+const noProcess = 2
+
+// furthest is the furthest progress mark that a peer has reported while confirmed.
+type furthest struct {
+	mark        *wire.Mark
+	incarnation uint64
+	heardAt     time.Duration
+}
+
+// CheckProgress is shown each message from a peer, before IsSuperseded judges it.
+func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message) {
+	if m.Report == nil && m.Echo == nil && !isElectionMessage(m.Raft) {
+		return
+	}
+	known := p.furthest.Of(peer)
+	if shown := known.evidence(v, m); shown != nil && precedes(shown, known.mark) {
+		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Run: noProcess})
+	}
+	// An unconfirmed replica may be hearing another history, and a mark must not be ahead of the term.
+	counts := p.Admitted() && m.Report.GetStanding() == wire.Standing_STANDING_CONFIRMED && m.Footing.GetTerm() <= v.Term
+	if counts && m.Footing.GetIndex() > electorsIndex && precedes(known.mark, m.Footing) {
+		*known = furthest{m.Footing, m.Boot, v.Now}
+	}
+}
+
+// evidence returns the position that a message gives for its sender, or nil if the message may simply have been overtaken,
+// as many are on a slow link. Votes are few, and must not count meanwhile, so they are always evidence.
+func (f *furthest) evidence(v group.View, m *wire.Message) *wire.Mark {
+	switch {
+	case m.Report != nil && m.Boot != f.incarnation:
+		return m.Report.Claim
+	case m.Echo != nil && m.ToBoot == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
+		return m.Footing
+	}
+	return nil
+}
+
+func isElectionMessage(m *wire.Raft) bool {
+	switch raftpb.MessageType(m.GetType()) {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return true
+	}
+	return false
+}
