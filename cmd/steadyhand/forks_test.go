@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -42,4 +45,23 @@ func TestAFounderThatWentOnFromAnOldDiskStopsAndOverwritesNobody(t *testing.T) {
 	must(t, c.Wipe(0))
 	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
 	requireValue(t, c, "v", 0)
+}
+
+// TCP repeats a call to a machine that is down only after a second or two. Paused members stand in for that.
+func TestARebootedFoundersOldDiskWaitsForALateCall(t *testing.T) {
+	c, old := reachableFounder(t), t.TempDir()
+	c.PowerOff(0)
+	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))
+	must(t, c.Restart(0))
+	must(t, c.WaitServing(patient(t), 0))
+	growToThree(t, c)
+
+	must(t, errors.Join(c.Pause(1), c.Pause(2), c.Wipe(0), os.CopyFS(c.DataDir(0), os.DirFS(old)), c.Restart(0)))
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	defer cancel()
+	if c.WaitServing(ctx, 0) == nil {
+		t.Fatal("the old disk serves")
+	}
+	must(t, errors.Join(c.Resume(1), c.Resume(2)))
+	requireValue(t, c, "v", 0, 1, 2)
 }

@@ -61,9 +61,13 @@ func Init(cfg Config) (uint64, error) {
 // mayFound reports whether the replica may take part in founding the flags' cluster, on a folder of this owner.
 func (s *setup) mayFound(owner datadir.Identity) bool {
 	alone := len(s.flags.roster.Members) == 1
-	reachable := slices.ContainsFunc(s.cfg.ownPeerURLs(s.flags), beyondLoopback)
-	needsInit := alone && reachable
+	needsInit := alone && s.cfg.peersCanReach(s.flags)
 	return !s.cfg.Existing && (owner.Founder || !needsInit)
+}
+
+// peersCanReach reports whether other machines could have joined this replica.
+func (c *Config) peersCanReach(flags *cluster) bool {
+	return slices.ContainsFunc(c.ownPeerURLs(flags), beyondLoopback)
 }
 
 // beyondLoopback reports whether a URL may be one for other machines. Names are not looked up, since the answer can change.

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -130,6 +131,16 @@ func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 		return nil, err
 	}
 	return clusterOf(owner)
+}
+
+// listenFirst returns how long the replica waits for a call before it may go on as one of few voters, since its disk may be from
+// before the cluster grew. A record would show that. Without one the machine may have been down, and the members then call it rarely.
+func (n *node) listenFirst(found datadir.Recovered, record []byte) time.Duration {
+	rebooted := len(record) == 0 && found.State != wal.State{}
+	if rebooted && !n.cfg.TrustDisk && n.cfg.peersCanReach(n.flags) {
+		return peer.CallsEvery + listenTime
+	}
+	return listenTime
 }
 
 // listen returns who the callers say that this replica is, or nil if ctx ends first.

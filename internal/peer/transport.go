@@ -31,6 +31,8 @@ const (
 	// A connection whose data goes unacknowledged for this long is made anew, rather than
 	// left to TCP's ever longer pauses. It also limits a dial, and so the round trip between members.
 	stuckTimeout = 3 * time.Second
+	// CallsEvery bounds the time between two calls to a machine that has been down, and so has not even refused them.
+	CallsEvery = stuckTimeout + redialEvery
 
 	// No message of an idle cluster is as long as idleMessageBytes.
 	idleMessageBytes = 4 << 10

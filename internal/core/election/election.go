@@ -114,7 +114,7 @@ func (d *Driver) SeeksLeader(v group.View) bool {
 	if v.Leader != raft.None || !v.Votes() || d.cfg.Forks.Outgrown() {
 		return false
 	}
-	return v.Quorum() > 1 || v.Due(d.startedAt+d.cfg.ListenFirst)
+	return len(v.Voters()) > group.FewVoters || v.Due(d.startedAt+d.cfg.ListenFirst)
 }
 
 // CampaignIsDue reports whether a replica that seeks a leader should call Choose, and then Postpone.
