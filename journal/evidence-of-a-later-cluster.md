@@ -42,7 +42,7 @@ Each proof gives two runs that a replica cannot tell apart. It must serve in the
 
 **An old sole voter, with no record, its first flags and no call.** In the first run a cluster of one loses power at time t, and boots later. In the second it grows after t, the founder's disk goes
 back to t, and it boots cut off. The disk, flags, memory, clock and messages are the same. The only way out is to refuse the first, which makes every reboot of a cluster of one need an operator.
-The same holds for two or three former voters together.
+The same holds for two or three former voters together. [A later attempt](bugs/b1630-calls-after-a-reboot.md) found that "no call" needed no cut, and mended that.
 
 **The same with changed flags, if the disk remembers as many removed members as the flags have strangers.** In the first run the flags were edited while those members were there, and the cluster shrank
 before its next start. In the second they were added again under their old names and addresses. Other names could be told apart, if the roster kept them.
@@ -50,8 +50,7 @@ before its next start. In the second they were added again under their old names
 **Founders that are all empty, and have no records.** That is a first start. A sole founder that others can reach already needs `init` for this reason. To ask it of the rest would break every start with etcd's flags.
 Founders whose records show only each other also found again, on purpose: nobody is left who has the first cluster.
 
-**A machine restored with its memory.** Of A, B and C, C lags. In the first run B is paused at time t, and A dies. When B wakes, B and C must go on. In the second B runs on after t and acknowledges a write of A's,
-A dies, and B is restored to t. B and C have the same states and messages in both. It could be refused only by making a pause, with one member dead, stop the cluster.
+**A machine restored with its memory,** if no peer [heard it get further](bugs/b1631-restored-with-its-memory.md#what-no-rule-can-do).
 
 **A majority of old disks, with no records.** With the minority old or lagging too, that is a power cut at the time of the copies.
 

@@ -30,6 +30,27 @@ A first mend ignored the word beside any leader, and a second attempt showed tha
 
 **Tests.** `sim.TestAFolderLeftWithItsRecordRevivesNoAbandonedHistory` and `steadyhand.TestAFolderFromBeforeAnAcceptedRiskDoesNotResume`.
 
+### A third attempt
+
+Three things cannot all hold:
+
+1. A majority whose processes were restarted goes on without the others.
+2. An operator can let a bare majority go on, though its machines have no records.
+3. The history that the operator abandoned never commits again.
+
+Take A, B and C. In the first run, C dies, and A and B are killed and restarted. By 1, they commit. In the second, A and B are killed, C reboots, and B is started on another machine.
+By 2, that B and C go on. C then dies, and A and the first machine's B are restarted. No message has reached those two machines in between, so they are in the same state as in the first run, and commit.
+That breaks 3. The proof does not even need a restart: if A and B were only cut off, they were a working majority all along.
+
+| Option | Why not |
+|---|---|
+| Let records expire, and have `accept-risk` outwait them | Safety would rest on a clock, and a suspended machine's stands still. A majority that is down for longer than that would also need every member, which gives up 1. |
+| Have `accept-risk` refuse a member that has moved | A moved member with its disk looks like one that rebooted. A machine's ID could tell them apart, but containers have none, and a dead machine is the very reason for the command. It gives up 2. |
+| Give the moved member a new ID in the new history | A and the old B never hear of it. |
+| Have peers [remember how far a member got](b1631-restored-with-its-memory.md) | Only C heard the second B. |
+
+So it is a limit of `accept-risk`, as it is of etcd's `--force-new-cluster`. Nothing is overwritten: when C returns it keeps its folder and says that the histories conflict.
+
 ## B1114: a sole voter served an abandoned folder beside the later history's record
 
 A folder counted as gone back only if it had the record's history. One that parted from it at an `accept-risk` now does too, so to go back to it takes a second `accept-risk`, which makes the revision jump.
