@@ -51,6 +51,8 @@ func (s *Store) ResidentBytes() int64 {
 
 // A defragmenter is the state of a pass.
 type defragmenter struct {
+	of *Store
+
 	page      uint32 // the one being looked at; pages are taken from the last, and 0 ends the pass
 	offset    uint32 // in it, of the next slot to move
 	freedThen int64  // arena.Freed() when the last pass began
@@ -64,43 +66,43 @@ type defragmenter struct {
 	freeing    bool
 }
 
-// defragment does about budget records' worth of a pass, and reports whether there is more to do now.
-func (s *Store) defragment(budget int) (more bool) {
-	d, a := &s.defrag, &s.arena
-	if d.page == 0 && len(d.drained) == 0 && !s.beginPass() {
+// step does about budget records' worth of a pass, and reports whether there is more to do now.
+func (d *defragmenter) step(budget int) (more bool) {
+	a := &d.of.arena
+	if d.page == 0 && len(d.drained) == 0 && !d.beginPass() {
 		return false
 	}
 	for budget > 0 {
 		inPage := d.page != 0 && a.Page(d.page).Draining
-		copiedEnough := d.page == 0 || len(s.readings) == 0 || d.staleBytes > s.limits.SlackBytes/4
+		copiedEnough := d.page == 0 || len(d.of.readings) == 0 || d.staleBytes > d.of.limits.SlackBytes/4
 		switch {
 		case inPage:
-			budget -= s.drainPage(budget)
+			budget -= d.drainPage(budget)
 		case len(d.drained) > 0 && (d.freeing || copiedEnough):
 			d.freeing = true
 			d.readers = slices.DeleteFunc(d.readers, func(r *Reading) bool { return r.done })
 			if len(d.readers) > 0 {
 				return false
 			}
-			budget -= s.freeStale(budget)
+			budget -= d.freeStale(budget)
 		case d.page == 0:
 			return false
 		case a.ReleaseEmpty():
 			budget -= releaseCost
 		default:
-			budget -= s.visitPage()
+			budget -= d.visitPage()
 		}
 	}
 	return true
 }
 
-func (s *Store) wastedBytes() int64 { return int64(s.arena.Resident() - s.arena.Used()) }
+func (d *defragmenter) wastedBytes() int64 { return int64(d.of.arena.Resident() - d.of.arena.Used()) }
 
 // beginPass starts a pass if one is needed. Some memory must have been freed since the last, or one
 // that could move nothing would be repeated for ever.
-func (s *Store) beginPass() bool {
-	d, a, l := &s.defrag, &s.arena, &s.limits
-	if l.ArenaBytes == 0 || int64(a.Resident()) <= l.ArenaBytes || s.wastedBytes() <= l.SlackBytes/4 {
+func (d *defragmenter) beginPass() bool {
+	a, l := &d.of.arena, &d.of.limits
+	if l.ArenaBytes == 0 || int64(a.Resident()) <= l.ArenaBytes || d.wastedBytes() <= l.SlackBytes/4 {
 		return false
 	}
 	if a.Freed()-d.freedThen < l.SlackBytes/16 {
@@ -111,16 +113,16 @@ func (s *Store) beginPass() bool {
 }
 
 // visitPage begins to drain the present page if it is at least half as sparse as the average.
-func (s *Store) visitPage() (cost int) {
-	d, a := &s.defrag, &s.arena
-	if s.wastedBytes() <= s.limits.SlackBytes/8 {
+func (d *defragmenter) visitPage() (cost int) {
+	a := &d.of.arena
+	if d.wastedBytes() <= d.of.limits.SlackBytes/8 {
 		d.page = 0
 		return 1
 	}
 	p := a.Page(d.page)
 	holes := p.Extent - p.Slots*p.SlotBytes
 	if holes > 0 && p.Kind != arena.FixedSlot &&
-		float64(holes)/float64(p.Extent) >= float64(s.wastedBytes())/float64(a.Resident())/2 {
+		float64(holes)/float64(p.Extent) >= float64(d.wastedBytes())/float64(a.Resident())/2 {
 		a.BeginDrain(d.page)
 		d.offset = 0
 		d.drained = append(d.drained, d.page)
@@ -135,8 +137,8 @@ func (s *Store) visitPage() (cost int) {
 }
 
 // drainPage copies some of the present page's slots to other pages.
-func (s *Store) drainPage(budget int) (cost int) {
-	d, a := &s.defrag, &s.arena
+func (d *defragmenter) drainPage(budget int) (cost int) {
+	a := &d.of.arena
 	p := a.Page(d.page)
 	free := a.FreeSlots(d.page)
 	for ; d.offset < p.Extent && cost < budget; d.offset += p.SlotBytes {
@@ -144,7 +146,7 @@ func (s *Store) drainPage(budget int) (cost int) {
 			continue
 		}
 		at := a.RefAt(d.page, d.offset)
-		moved, visited := s.move(p.Kind, at)
+		moved, visited := d.move(p.Kind, at)
 		cost += moveCost + visited
 		if moved {
 			cost += int(p.SlotBytes) / bytesPerVisit
@@ -152,7 +154,7 @@ func (s *Store) drainPage(budget int) (cost int) {
 			d.staleBytes += int64(p.SlotBytes)
 		}
 	}
-	d.readers = append(d.readers[:0], s.readings...)
+	d.readers = append(d.readers[:0], d.of.readings...)
 	if d.offset >= p.Extent {
 		d.page--
 	}
@@ -160,8 +162,8 @@ func (s *Store) drainPage(budget int) (cost int) {
 }
 
 // freeStale frees slots that have been moved. After the last, their pages are empty or in use again.
-func (s *Store) freeStale(budget int) (cost int) {
-	d, a := &s.defrag, &s.arena
+func (d *defragmenter) freeStale(budget int) (cost int) {
+	a := &d.of.arena
 	freedBefore := a.Freed()
 	for ; len(d.stale) > 0 && cost < budget; cost++ {
 		a.Free(d.stale[len(d.stale)-1])
@@ -184,16 +186,16 @@ func (s *Store) freeStale(budget int) (cost int) {
 }
 
 // move copies a slot, and makes the table refer to the copy. It returns how many records it visited.
-func (s *Store) move(kind arena.Kind, at ref) (moved bool, visited int) {
+func (d *defragmenter) move(kind arena.Kind, at ref) (moved bool, visited int) {
 	switch kind {
 	case arena.RecordSlot:
-		return s.moveRecord(at), 0
+		return d.moveRecord(at), 0
 	case arena.EntrySlot:
-		return s.moveEntry(at)
+		return d.of.moveEntry(at)
 	case arena.CellsSlot:
-		return s.bySeq.MoveBlock(at), 0
+		return d.of.bySeq.MoveBlock(at), 0
 	case arena.LeafSlot:
-		return s.byKey.MoveLeaf(at), 0
+		return d.of.byKey.MoveLeaf(at), 0
 	default:
 		return false, 0
 	}
@@ -201,47 +203,48 @@ func (s *Store) move(kind arena.Kind, at ref) (moved bool, visited int) {
 
 // moveRecord moves only a key's newest record. Nothing leads quickly to an older one's successor, and
 // it will be freed anyway before more than the history's size has been written.
-func (s *Store) moveRecord(at ref) (moved bool) {
-	r := s.record(at)
-	e := s.entry(r.Entry)
+func (d *defragmenter) moveRecord(at ref) (moved bool) {
+	r := d.of.record(at)
+	e := d.of.entry(r.Entry)
 	if e.Head != at {
 		return false
 	}
-	e.Head = s.arena.Clone(at)
-	s.bySeq.Replace(r, e.Head)
-	if _, listed := s.markers.Get(r.Seq); listed {
-		s.markers.Set(r.Seq, e.Head)
+	e.Head = d.of.arena.Clone(at)
+	d.of.bySeq.Replace(r, e.Head)
+	if _, listed := d.of.gc.markers.Get(r.Seq); listed {
+		d.of.gc.markers.Set(r.Seq, e.Head)
 	}
 	return true
 }
 
-func (s *Store) moveEntry(at ref) (moved bool, versions int) {
-	e := s.entry(at)
-	for r := e.Head; r != 0; r = s.record(r).Prev {
+// moveEntry copies an entry, and makes its records and the indexes refer to the copy.
+func (t *table) moveEntry(at ref) (moved bool, versions int) {
+	e := t.entry(at)
+	for r := e.Head; r != 0; r = t.record(r).Prev {
 		versions++
 		if versions > maxMovedVersions {
 			return false, versions
 		}
 	}
-	to := s.arena.Clone(at)
-	for r := e.Head; r != 0; r = s.record(r).Prev {
-		s.record(r).Entry = to
+	to := t.arena.Clone(at)
+	for r := e.Head; r != 0; r = t.record(r).Prev {
+		t.record(r).Entry = to
 	}
-	s.byHash.Replace(at, to)
-	s.byKey.Replace(at, to)
-	if lease := s.record(e.Head).Lease; lease != 0 {
-		if index := s.largeLeases[lease]; index != nil {
+	t.byHash.Replace(at, to)
+	t.byKey.Replace(at, to)
+	if lease := t.record(e.Head).Lease; lease != 0 {
+		if index := t.largeLeases[lease]; index != nil {
 			index.entries.Set(to) // in place of the entry with the same key
 		}
 		if e.LeaseNext != 0 {
-			s.entry(e.LeaseNext).LeasePrev = to
+			t.entry(e.LeaseNext).LeasePrev = to
 		}
 		if e.LeasePrev != 0 {
-			s.entry(e.LeasePrev).LeaseNext = to
+			t.entry(e.LeasePrev).LeaseNext = to
 		} else {
-			attached := s.attached.Get(lease)
+			attached := t.attached.Get(lease)
 			attached.first = to
-			s.attached.Set(lease, attached)
+			t.attached.Set(lease, attached)
 		}
 	}
 	return true, 2 * versions

@@ -119,7 +119,7 @@ func TestMovingChangesNoResult(t *testing.T) {
 			reading = w.readAll(w.limited)
 			want, _ = w.readAll(w.plain).Step(unlimited)
 		}
-		overlaps += min(len(w.limited.defrag.stale), 1)
+		overlaps += min(len(w.limited.gc.defrag.stale), 1)
 		got, done := reading.Step(20)
 		if done && !bytes.Equal(got.Body, want.Body) {
 			t.Fatalf("a reading that ended at write %d is wrong: %v", i, got.Err)

@@ -281,7 +281,7 @@ func (s *Store) advanceDeletions() {
 	}
 	if d.due == 0 {
 		s.settleDeletion()
-		s.lateCosts = slices.DeleteFunc(s.lateCosts, func(c lateCost) bool { return c.chargedTo < s.tidiedSeq })
+		s.lateCosts = slices.DeleteFunc(s.lateCosts, func(c lateCost) bool { return c.chargedTo < s.gc.tidiedSeq })
 		s.lateCosts = append(s.lateCosts, lateCost{first: d.first, chargedTo: s.nextSeq, bytes: d.bytes})
 	}
 }

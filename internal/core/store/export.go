@@ -55,13 +55,13 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	}
 	s.writeMarkers(1 + room/maxRecordPrefix)
 	listRoom := 0
-	if at.needs(s.forgotten) {
+	if at.needs(s.gc.forgotten) {
 		at.Horizon, listRoom = overtaken, room/16
 	}
 	h := chunkHeader{
 		Format: version.StateOf(s.clusterVersion), From: at.Seq,
 		Next:      cursor{Seq: s.nextSeq, Horizon: at.Horizon, Index: s.index},
-		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
+		Compacted: s.compacted, ForgottenRev: s.gc.forgotten.rev, ForgottenSeq: s.gc.forgotten.seq,
 		HistoryLimit: s.historyLimit,
 	}
 	if lean && x.mayEndEarly(at) {

@@ -73,27 +73,27 @@ func (c Change) AppendEvent(b []byte, prevKV bool) []byte {
 func (s *Store) Head() uint64 { return s.nextSeq }
 
 // Tidied is the position before which changes, or their previous values, may be gone.
-func (s *Store) Tidied() uint64 { return s.tidiedSeq }
+func (s *Store) Tidied() uint64 { return s.gc.tidiedSeq }
 
 // Hold asks Tidy to stop at a position, which must be the first of its revision and not yet Tidied.
 // It replaces the previous hold. It is refused once more has been written after that revision than
 // the history and slow readers may keep together. The revision's own size does not count, since a
 // deletion takes no more memory while it is held than its keys did before.
 func (s *Store) Hold(position uint64) (granted bool) {
-	s.heldSeq = 0
+	s.gc.heldSeq = 0
 	if first, ok := s.bySeq.Get(position); ok && position < s.historySeq {
 		last := s.seqAfter(s.record(first).Rev) - 1
 		spent, _ := s.spentThrough(last)
-		if s.compactedAfter(last, spent) > s.heldLimit() {
+		if s.compactedAfter(last, spent) > s.gc.heldLimit() {
 			return false
 		}
 	}
-	s.heldSeq = position
+	s.gc.heldSeq = position
 	return true
 }
 
 // Release ends the hold.
-func (s *Store) Release() { s.heldSeq = 0 }
+func (s *Store) Release() { s.gc.heldSeq = 0 }
 
 // ChangeAt returns the change at a position that is not yet Tidied.
 func (s *Store) ChangeAt(position uint64) Change {
@@ -162,7 +162,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 			return !v.gap
 		})
 		// A key that was deleted and forgotten leaves no trace, so it could have been here.
-		if (len(v.end) != 0 || !known) && s.forgotten.rev >= v.from {
+		if (len(v.end) != 0 || !known) && s.gc.forgotten.rev >= v.from {
 			v.gap = true
 		}
 	}

@@ -103,7 +103,7 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.retention.Forget()
 	s.turnover = mvcc.NewTurnover(&s.arena, &s.bySeq)
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
-	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
+	s.gc.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
 
 	added, err := m.addRecords(chunk.records)
 	if err != nil {

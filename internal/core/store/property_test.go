@@ -237,7 +237,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				}
 				next, final, err := importer.Import(chunk.Data)
 				// A refusal needs a reason: a forgotten deletion that the importer has not seen.
-				if errors.Is(err, ErrNotEmpty) && unsafeStart && donor.forgotten.seq >= importer.nextSeq {
+				if errors.Is(err, ErrNotEmpty) && unsafeStart && donor.gc.forgotten.seq >= importer.nextSeq {
 					importer.Reset()
 					at = nil
 					continue

@@ -38,7 +38,7 @@ func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
 		return
 	}
 	edgeRev := d.moveEdge(max(s.spent, s.importer.spent) - historyBytes)
-	s.bySeq.Ascend(max(d.next, s.tidiedSeq), func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(max(d.next, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
 		r := s.record(at)
 		if r.Rev >= edgeRev {
 			return false
@@ -54,7 +54,7 @@ func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
 // moveEdge goes to the first record with a running cost of at least spent, and returns its revision.
 func (d *Shedder) moveEdge(spent int64) (rev int64) {
 	s := d.from
-	s.bySeq.Ascend(max(d.edge, s.tidiedSeq), func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(max(d.edge, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
 		d.edge = seq
 		rev = s.record(at).Rev
 		return s.record(at).Spent < spent

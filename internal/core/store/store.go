@@ -9,8 +9,6 @@ package store
 import (
 	"math"
 
-	"github.com/tidwall/btree"
-
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -68,15 +66,12 @@ type Store struct {
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
-	tidiedSeq   uint64                 // records before this one have lost their predecessors
-	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
-	markerBytes int64
 	written     int64      // about the size of an export of every record that this store has made
 	added       int64      // about the memory that commands have taken for records, ever
-	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground
 
+	gc       collector
 	exporter exporter
 	importer Importer
 	shedder  Shedder
@@ -86,9 +81,7 @@ type Store struct {
 	retention mvcc.Retention
 	responses responses
 	limits    MemoryLimits
-	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
 	lateCosts []lateCost
-	defrag    defragmenter
 	awaited   func(*api.Command) bool
 	renewed   func(*wire.Batch, []Renewed)
 
@@ -168,11 +161,12 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited, renewed: s.renewed,
+		responses: s.responses, limits: s.limits, awaited: s.awaited, renewed: s.renewed,
 		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions, retention: s.retention,
 		clusterVersion: version.First, newestVersion: s.newestVersion,
 	}
 	s.retention.Forget()
+	s.gc = newCollector(s)
 	s.exporter = exporter{from: s}
 	s.importer = Importer{into: s}
 	s.shedder = Shedder{from: s}

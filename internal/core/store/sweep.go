@@ -173,7 +173,7 @@ func (w *sweep) step(s *Store, budget int) (done bool) {
 			return false
 		}
 		switch {
-		case seq >= s.tidiedSeq:
+		case seq >= s.gc.tidiedSeq:
 			if missedDeletionBefore(s, s.record(at)) {
 				recreated = append(recreated, at)
 			}
@@ -203,7 +203,7 @@ func missedDeletionBefore(s *Store, r *record) bool {
 		return false
 	}
 	old := s.record(r.Prev)
-	return !old.Deleted() && old.Seq < s.tidiedSeq
+	return !old.Deleted() && old.Seq < s.gc.tidiedSeq
 }
 
 // removeKey removes a key's only record, and so the key, without leaving a marker.
@@ -211,7 +211,7 @@ func (m *Importer) removeKey(at ref) {
 	s := m.into
 	r := s.record(at)
 	if r.Deleted() {
-		s.unlistMarker(r)
+		s.gc.unlistMarker(r)
 	} else {
 		m.swept++
 		s.liveKeys--

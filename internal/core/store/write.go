@@ -123,7 +123,7 @@ func (w *writer) checkedDelete(o *request.Operation) error {
 // change writes the next version of an entry; r.version is 0 to delete it.
 func (s *Store) change(e ref, r record, value []byte) {
 	s.rev = s.writeRev
-	r.Entry, r.Rev, r.Seq, r.PrevRev = e, s.rev, s.nextSeq, s.forgotten.rev
+	r.Entry, r.Rev, r.Seq, r.PrevRev = e, s.rev, s.nextSeq, s.gc.forgotten.rev
 	cost := int64(len(value))
 	if head := s.entry(e).Head; head != 0 {
 		old := s.record(head)
