@@ -159,7 +159,7 @@ func (r *Reading) admit(user *auth.User, req *request.Request) bool {
 func (s *Store) authorize(u *auth.User, op api.Op, r *request.Request, m *meter) error {
 	permitted := true
 	if !u.Unlimited() && m.err() == nil {
-		check := permissionCheck{Store: s, meter: m, user: u}
+		check := permissionCheck{s: s, table: &s.table, meter: m, user: u}
 		permitted = check.request(op, r)
 	}
 	if !permitted && m.err() == nil {
@@ -170,7 +170,8 @@ func (s *Store) authorize(u *auth.User, op api.Op, r *request.Request, m *meter)
 
 // A permissionCheck has etcd's rules for a user who is not root. It says no once its meter runs out.
 type permissionCheck struct {
-	*Store
+	s *Store
+	*table
 	*meter
 	user      *auth.User
 	lastLease int64 // that a put was found to be allowed
@@ -198,7 +199,7 @@ func (p *permissionCheck) request(op api.Op, r *request.Request) bool {
 }
 
 func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
-	allowed, lookups := p.auth.Allows(p.user, access, key, end, (p.limit-p.spent)/lookupCost)
+	allowed, lookups := p.s.auth.Allows(p.user, access, key, end, (p.limit-p.spent)/lookupCost)
 	return p.charge(lookups*p.lookupCost(len(key)+len(end))) && allowed
 }
 
@@ -208,7 +209,7 @@ func (p *permissionCheck) lookupCost(keyBytes int) int64 {
 	if keyBytes <= shortKey {
 		return lookupCost
 	}
-	return lookupCost + int64(min(keyBytes, p.longestKeys.of(p.auth, p.user)))/2
+	return lookupCost + int64(min(keyBytes, p.s.longestKeys.of(p.s.auth, p.user)))/2
 }
 
 // longestKeys remembers auth.State.LongestKey, since to find that can cost far more than the lookup that it prices.
@@ -282,7 +283,7 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 			return false
 		}
 		for e := a.first; e != 0 && all; e = p.entry(e).LeaseNext {
-			_, all = p.auth.AllowedUntil(p.user, access, p.entry(e).Key())
+			_, all = p.s.auth.AllowedUntil(p.user, access, p.entry(e).Key())
 		}
 		return all
 	}
@@ -290,7 +291,7 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 		if !p.charge(2*seekCost + p.keyCost(e)) {
 			return false
 		}
-		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).Key())
+		end, allowed := p.s.auth.AllowedUntil(p.user, access, p.entry(e).Key())
 		if !p.charge(int64(len(end))) || !allowed {
 			return false
 		}

@@ -54,7 +54,7 @@ func (s *Store) noteFull(growth int64) {
 }
 
 func (s *Store) noteRoom() {
-	if !s.noSpace && s.liveBytes+s.alarms.wanted <= s.quotaLimit {
+	if !s.noSpace && s.table.liveBytes+s.alarms.wanted <= s.quotaLimit {
 		s.alarms.wanted = 0
 	}
 }
@@ -76,9 +76,9 @@ func (s *Store) listAlarms(kind pb.AlarmType) []byte {
 
 // alarm raises or disarms one, and answers with it unless there was nothing to disarm.
 func (w *writer) alarm(r *request.Request) error {
-	all, a := &w.alarms, service.Alarm{Member: uint64(r.Second), Type: pb.AlarmType(r.Third)}
+	all, a := &w.s.alarms, service.Alarm{Member: uint64(r.Second), Type: pb.AlarmType(r.Third)}
 	i := slices.Index(all.raised, a)
-	w.out = appendHeader(w.out, w.rev)
+	w.out = appendHeader(w.out, w.s.rev)
 	switch raise := r.First == int64(pb.AlarmRequest_ACTIVATE); {
 	case a.Type == pb.AlarmType_NONE:
 		return nil

@@ -309,7 +309,7 @@ func BenchmarkCollect(b *testing.B) {
 	for b.Loop() {
 		runtime.GC()
 	}
-	_, mapped := s.arena.Mapped()
+	_, mapped := s.table.arena.Mapped()
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)
 	b.ReportMetric(float64(m.HeapAlloc)/1e6, "heap-MB")

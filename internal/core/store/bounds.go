@@ -20,21 +20,21 @@ const (
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike
 // Bytes it counts their overhead, which for small values is most of it.
 func (s *Store) Footprint() int64 {
-	keys := s.liveKeys
-	for _, d := range s.deletions {
+	keys := s.table.liveKeys
+	for _, d := range s.table.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.LongBounds() + s.leases.Footprint()
+	return s.table.liveBytes + s.table.liveBytes/32 + keys*keyOverhead + s.table.byKey.LongBounds() + s.leases.Footprint()
 }
 
 // ExportBytes estimates a whole export, history aside, and errs on the large side.
 func (s *Store) ExportBytes() int64 {
 	const recordPrefix = 2 * usualRecordPrefix
-	keys := s.liveKeys
-	for _, d := range s.deletions {
+	keys := s.table.liveKeys
+	for _, d := range s.table.deletions {
 		keys += d.keys
 	}
-	return s.liveBytes + keys*recordPrefix + s.SmallStateBytes()
+	return s.table.liveBytes + keys*recordPrefix + s.SmallStateBytes()
 }
 
 // SmallStateBytes is the same for the leases, sessions and kept results, which end an export.
@@ -84,7 +84,7 @@ func (s *Store) withinReach(o *request.Operation, left *int64) bool {
 // exist count, since replicas forget deleted ones at different times.
 func (s *Store) spend(key, end []byte, left *int64) bool {
 	if len(end) > 0 {
-		*left -= s.countLive(key, end)
+		*left -= s.table.countLive(key, end)
 	}
 	return *left >= 0
 }
@@ -93,11 +93,11 @@ func (s *Store) spend(key, end []byte, left *int64) bool {
 // cover: they all go in one revision when it ends. Old is the key's present version, or nil. A
 // transaction is checked before any of it runs, so its other puts can take the lease a little further.
 func (s *Store) leaseIsFull(lease int64, old *record) bool {
-	if s.maxKeys <= 0 || old != nil && old.Lease == lease || s.attached.Get(lease).keys < s.maxKeys {
+	if s.maxKeys <= 0 || old != nil && old.Lease == lease || s.table.attached.Get(lease).keys < s.maxKeys {
 		return false
 	}
-	s.releaseHidden(lease)
-	return s.attached.Get(lease).keys >= s.maxKeys
+	s.table.releaseHidden(lease)
+	return s.table.attached.Get(lease).keys >= s.maxKeys
 }
 
 // ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.

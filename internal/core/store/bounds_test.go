@@ -159,7 +159,7 @@ func TestTheFootprintCoversWhatLeasesTake(t *testing.T) {
 	defer s.Reset()
 	before := heap()
 	for id := range int64(leases) {
-		s.attached.Set(id+1, attachment{keys: 1})
+		s.table.attached.Set(id+1, attachment{keys: 1})
 		s.leases.Grant(lease.Lease{ID: id + 1, TTL: 60, Owner: 1}, true)
 	}
 	if taken := heap() - before; taken > s.Footprint()+lessor.UncountedBytes {

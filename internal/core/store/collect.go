@@ -36,7 +36,7 @@ type collector struct {
 }
 
 func newCollector(s *Store) collector {
-	return collector{of: s, tidiedSeq: 1, defrag: defragmenter{of: s}}
+	return collector{of: s, tidiedSeq: 1, defrag: defragmenter{of: s, table: &s.table}}
 }
 
 // obsolete reports whether compaction at a revision leaves no use for a record that was
@@ -55,7 +55,7 @@ func (s *Store) CollectGarbage(budget int) (more bool) {
 	budget = max(budget, 1)
 	if s.Deleting() {
 		// Nothing is freed in this call, so that whoever waits for the markers can read them first.
-		s.writeMarkers(budget)
+		s.table.writeMarkers(budget)
 		return true
 	}
 	return s.gc.tidy(budget, math.MaxInt64)
@@ -70,8 +70,8 @@ func (s *Store) TidyAfter(bytes int64, budget int) (more bool) {
 		return s.gc.tidy(max(budget+int(owed), 1), bytes+bytes/4+leastTidyBytes)
 	}
 	for left := int64(budget) + owed; s.Deleting() && left > 0; {
-		slice := min(left, s.writing[0].slice)
-		s.writeMarkers(int(slice))
+		slice := min(left, s.table.writing[0].slice)
+		s.table.writeMarkers(int(slice))
 		left = min(left, owed) - slice
 	}
 	return true
@@ -83,14 +83,14 @@ func (s *Store) Added() int64 { return s.added }
 // tidy leaves the rest of the history for later, once it has freed enough bytes of it.
 func (c *collector) tidy(budget int, enough int64) (more bool) {
 	s := c.of
-	limit, freedBefore := c.tidyLimit(), s.arena.Freed()
+	limit, freedBefore := c.tidyLimit(), s.table.arena.Freed()
 	more = true
-	for left := budget; more && left > 0 && s.arena.Freed()-freedBefore < enough; left -= settledAtOnce {
+	for left := budget; more && left > 0 && s.table.arena.Freed()-freedBefore < enough; left -= settledAtOnce {
 		more = c.settleUpTo(limit, min(left, settledAtOnce))
 	}
-	s.turnover.Forget(c.tidiedSeq)
+	s.table.turnover.Forget(c.tidiedSeq)
 	more = c.forgetMarkers(budget) || more
-	return c.defrag.step(budget) || s.arena.Recall() || more
+	return c.defrag.step(budget) || s.table.arena.Recall() || more
 }
 
 // settleUpTo settles at most so many records, as far as a revision, and reports whether there are more.
@@ -98,8 +98,8 @@ func (c *collector) settleUpTo(limit int64, most int) (more bool) {
 	s := c.of
 	s.batch = s.batch[:0]
 	if c.tidiedSeq < s.historySeq || !s.Whole() {
-		s.bySeq.Ascend(c.tidiedSeq, func(_ uint64, at ref) bool {
-			r := s.record(at)
+		s.table.bySeq.Ascend(c.tidiedSeq, func(_ uint64, at ref) bool {
+			r := s.table.record(at)
 			if r.Rev > limit || r.Rev == limit && r.PrevRev == limit || r.Seq == c.heldSeq {
 				return false
 			}
@@ -109,7 +109,7 @@ func (c *collector) settleUpTo(limit int64, most int) (more bool) {
 			return !more
 		})
 	}
-	s.prefetchReplaced(s.batch)
+	s.table.prefetchReplaced(s.batch)
 	for _, at := range s.batch {
 		c.settle(at)
 	}
@@ -138,8 +138,8 @@ func (c *collector) tidyLimit() int64 {
 			break
 		}
 		var held int64
-		s.bySeq.Ascend(c.tidiedSeq, func(_ uint64, at ref) bool {
-			if r := s.record(at); r.Rev >= oldest.long.oldest { // else Tidy is merely behind
+		s.table.bySeq.Ascend(c.tidiedSeq, func(_ uint64, at ref) bool {
+			if r := s.table.record(at); r.Rev >= oldest.long.oldest { // else Tidy is merely behind
 				held = s.compactedAfter(r.Seq, r.Spent)
 			}
 			return false
@@ -156,9 +156,9 @@ func (c *collector) tidyLimit() int64 {
 // settle frees the record that a compacted one replaced.
 func (c *collector) settle(at ref) {
 	s := c.of
-	r := s.record(at)
+	r := s.table.record(at)
 	if r.Prev != 0 {
-		if old := s.record(r.Prev); old.Deleted() {
+		if old := s.table.record(r.Prev); old.Deleted() {
 			c.unlistMarker(old)
 		}
 		s.freeRecord(r.Prev)
@@ -166,7 +166,7 @@ func (c *collector) settle(at ref) {
 	}
 	if r.Deleted() && r.Until == 0 {
 		c.markers.Load(r.Seq, at)
-		c.markerBytes += markerOverhead + s.entry(r.Entry).Size()
+		c.markerBytes += markerOverhead + s.table.entry(r.Entry).Size()
 	}
 	c.tidiedSeq = r.Seq + 1
 }
@@ -174,7 +174,7 @@ func (c *collector) settle(at ref) {
 func (c *collector) unlistMarker(r *record) {
 	s := c.of
 	if _, listed := c.markers.Delete(r.Seq); listed {
-		c.markerBytes -= markerOverhead + s.entry(r.Entry).Size()
+		c.markerBytes -= markerOverhead + s.table.entry(r.Entry).Size()
 	}
 }
 
@@ -183,7 +183,7 @@ func (c *collector) forgetMarkers(budget int) (more bool) {
 	limit := min(s.historyLimit/4, maxMarkerBytes)
 	for ; c.markerBytes > limit; budget-- {
 		_, at, _ := c.markers.Min()
-		r := s.record(at)
+		r := s.table.record(at)
 		if r.Rev >= s.compacted {
 			return false
 		}
@@ -193,7 +193,7 @@ func (c *collector) forgetMarkers(budget int) (more bool) {
 		c.unlistMarker(r)
 		if r.Until == 0 { // else the key was created again, and settle will free the marker
 			c.raiseForgotten(position{rev: r.Rev, seq: r.Seq})
-			s.removeEntry(r.Entry)
+			s.table.removeEntry(r.Entry)
 			s.freeRecord(at)
 		}
 	}

@@ -40,7 +40,7 @@ func (s *Store) raiseCompacted(rev int64) {
 	}
 	s.compacted = rev
 	s.historySeq = s.seqAfter(rev)
-	if spent, ok := s.spentThrough(s.historySeq - 1); ok {
+	if spent, ok := s.table.spentThrough(s.historySeq - 1); ok {
 		s.compactedSpent = spent
 	}
 }
@@ -50,7 +50,7 @@ func (s *Store) raiseCompacted(rev int64) {
 func (s *Store) seqAfter(rev int64) uint64 {
 	// Searching backwards keeps the cost down for the recent revisions that are usual.
 	span := uint64(1)
-	after := func(back uint64) bool { return s.revisionOf(s.nextSeq-back) > max(rev, 0) }
+	after := func(back uint64) bool { return s.table.revisionOf(s.nextSeq-back) > max(rev, 0) }
 	for span < s.nextSeq && after(span) {
 		span *= 2
 	}
@@ -64,8 +64,8 @@ func (s *Store) trim(written int) {
 		return
 	}
 	ahead := min(written, prefetch.Window)
-	s.bySeq.Ascend(s.historySeq, func(_ uint64, at ref) bool {
-		index.PrefetchRecord(&s.arena, at)
+	s.table.bySeq.Ascend(s.historySeq, func(_ uint64, at ref) bool {
+		index.PrefetchRecord(&s.table.arena, at)
 		ahead--
 		return ahead >= 0
 	})
@@ -74,8 +74,8 @@ func (s *Store) trim(written int) {
 	for wide := true; wide; {
 		wide = false
 		run := 0 // of records at one revision
-		s.bySeq.Ascend(s.historySeq, func(seq uint64, at ref) bool {
-			r := s.record(at)
+		s.table.bySeq.Ascend(s.historySeq, func(seq uint64, at ref) bool {
+			r := s.table.record(at)
 			if seq >= end || r.Rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
 				return false
 			}
@@ -92,7 +92,7 @@ func (s *Store) trim(written int) {
 			next := s.seqAfter(s.compacted)
 			steps -= int(next - s.historySeq)
 			s.historySeq = next
-			s.compactedSpent, _ = s.spentThrough(next - 1)
+			s.compactedSpent, _ = s.table.spentThrough(next - 1)
 		}
 	}
 }
@@ -103,7 +103,7 @@ func (s *Store) trimBytes(bytes int64) (trimmed bool) {
 	excess := s.spent - s.historyLimit // the running cost up to which there is too much
 	goal := min(s.compactedSpent+bytes, excess)
 	end := s.nextSeq
-	for _, d := range s.deletions {
+	for _, d := range s.table.deletions {
 		// A deletion stays for its watchers until it is settled, or a whole history has been written since.
 		if d.first >= s.historySeq && s.spentBy(d.first+uint64(d.keys)-1) >= excess {
 			end = d.first
@@ -114,7 +114,7 @@ func (s *Store) trimBytes(bytes int64) (trimmed bool) {
 		return false
 	}
 	last := s.historySeq + uint64(sort.Search(int(end-1-s.historySeq), func(i int) bool { return s.spentBy(s.historySeq+uint64(i)) >= goal }))
-	s.compacted = s.revisionOf(last)
+	s.compacted = s.table.revisionOf(last)
 	s.historySeq = s.seqAfter(s.compacted)
 	s.compactedSpent = s.spentBy(s.historySeq - 1)
 	return true
@@ -122,14 +122,14 @@ func (s *Store) trimBytes(bytes int64) (trimmed bool) {
 
 // spentBy is spentThrough, for a record that is in the history.
 func (s *Store) spentBy(seq uint64) int64 {
-	spent, _ := s.spentThrough(seq)
+	spent, _ := s.table.spentThrough(seq)
 	return spent
 }
 
 // trimLimit is where trim must stop: at the next unsettled deletion, since replicas differ in
 // which of its markers they have.
 func (s *Store) trimLimit() uint64 {
-	for _, d := range s.deletions {
+	for _, d := range s.table.deletions {
 		if d.first >= s.historySeq {
 			return d.first
 		}

@@ -144,7 +144,8 @@ func (r *ration) spend(excess int64) {
 // An estimate charges a meter for the operations of one command, in the order in which they will
 // run. It reads the state from before the command, and allows for what earlier operations change.
 type estimate struct {
-	*Store
+	s *Store
+	*table
 	*meter
 	puts    []*request.Operation // so far
 	removed int64                // keys that earlier deletes cover
@@ -260,7 +261,7 @@ func (e *estimate) presentRange(o *request.Operation, found *selection) {
 	if o.FirstKeysSuffice() && !o.Filtered() {
 		enough = min(o.Limit, e.liveKeys) + e.removed + 1
 	}
-	picks := e.picksFromLine(o)
+	picks := e.s.picksFromLine(o)
 	e.eachLive(o.Key, o.End, func(at ref) bool {
 		if picks && found.keys > maxSortAtOnce { // It is not sorted: see ranging.take.
 			found.largest = max(found.largest, found.sizeOf(e.entry(at).Size(), e.live(at).Size()))
@@ -311,7 +312,7 @@ func (e *estimate) pastRange(o *request.Operation, found *selection) {
 		return
 	}
 	live := len(o.Candidates)
-	e.bySeq.Ascend(e.seqAfter(o.Rev), func(_ uint64, at ref) bool {
+	e.bySeq.Ascend(e.s.seqAfter(o.Rev), func(_ uint64, at ref) bool {
 		r := e.record(at)
 		if r.Deleted() && e.entry(r.Entry).Head == at {
 			e.charge(e.entry(r.Entry).Size())

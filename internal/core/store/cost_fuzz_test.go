@@ -235,13 +235,13 @@ func measure(s *Store, work func()) usage {
 	defer runtime.UnlockOSThread()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	u := usage{arena: -int64(s.arena.Used()), scanned: -s.scanned, time: -threadTime()}
+	u := usage{arena: -int64(s.table.arena.Used()), scanned: -s.table.scanned, time: -threadTime()}
 	work()
 	u.time += threadTime()
 	runtime.ReadMemStats(&after)
 	u.heap = int64(after.TotalAlloc - before.TotalAlloc)
-	u.arena += int64(s.arena.Used())
-	u.scanned += s.scanned
+	u.arena += int64(s.table.arena.Used())
+	u.scanned += s.table.scanned
 	return u
 }
 
@@ -304,12 +304,12 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 		commands = append(commands, c)
 	}
 	var excess int64
-	keys := s.liveKeys
+	keys := s.table.liveKeys
 	u := measure(s, func() {
 		s.Apply(s.index+1, 1, costlyEntry(commands...), func(_ *wire.Batch, _ int, r Result) { excess += r.Excess })
 	})
 	// Deleting keys has a limit of its own.
-	deleted := max(0, keys-s.liveKeys) + int64(request.MaxNestedOps)*boolInt(s.liveKeys < keys)
+	deleted := max(0, keys-s.table.liveKeys) + int64(request.MaxNestedOps)*boolInt(s.table.liveKeys < keys)
 	if excess > 2*DefaultMaxCost+deleted*writeCost {
 		return &finding{text: fmt.Sprintf("an entry of %v had an excess cost of %d", c.Op, excess)}
 	}

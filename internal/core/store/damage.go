@@ -63,22 +63,22 @@ func (t *table) checkNumbers(r *record) {
 
 // checkPlace checks the numbers that no hash covers, and that decide whether an export has a record, and where.
 func (s *Store) checkPlace(seq uint64, at ref) {
-	r := s.record(at)
-	s.checkNumbers(r)
-	intact.Require(r.Seq == seq && r.Rev <= s.rev && (r.Until == 0 || s.entry(r.Entry).Head != at), damagedRecord)
+	r := s.table.record(at)
+	s.table.checkNumbers(r)
+	intact.Require(r.Seq == seq && r.Rev <= s.rev && (r.Until == 0 || s.table.entry(r.Entry).Head != at), damagedRecord)
 }
 
 // checkRecords checks the records from one position up to another, or as many as the budget allows.
 // It returns where to go on from, and what is left of the budget, which may be less than nothing.
 func (s *Store) checkRecords(from, end uint64, budget int) (next uint64, left int) {
 	next = end
-	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
+	s.table.bySeq.Ascend(from, func(seq uint64, at ref) bool {
 		if seq >= end || budget <= 0 {
 			next = min(seq, end)
 			return false
 		}
 		s.checkPlace(seq, at)
-		budget -= 1 + len(s.checkedValue(s.record(at)))/bytesACheck
+		budget -= 1 + len(s.table.checkedValue(s.table.record(at)))/bytesACheck
 		return true
 	})
 	return next, budget

@@ -34,7 +34,7 @@ func storeWithVictim(t *testing.T) (*Store, *record) {
 	for i := range 20 {
 		must[*pb.PutResponse](t, s, putOf(keyName(i%10), 24))
 	}
-	return s, s.live(s.find(keyName(5)))
+	return s, s.table.live(s.table.find(keyName(5)))
 }
 
 // eachFlip calls check while each bit of some memory in turn is flipped.
@@ -64,7 +64,7 @@ func TestNoFlippedBitOfARecordIsServedOrExported(t *testing.T) {
 		"a lean export": func() { _, _ = s.ExportLean(nil, make([]byte, 0, 4096)) },
 	}
 	parts := map[string][]byte{
-		"value": r.Value(), "key": s.keyOf(r), "hash": bytesOf(&r.Hash), "lease": bytesOf(&r.Lease),
+		"value": r.Value(), "key": s.table.keyOf(r), "hash": bytesOf(&r.Hash), "lease": bytesOf(&r.Lease),
 		"version": bytesOf(&r.Version), "creation": bytesOf(&r.Create),
 	}
 	for name, use := range uses {
@@ -117,7 +117,7 @@ func TestHashKVGoesOnWhereTheLastLeftOffInALargeStore(t *testing.T) {
 		must[*pb.TxnResponse](t, s, txn)
 	}
 	hashKV := func() { must[*pb.HashKVResponse](t, s, &pb.HashKVRequest{}) }
-	last := s.live(s.find(fmt.Append(nil, keys-1))).Value()
+	last := s.table.live(s.table.find(fmt.Append(nil, keys-1))).Value()
 	last[0] ^= 1
 	if noticesDamage(hashKV) {
 		t.Error("one HashKV read the whole store")

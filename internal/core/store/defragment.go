@@ -36,22 +36,23 @@ type MemoryLimits struct {
 // LimitMemory sets the limits, which outlast a Reset.
 func (s *Store) LimitMemory(l MemoryLimits) {
 	s.limits = l
-	s.arena.LimitRegions(int(l.SlackBytes / 4))
+	s.table.arena.LimitRegions(int(l.SlackBytes / 4))
 }
 
 // OverflowTo keeps what the store has beyond so many bytes elsewhere. Tidy brings it back when all fits.
 func (s *Store) OverflowTo(to arena.Overflow, beyondBytes int64) {
-	s.arena.OverflowTo(to, int(beyondBytes))
+	s.table.arena.OverflowTo(to, int(beyondBytes))
 }
 
 // ResidentBytes is the most memory that the store can have resident outside the Go heap.
 func (s *Store) ResidentBytes() int64 {
-	return int64(s.arena.Resident() + s.arena.Ahead())
+	return int64(s.table.arena.Resident() + s.table.arena.Ahead())
 }
 
 // A defragmenter is the state of a pass.
 type defragmenter struct {
 	of *Store
+	*table
 
 	page      uint32 // the one being looked at; pages are taken from the last, and 0 ends the pass
 	offset    uint32 // in it, of the next slot to move
@@ -68,7 +69,7 @@ type defragmenter struct {
 
 // step does about budget records' worth of a pass, and reports whether there is more to do now.
 func (d *defragmenter) step(budget int) (more bool) {
-	a := &d.of.arena
+	a := &d.arena
 	if d.page == 0 && len(d.drained) == 0 && !d.beginPass() {
 		return false
 	}
@@ -96,12 +97,14 @@ func (d *defragmenter) step(budget int) (more bool) {
 	return true
 }
 
-func (d *defragmenter) wastedBytes() int64 { return int64(d.of.arena.Resident() - d.of.arena.Used()) }
+func (d *defragmenter) wastedBytes() int64 {
+	return int64(d.arena.Resident() - d.arena.Used())
+}
 
 // beginPass starts a pass if one is needed. Some memory must have been freed since the last, or one
 // that could move nothing would be repeated for ever.
 func (d *defragmenter) beginPass() bool {
-	a, l := &d.of.arena, &d.of.limits
+	a, l := &d.arena, &d.of.limits
 	if l.ArenaBytes == 0 || int64(a.Resident()) <= l.ArenaBytes || d.wastedBytes() <= l.SlackBytes/4 {
 		return false
 	}
@@ -114,7 +117,7 @@ func (d *defragmenter) beginPass() bool {
 
 // visitPage begins to drain the present page if it is at least half as sparse as the average.
 func (d *defragmenter) visitPage() (cost int) {
-	a := &d.of.arena
+	a := &d.arena
 	if d.wastedBytes() <= d.of.limits.SlackBytes/8 {
 		d.page = 0
 		return 1
@@ -138,7 +141,7 @@ func (d *defragmenter) visitPage() (cost int) {
 
 // drainPage copies some of the present page's slots to other pages.
 func (d *defragmenter) drainPage(budget int) (cost int) {
-	a := &d.of.arena
+	a := &d.arena
 	p := a.Page(d.page)
 	free := a.FreeSlots(d.page)
 	for ; d.offset < p.Extent && cost < budget; d.offset += p.SlotBytes {
@@ -163,7 +166,7 @@ func (d *defragmenter) drainPage(budget int) (cost int) {
 
 // freeStale frees slots that have been moved. After the last, their pages are empty or in use again.
 func (d *defragmenter) freeStale(budget int) (cost int) {
-	a := &d.of.arena
+	a := &d.arena
 	freedBefore := a.Freed()
 	for ; len(d.stale) > 0 && cost < budget; cost++ {
 		a.Free(d.stale[len(d.stale)-1])
@@ -191,11 +194,11 @@ func (d *defragmenter) move(kind arena.Kind, at ref) (moved bool, visited int) {
 	case arena.RecordSlot:
 		return d.moveRecord(at), 0
 	case arena.EntrySlot:
-		return d.of.moveEntry(at)
+		return d.moveEntry(at)
 	case arena.CellsSlot:
-		return d.of.bySeq.MoveBlock(at), 0
+		return d.bySeq.MoveBlock(at), 0
 	case arena.LeafSlot:
-		return d.of.byKey.MoveLeaf(at), 0
+		return d.byKey.MoveLeaf(at), 0
 	default:
 		return false, 0
 	}
@@ -204,13 +207,13 @@ func (d *defragmenter) move(kind arena.Kind, at ref) (moved bool, visited int) {
 // moveRecord moves only a key's newest record. Nothing leads quickly to an older one's successor, and
 // it will be freed anyway before more than the history's size has been written.
 func (d *defragmenter) moveRecord(at ref) (moved bool) {
-	r := d.of.record(at)
-	e := d.of.entry(r.Entry)
+	r := d.record(at)
+	e := d.entry(r.Entry)
 	if e.Head != at {
 		return false
 	}
-	e.Head = d.of.arena.Clone(at)
-	d.of.bySeq.Replace(r, e.Head)
+	e.Head = d.arena.Clone(at)
+	d.bySeq.Replace(r, e.Head)
 	if _, listed := d.of.gc.markers.Get(r.Seq); listed {
 		d.of.gc.markers.Set(r.Seq, e.Head)
 	}

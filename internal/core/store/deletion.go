@@ -149,35 +149,35 @@ func (t *table) release(r *record) {
 
 // deleteInSlices runs a range deletion, unless it is better done at once or needs the old values.
 func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
-	if len(o.End) == 0 || o.PrevKV || w.sliceKeys <= 0 || len(w.deletions) >= maxDeletions {
+	if len(o.End) == 0 || o.PrevKV || w.s.sliceKeys <= 0 || len(w.deletions) >= maxDeletions {
 		return false
 	}
 	count := w.countLive(o.Key, o.End)
-	tooManyAtOnce := w.rules >= 1 && w.maxKeys > 0 && count > w.maxKeys
-	if count <= w.sliceKeys && !tooManyAtOnce {
+	tooManyAtOnce := w.s.rules >= 1 && w.s.maxKeys > 0 && count > w.s.maxKeys
+	if count <= w.s.sliceKeys && !tooManyAtOnce {
 		return false
 	}
 	d := &deletion{
-		first: w.nextSeq, keys: count, slice: min(w.sliceKeys, count), due: count, released: map[int64]bool{},
-		key: bytes.Clone(o.Key), end: bytes.Clone(o.End), rev: w.writeRev,
-		next: w.nextSeq, max: w.nextSeq + uint64(count), spent: w.spent,
+		first: w.s.nextSeq, keys: count, slice: min(w.s.sliceKeys, count), due: count, released: map[int64]bool{},
+		key: bytes.Clone(o.Key), end: bytes.Clone(o.End), rev: w.s.writeRev,
+		next: w.s.nextSeq, max: w.s.nextSeq + uint64(count), spent: w.s.spent,
 	}
 	d.resume = d.key
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
 	w.byKey.ClearLive(o.Key, o.End)
-	w.locks.NoteRangeDetached(o.Key, o.End)
-	w.locks.NoteDelete(o.Key, o.End)
+	w.s.locks.NoteRangeDetached(o.Key, o.End)
+	w.s.locks.NoteDelete(o.Key, o.End)
 	w.liveKeys -= count
-	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
-	w.written += count * (usualRecordPrefix + int64(len(o.Key)))
-	w.out = appendInt(appendHeader(w.out, w.rev), 2, count)
+	w.s.rev, w.s.nextSeq, w.s.spent = d.rev, d.max, d.spentThrough(d.max-1)
+	w.s.written += count * (usualRecordPrefix + int64(len(o.Key)))
+	w.out = appendInt(appendHeader(w.out, w.s.rev), 2, count)
 	return true
 }
 
 // writtenSince counts the records from a number within the present entry. A deletion counts as one slice.
 func (s *Store) writtenSince(seq uint64) int64 {
 	n := int64(s.nextSeq - seq)
-	for _, d := range s.deletions {
+	for _, d := range s.table.deletions {
 		if d.first >= seq {
 			n -= d.keys - d.slice
 		}
@@ -271,13 +271,13 @@ func (t *table) writeAllMarkers() {
 
 // advanceDeletions is a tick's share of the oldest deletion.
 func (s *Store) advanceDeletions() {
-	if len(s.deletions) == 0 {
+	if len(s.table.deletions) == 0 {
 		return
 	}
-	d := s.deletions[0]
+	d := s.table.deletions[0]
 	d.due = max(d.due-d.slice, 0)
 	for d.unwritten() > d.due {
-		s.writeMarkers(int(d.unwritten() - d.due))
+		s.table.writeMarkers(int(d.unwritten() - d.due))
 	}
 	if d.due == 0 {
 		s.settleDeletion()
@@ -307,17 +307,17 @@ func (s *Store) compactedAfter(seq uint64, spent int64) int64 {
 // settleDeletion moves the keys of the oldest deletion, whose markers are written, from the present
 // state's account to the history's.
 func (s *Store) settleDeletion() {
-	d := s.deletions[0]
-	s.deletions = slices.Delete(s.deletions, 0, 1)
-	s.liveBytes -= d.bytes
-	s.liveHash -= d.hash
+	d := s.table.deletions[0]
+	s.table.deletions = slices.Delete(s.table.deletions, 0, 1)
+	s.table.liveBytes -= d.bytes
+	s.table.liveHash -= d.hash
 	s.spent += d.bytes
 }
 
 // dropDeletions leaves the records, and the sums over them, as an import expects to find them.
 func (s *Store) dropDeletions() {
-	s.writeAllMarkers()
-	for len(s.deletions) > 0 {
+	s.table.writeAllMarkers()
+	for len(s.table.deletions) > 0 {
 		s.settleDeletion()
 	}
 }
@@ -349,7 +349,7 @@ type Unwritten struct {
 
 // UnwrittenAfter returns the first such deletion after a revision.
 func (s *Store) UnwrittenAfter(rev int64) (_ Unwritten, found bool) {
-	for _, d := range s.writing {
+	for _, d := range s.table.writing {
 		if d.rev > rev {
 			return Unwritten{Key: d.key, End: d.end, Revision: d.rev, From: d.first, To: d.max}, true
 		}
@@ -359,15 +359,15 @@ func (s *Store) UnwrittenAfter(rev int64) (_ Unwritten, found bool) {
 
 // WriteChanges does about budget records' worth of the work on those deletions, as Tidy does. Unlike
 // Tidy it leaves every Change valid.
-func (s *Store) WriteChanges(budget int) { s.writeMarkers(max(budget, 1)) }
+func (s *Store) WriteChanges(budget int) { s.table.writeMarkers(max(budget, 1)) }
 
 // Deleting reports whether any deletion is Unwritten.
-func (s *Store) Deleting() bool { return len(s.writing) > 0 }
+func (s *Store) Deleting() bool { return len(s.table.writing) > 0 }
 
 // exportDeletions is for a store in which no marker is missing.
 func (s *Store) exportDeletions(b []byte) []byte {
-	b = codec.AppendNumbers(b, int64(len(s.deletions)))
-	for _, d := range s.deletions {
+	b = codec.AppendNumbers(b, int64(len(s.table.deletions)))
+	for _, d := range s.table.deletions {
 		b = codec.AppendNumbers(b, d.rev, int64(d.first), d.keys, d.slice, d.due, d.bytes, int64(d.hash))
 	}
 	return b
@@ -382,12 +382,12 @@ func (s *Store) importDeletions(from *codec.Decoder, format uint8) (ok bool) {
 			rev: from.Int(), first: from.Uint(), keys: from.Int(), slice: from.Int(), due: from.Int(),
 			bytes: from.Int(), hash: from.Uint(),
 		}
-		if d.slice <= 0 || d.due <= 0 || len(s.deletions) == maxDeletions {
+		if d.slice <= 0 || d.due <= 0 || len(s.table.deletions) == maxDeletions {
 			return false
 		}
-		s.deletions = append(s.deletions, d)
-		s.liveBytes += d.bytes
-		s.liveHash += d.hash
+		s.table.deletions = append(s.table.deletions, d)
+		s.table.liveBytes += d.bytes
+		s.table.liveHash += d.hash
 	}
 	return true
 }

@@ -22,7 +22,7 @@ import (
 func instantTick(s *Store) { apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock()}}) }
 
 func settle(s *Store) {
-	for len(s.deletions) > 0 {
+	for len(s.table.deletions) > 0 {
 		instantTick(s)
 	}
 }
@@ -55,12 +55,14 @@ func TestADeletionInSlicesIsLikeOneDoneAtOnce(t *testing.T) {
 			if err != wantErr || !proto.Equal(got, want) {
 				t.Fatalf("%T %v\n got %v, %v\nwant %v, %v", request, request, got, err, want, wantErr)
 			}
-			overlaps += len(sliced.writing) / 2
+			overlaps += len(sliced.table.writing) / 2
 		}
 		sameHistory(t, sliced, plain)
 		settle(sliced)
 		audit(t, sliced)
-		sums := func(s *Store) string { return fmt.Sprint(s.liveKeys, s.liveBytes, s.liveHash, s.spent, s.nextSeq) }
+		sums := func(s *Store) string {
+			return fmt.Sprint(s.table.liveKeys, s.table.liveBytes, s.table.liveHash, s.spent, s.nextSeq)
+		}
 		if sums(sliced) != sums(plain) {
 			t.Fatalf("the sums are %s, want %s", sums(sliced), sums(plain))
 		}
@@ -91,7 +93,7 @@ func TestALargeDeletionPassesTheLimitAndIsWrittenInSlices(t *testing.T) {
 	if sliced.Footprint() < footprint {
 		t.Errorf("the footprint fell from %d to %d before anything was freed", footprint, sliced.Footprint())
 	}
-	d := sliced.writing[0]
+	d := sliced.table.writing[0]
 	if d.unwritten() != last-first {
 		t.Fatalf("the command left %d markers to be written", d.unwritten())
 	}
@@ -159,8 +161,8 @@ func TestAnExportThatSentHiddenKeysLearnsOfTheirDeletion(t *testing.T) {
 	must[proto.Message](t, from, &pb.CompactionRequest{Revision: from.Revision()})
 	chunk, _ := from.Export(nil, make([]byte, 0, 1000))
 	at, _, err := to.Import(chunk.Data)
-	if err != nil || to.liveKeys == 0 {
-		t.Fatalf("imported %d keys: %v", to.liveKeys, err)
+	if err != nil || to.table.liveKeys == 0 {
+		t.Fatalf("imported %d keys: %v", to.table.liveKeys, err)
 	}
 	settle(from)
 	setLimits(from, 1, 0)
@@ -196,7 +198,7 @@ func TestALeaseLosesItsDeletedKeysAtOnce(t *testing.T) {
 				must[proto.Message](t, s, deleteKeys(2, keys))
 				s.SetAuth(users)
 				if i == 1 {
-					s.writeAllMarkers()
+					s.table.writeAllMarkers()
 				}
 				e := entryOf(command(request))
 				e.MaxWriteKeys, e.Batches[0].Commands[0].Credential = keys, api.Vouch(user)
@@ -205,7 +207,7 @@ func TestALeaseLosesItsDeletedKeysAtOnce(t *testing.T) {
 					t.Errorf("%s's %T: %v", user, request, result.Err)
 				}
 				settle(s)
-				outcomes[i] = fmt.Sprintf("%x %d %x %d", result.Body, s.meter.spent, s.Hash(), s.attached.Get(1).keys)
+				outcomes[i] = fmt.Sprintf("%x %d %x %d", result.Body, s.meter.spent, s.Hash(), s.table.attached.Get(1).keys)
 			}
 			if outcomes[0] != outcomes[1] {
 				t.Errorf("%s's %T gave %s and %s", user, request, outcomes[0], outcomes[1])
@@ -247,7 +249,7 @@ func BenchmarkDeleteAMillionKeys(b *testing.B) {
 		tidy(s)
 		b.StartTimer()
 		timed(&commands, func() { must[proto.Message](b, s, deleteKeys(0, keys)) })
-		for len(s.deletions) > 0 {
+		for len(s.table.deletions) > 0 {
 			timed(&ticks, func() { instantTick(s) })
 		}
 		for more := true; more; {
@@ -314,10 +316,10 @@ func TestADeletionDoesNotVisitKeysThatWereDeletedBefore(t *testing.T) {
 		must[proto.Message](t, s, putOf(keyName(i), 0))
 	}
 	must[proto.Message](t, s, deleteKeys(0, dead)) // while the first still lacks its markers
-	for len(s.deletions) > 0 {
-		before := s.scanned
-		if instantTick(s); s.scanned-before > 2*slice {
-			t.Fatalf("one tick visited %d keys", s.scanned-before)
+	for len(s.table.deletions) > 0 {
+		before := s.table.scanned
+		if instantTick(s); s.table.scanned-before > 2*slice {
+			t.Fatalf("one tick visited %d keys", s.table.scanned-before)
 		}
 	}
 	audit(t, s)

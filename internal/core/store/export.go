@@ -51,9 +51,9 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 		return Chunk{}, ErrCursorAhead
 	}
 	if s.Deleting() {
-		at.Horizon = min(at.Horizon, s.writing[0].rev) // its keys may yet be sent, whichever store began the export
+		at.Horizon = min(at.Horizon, s.table.writing[0].rev) // its keys may yet be sent, whichever store began the export
 	}
-	s.writeMarkers(1 + room/maxRecordPrefix)
+	s.table.writeMarkers(1 + room/maxRecordPrefix)
 	listRoom := 0
 	if at.needs(s.gc.forgotten) {
 		at.Horizon, listRoom = overtaken, room/16
@@ -76,7 +76,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 		w.omitUntil = s.rev
 	}
 	if s.Deleting() {
-		w.end = max(at.Seq, s.writing[0].next) // a cursor must never pass a missing marker
+		w.end = max(at.Seq, s.table.writing[0].next) // a cursor must never pass a missing marker
 	}
 	b = w.appendRecords(s, b, room-chunkHeaderBytes-listRoom)
 	h.Next.Seq = w.next
@@ -159,18 +159,18 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 	from, used := w.next, 0
 	w.next = w.end
 	var ahead readAhead
-	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
+	s.table.bySeq.Ascend(from, func(seq uint64, at ref) bool {
 		if seq >= w.end {
 			return false
 		}
 		ahead.reach(&s.table, seq)
 		s.checkPlace(seq, at)
-		r := s.record(at)
+		r := s.table.record(at)
 		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
 		omit := r.Until != 0 && r.Until <= max(w.omitUntil, s.hollowUntil) && !r.Deleted()
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
 		if !skip {
-			size += len(s.keyOf(r))
+			size += len(s.table.keyOf(r))
 		}
 		if !skip && !omit {
 			size += int(r.Size())
@@ -182,14 +182,14 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		switch before := len(b); {
 		case skip:
 		case omit:
-			s.checkHeader(r)
-			b = appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, s.keyOf(r), nil)
+			s.table.checkHeader(r)
+			b = appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, s.table.keyOf(r), nil)
 			w.count++
 			if r.Until > s.hollowUntil {
 				w.omittedUntil = max(w.omittedUntil, r.Until)
 			}
 		default:
-			b = appendRecord(b, r, s.keyOf(r), s.checkedValue(r))
+			b = appendRecord(b, r, s.table.keyOf(r), s.table.checkedValue(r))
 			w.count++
 			size = len(b) - before
 		}
@@ -207,6 +207,6 @@ func appendRecord(b []byte, r *record, key, value []byte) []byte {
 // WholeExportBytes estimates an export from the empty cursor, history included, and errs on the large side.
 // HistoryBytes counts the values of new keys a second time, so after a bulk load the memory in use tells more.
 func (s *Store) WholeExportBytes() int64 {
-	repeatedKeys := int64(s.nextSeq-s.historySeq) * (s.longestKey + usualRecordPrefix)
-	return min(s.ExportBytes()+s.HistoryBytes(), int64(s.arena.Used())+repeatedKeys+s.SmallStateBytes())
+	repeatedKeys := int64(s.nextSeq-s.historySeq) * (s.table.longestKey + usualRecordPrefix)
+	return min(s.ExportBytes()+s.HistoryBytes(), int64(s.table.arena.Used())+repeatedKeys+s.SmallStateBytes())
 }

@@ -41,9 +41,9 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 		s.trim(int(s.nextSeq - s.historySeq))
 		s.TidyAll()
 	}
-	e := s.find(kv.Key)
+	e := s.table.find(kv.Key)
 	if e == 0 {
-		e = s.addEntry(kv.Key)
+		e = s.table.addEntry(kv.Key)
 	}
 	if s.writeRev = kv.ModRevision; kv.Version == 0 {
 		s.change(e, record{}, nil)
@@ -58,7 +58,7 @@ func (s *Store) LoadLease(id, ttl int64) error {
 	if s.leases.Has(id) || id == 0 || ttl > maxLeaseSeconds {
 		return fmt.Errorf("lease %x, of %d seconds, is repeated or invalid", id, ttl)
 	}
-	s.leases.Grant(lease.Lease{ID: id, TTL: max(ttl, minLeaseSeconds), Scaled: true}, s.hasKeys(id))
+	s.leases.Grant(lease.Lease{ID: id, TTL: max(ttl, minLeaseSeconds), Scaled: true}, s.table.hasKeys(id))
 	return nil
 }
 

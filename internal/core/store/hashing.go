@@ -11,14 +11,14 @@ func fold(h uint64) uint32 { return uint32(mix(h) >> 32) }
 // KeysHash is what HashKV answers for the present revision. It covers each key's value,
 // revisions, version and lease.
 func (s *Store) KeysHash() uint32 {
-	s.writeAllMarkers()
-	return fold(s.presentHash())
+	s.table.writeAllMarkers()
+	return fold(s.table.presentHash())
 }
 
 // contentHash answers etcd's Hash call. Unlike Store.Hash it leaves out what changes with mere
 // time, so replicas that are asked one after another agree.
 func (s *Store) contentHash() []byte {
-	h := fold(mix(s.presentHash(), s.leases.GrantHash(), s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
+	h := fold(mix(s.table.presentHash(), s.leases.GrantHash(), s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
 	return appendInt(appendHeader(nil, s.rev), 2, int64(h))
 }
 
@@ -40,8 +40,8 @@ func (s *Store) newUndoing(rev int64) *longRead {
 	return &longRead{
 		oldest: rev, present: present, out: appendHeader(nil, s.rev),
 		undoing: &undoing{
-			sum: s.presentHash(), next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted,
-			checkFrom: s.checkedSeq, checksLeft: checksAHash,
+			sum: s.table.presentHash(), next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted,
+			checkFrom: s.table.checkedSeq, checksLeft: checksAHash,
 		},
 	}
 }
@@ -52,13 +52,13 @@ func (r *Reading) undo(budget int) {
 	if budget = u.check(s, budget); budget <= 0 {
 		return
 	}
-	s.bySeq.Ascend(u.next, func(seq uint64, at ref) bool {
+	s.table.bySeq.Ascend(u.next, func(seq uint64, at ref) bool {
 		if seq >= u.end {
 			return false
 		}
-		change := s.record(at)
+		change := s.table.record(at)
 		if u.sum -= change.Hash; change.Prev != 0 { // a deletion's hash is 0
-			u.sum += s.record(change.Prev).Hash
+			u.sum += s.table.record(change.Prev).Hash
 		}
 		u.next, budget = seq+1, budget-1
 		return budget > 0
@@ -81,7 +81,7 @@ func (u *undoing) check(s *Store, budget int) int {
 		u.checksLeft = 0
 	}
 	u.checkFrom = next
-	s.checkedSeq = next
+	s.table.checkedSeq = next
 	if u.checksLeft > 0 {
 		return 0
 	}

@@ -171,34 +171,34 @@ func transfer(t failer, from, to *Store, at Cursor, chunkBytes int) Cursor {
 func audit(t failer, s *Store) {
 	t.Helper()
 	keys, records, listed := 0, 0, 0
-	s.bySeq.Ascend(0, func(uint64, ref) bool { listed++; return true })
-	s.byKey.Ascend(nil, func(e ref) bool {
+	s.table.bySeq.Ascend(0, func(uint64, ref) bool { listed++; return true })
+	s.table.byKey.Ascend(nil, func(e ref) bool {
 		keys++
-		if s.find(s.entry(e).Key()) != e {
-			t.Fatalf("key %q is not found by its hash", s.entry(e).Key())
+		if s.table.find(s.table.entry(e).Key()) != e {
+			t.Fatalf("key %q is not found by its hash", s.table.entry(e).Key())
 		}
-		for at := s.entry(e).Head; at != 0; at = s.record(at).Prev {
-			if got, _ := s.bySeq.Get(s.record(at).Seq); got != at {
-				t.Fatalf("record %d is not listed", s.record(at).Seq)
+		for at := s.table.entry(e).Head; at != 0; at = s.table.record(at).Prev {
+			if got, _ := s.table.bySeq.Get(s.table.record(at).Seq); got != at {
+				t.Fatalf("record %d is not listed", s.table.record(at).Seq)
 			}
 			records++
 		}
 		return true
 	})
-	for lease, a := range s.attached.All() {
-		index := s.largeLeases[lease]
+	for lease, a := range s.table.attached.All() {
+		index := s.table.largeLeases[lease]
 		if (index != nil) != (a.keys > fewLeaseKeys) || index != nil && int64(index.entries.Len()) != a.keys {
 			t.Fatalf("lease %d has %d keys, and the wrong index", lease, a.keys)
 		}
-		for e := a.first; e != 0 && index != nil; e = s.entry(e).LeaseNext {
-			if index.first(s.entry(e).Key()) != e {
-				t.Fatalf("key %q is not in the index of its lease", s.entry(e).Key())
+		for e := a.first; e != 0 && index != nil; e = s.table.entry(e).LeaseNext {
+			if index.first(s.table.entry(e).Key()) != e {
+				t.Fatalf("key %q is not in the index of its lease", s.table.entry(e).Key())
 			}
 		}
 	}
-	slots := -s.bySeq.Slots() - s.byHash.Slots() - s.byKey.Slots()
-	for number := range uint32(s.arena.Pages()) {
-		slots += int(s.arena.Page(number).Slots)
+	slots := -s.table.bySeq.Slots() - s.table.byHash.Slots() - s.table.byKey.Slots()
+	for number := range uint32(s.table.arena.Pages()) {
+		slots += int(s.table.arena.Page(number).Slots)
 	}
 	if records != listed || slots != records+keys {
 		t.Fatalf("%d keys reach %d records, but %d are listed and %d slots are used", keys, records, listed, slots)

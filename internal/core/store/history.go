@@ -81,9 +81,9 @@ func (s *Store) Tidied() uint64 { return s.gc.tidiedSeq }
 // deletion takes no more memory while it is held than its keys did before.
 func (s *Store) Hold(position uint64) (granted bool) {
 	s.gc.heldSeq = 0
-	if first, ok := s.bySeq.Get(position); ok && position < s.historySeq {
-		last := s.seqAfter(s.record(first).Rev) - 1
-		spent, _ := s.spentThrough(last)
+	if first, ok := s.table.bySeq.Get(position); ok && position < s.historySeq {
+		last := s.seqAfter(s.table.record(first).Rev) - 1
+		spent, _ := s.table.spentThrough(last)
 		if s.compactedAfter(last, spent) > s.gc.heldLimit() {
 			return false
 		}
@@ -97,8 +97,8 @@ func (s *Store) Release() { s.gc.heldSeq = 0 }
 
 // ChangeAt returns the change at a position that is not yet Tidied.
 func (s *Store) ChangeAt(position uint64) Change {
-	at, _ := s.bySeq.Get(position)
-	return Change{&s.table, s.record(at)}
+	at, _ := s.table.bySeq.Get(position)
+	return Change{&s.table, s.table.record(at)}
 }
 
 // PositionOf returns the position of the first change at or after a revision, which must not be
@@ -108,7 +108,7 @@ func (s *Store) PositionOf(rev int64) uint64 { return s.seqAfter(rev - 1) }
 // Changes yields the changes held, in order, from a position. It passes over any that are Unwritten.
 func (s *Store) Changes(from uint64) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		s.bySeq.Ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
+		s.table.bySeq.Ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.table.record(at)}) })
 	}
 }
 
@@ -144,7 +144,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 	s := v.s
 	left := max(budget, 1)
 	if v.resume != 0 {
-		at, held := s.bySeq.Get(v.resume)
+		at, held := s.table.bySeq.Get(v.resume)
 		if v.gap = v.gap || !held; held {
 			v.follow(at, &left)
 		}
@@ -152,13 +152,13 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 	if v.resume == 0 && !v.scanned && !v.gap {
 		v.scanned = true
 		known := false
-		s.each(v.key, v.end, func(e ref) bool {
+		s.table.each(v.key, v.end, func(e ref) bool {
 			if known && left <= 0 || v.resume != 0 {
-				v.key, v.scanned = bytes.Clone(s.checkedKey(e)), false
+				v.key, v.scanned = bytes.Clone(s.table.checkedKey(e)), false
 				return false
 			}
 			known = true
-			v.follow(s.entry(e).Head, &left)
+			v.follow(s.table.entry(e).Head, &left)
 			return !v.gap
 		})
 		// A key that was deleted and forgotten leaves no trace, so it could have been here.
@@ -175,7 +175,7 @@ func (v *Survey) follow(at ref, budget *int) {
 	v.resume = 0
 	for {
 		*budget--
-		r := v.s.record(at)
+		r := v.s.table.record(at)
 		if r.Rev < v.from {
 			return
 		}
@@ -185,12 +185,12 @@ func (v *Survey) follow(at ref, budget *int) {
 		if r.PrevRev < v.from {
 			return
 		}
-		if r.Prev == 0 || v.s.record(r.Prev).Rev != r.PrevRev || obsolete(r.PrevRev, r.Rev, v.s.compacted) {
+		if r.Prev == 0 || v.s.table.record(r.Prev).Rev != r.PrevRev || obsolete(r.PrevRev, r.Rev, v.s.compacted) {
 			v.gap = true
 			return
 		}
 		if at = r.Prev; *budget <= 0 {
-			v.resume = v.s.record(at).Seq
+			v.resume = v.s.table.record(at).Seq
 			return
 		}
 	}
@@ -224,11 +224,11 @@ func (v *Survey) Result(dst []Change) (changes []Change, through int64, ok bool)
 	}
 	v.sort()
 	for _, p := range v.found {
-		at, held := v.s.bySeq.Get(p.seq)
+		at, held := v.s.table.bySeq.Get(p.seq)
 		if !held {
 			return dst, 0, false
 		}
-		dst = append(dst, Change{&v.s.table, v.s.record(at)})
+		dst = append(dst, Change{&v.s.table, v.s.table.record(at)})
 	}
 	return dst, v.through, true
 }

@@ -101,7 +101,7 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.Release() // A sweep passes over what Tidy has not reached, so nothing may hold Tidy back.
 	s.epoch++
 	s.retention.Forget()
-	s.turnover = mvcc.NewTurnover(&s.arena, &s.bySeq)
+	s.table.turnover = mvcc.NewTurnover(&s.table.arena, &s.table.bySeq)
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.gc.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
 
@@ -133,12 +133,12 @@ func (m *Importer) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 
 // PostponeOrder makes the imports into an empty store quicker, by leaving the order of keys to Order. Until that is
 // called the store may only be imported into or reset, even if it is Whole. It does nothing to a store whose keys are in order.
-func (m *Importer) PostponeOrder() { m.unordered = m.into.byKey.Empty() }
+func (m *Importer) PostponeOrder() { m.unordered = m.into.table.byKey.Empty() }
 
 // Order does what PostponeOrder has left, if anything.
 func (m *Importer) Order(run index.Runner) {
 	if m.unordered {
-		m.into.byKey.Build(&m.into.byHash, run)
+		m.into.table.byKey.Build(&m.into.table.byHash, run)
 		m.unordered = false
 	}
 }
@@ -154,7 +154,7 @@ func (m *Importer) Index() uint64 {
 // Crowded reports whether the store holds more than its share of the memory. See WithLists.
 func (m *Importer) Crowded() bool {
 	limit := m.into.limits.ArenaBytes
-	return limit > 0 && int64(m.into.arena.Used()) > limit
+	return limit > 0 && int64(m.into.table.arena.Used()) > limit
 }
 
 // Swept counts the keys that imports have removed without a marker, since the last Reset.
@@ -199,13 +199,13 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 	var hashes [prefetch.Window]uint32
 	s.batch = s.batch[:0] // the new keys
 	if !m.unordered {
-		defer func() { s.byKey.AddAll(s.batch) }()
+		defer func() { s.table.byKey.AddAll(s.batch) }()
 	}
 	for window := range slices.Chunk(records, prefetch.Window) {
 		for i := range window {
-			hashes[i] = s.byHash.PrefetchBucket(window[i].key)
+			hashes[i] = s.table.byHash.PrefetchBucket(window[i].key)
 		}
-		s.byHash.PrefetchKeys(hashes[:len(window)])
+		s.table.byHash.PrefetchKeys(hashes[:len(window)])
 		for i := range window {
 			r := &window[i]
 			if i+1 < len(window) {
@@ -217,11 +217,11 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 			if r.Rev < s.rev {
 				return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.Rev, s.rev)
 			}
-			if r.Entry = s.find(r.key); r.Entry == 0 {
-				r.Entry = s.addUnorderedEntry(r.key)
+			if r.Entry = s.table.find(r.key); r.Entry == 0 {
+				r.Entry = s.table.addUnorderedEntry(r.key)
 				s.batch = append(s.batch, r.Entry)
 			}
-			s.addRecord(&r.record, r.value)
+			s.table.addRecord(&r.record, r.value)
 			s.rev, s.nextSeq = r.Rev, r.Seq+1
 			s.hollowUntil = max(s.hollowUntil, r.hollowUntil)
 			s.shedder.cameHollow = max(s.shedder.cameHollow, r.hollowUntil)

@@ -13,9 +13,9 @@ func (s *Store) assertApplied(before counters) {
 	invariant.Holds("records are written only at new revisions", s.rev > before.rev || s.nextSeq == before.nextSeq)
 	invariant.Ordered("the history starts among the records", 1, s.historySeq, s.nextSeq)
 	invariant.Ordered("0 <= cost of compacted records <= cost of all", 0, s.compactedSpent, s.spent)
-	invariant.Ordered("0 <= bytes of live keys", 0, s.liveBytes)
+	invariant.Ordered("0 <= bytes of live keys", 0, s.table.liveBytes)
 	invariant.Ordered("0 <= bytes of deletion markers", 0, s.gc.markerBytes)
 	if s.nextSeq > before.nextSeq {
-		invariant.Holds("the newest record is at the revision", s.revisionOf(s.nextSeq-1) == s.rev)
+		invariant.Holds("the newest record is at the revision", s.table.revisionOf(s.nextSeq-1) == s.rev)
 	}
 }

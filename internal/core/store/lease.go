@@ -56,18 +56,18 @@ func (s *Store) Leases() int { return s.leases.Len() }
 
 // OverdueAfter reports whether expired leases, or a deletion, are waiting for a tick that spares leases for so many milliseconds.
 func (s *Store) OverdueAfter(spared int64) bool {
-	return s.leases.AnyDue(s.clock-spared) || len(s.deletions) > 0
+	return s.leases.AnyDue(s.clock-spared) || len(s.table.deletions) > 0
 }
 
 // WantKeys is told of a key or range that a client is watching. The store itself notices those that are read or compared.
 // A range counts only if it is as small as a lock's line, and leaves room for the keys that are asked about singly.
 func (s *Store) WantKeys(key, end string) {
 	const shortLine = lease.MaxWanted / 4
-	if end != "" && (!s.leases.FewWanted() || s.countLive([]byte(key), []byte(end)) > shortLine) {
+	if end != "" && (!s.leases.FewWanted() || s.table.countLive([]byte(key), []byte(end)) > shortLine) {
 		return
 	}
-	s.eachLive([]byte(key), []byte(end), func(e ref) bool {
-		s.leases.Want(s.live(e).Lease)
+	s.table.eachLive([]byte(key), []byte(end), func(e ref) bool {
+		s.leases.Want(s.table.live(e).Lease)
 		return true
 	})
 }
@@ -91,24 +91,24 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 	case w.leases.Has(id):
 		return rpctypes.ErrGRPCLeaseExist
 	}
-	if err := w.checkQuota(int64(w.Leases()+1) * leaseBytes); err != nil {
+	if err := w.s.checkQuota(int64(w.s.Leases()+1) * leaseBytes); err != nil {
 		return err
 	}
 	chosen := id != 0
 	for draw := uint64(0); id == 0 || w.leases.Has(id); draw++ {
-		w.grants++
-		id = w.drawLeaseID(draw)
+		w.s.grants++
+		id = w.s.drawLeaseID(draw)
 	}
 	ttl = max(ttl, minLeaseSeconds)
-	if w.rules < 2 {
+	if w.s.rules < 2 {
 		owner = 0
 	}
-	w.leases.Grant(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3, Chosen: chosen && w.rules >= 3}, w.hasKeys(id))
-	if w.runs(version.LeaseHolders) {
-		user, _ := w.auth.Identify(w.running.GetCredential()) // The command was let in by it.
-		w.leases.RecordHolder(id, user.Name(), api.HolderOf(w.running.GetBody()))
+	w.leases.Grant(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.s.rules >= 3, Chosen: chosen && w.s.rules >= 3}, w.hasKeys(id))
+	if w.s.runs(version.LeaseHolders) {
+		user, _ := w.s.auth.Identify(w.s.running.GetCredential()) // The command was let in by it.
+		w.leases.RecordHolder(id, user.Name(), api.HolderOf(w.s.running.GetBody()))
 	}
-	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
+	w.out = appendInt(appendInt(appendHeader(w.out, w.s.rev), 2, id), 3, ttl)
 	return nil
 }
 
@@ -125,13 +125,13 @@ func (s *Store) drawLeaseID(draw uint64) int64 {
 func (w *writer) renew(user uint32, id int64) {
 	var stamp lease.Stamp
 	// A door's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
-	if c := w.running; w.rules >= 3 && !w.lent && c.GetSession() != 0 {
+	if c := w.s.running; w.s.rules >= 3 && !w.s.lent && c.GetSession() != 0 {
 		stamp = lease.NewStamp(c.Session, c.Sequence, user)
-	} else if session, sequence := service.StampOfRenewal(c.GetBody()); session != 0 && w.runs(version.Third) {
+	} else if session, sequence := service.StampOfRenewal(c.GetBody()); session != 0 && w.s.runs(version.Third) {
 		stamp = lease.NewStamp(session, sequence, user)
 	}
-	ttl := w.leases.Renew(id, stamp, w.rules >= 3)
-	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
+	ttl := w.leases.Renew(id, stamp, w.s.rules >= 3)
+	w.out = appendInt(appendInt(appendHeader(w.out, w.s.rev), 2, id), 3, ttl)
 }
 
 func (s *Store) renewSets(b *wire.Batch) {
@@ -178,7 +178,7 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 func (s *Store) prefetchRenewals(user *auth.User, ids []int64) {
 	s.leases.Prefetch(ids)
 	if !user.Unlimited() {
-		s.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
+		s.table.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
 	}
 }
 
@@ -202,7 +202,7 @@ func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
 
 func (s *Store) mayRenewInSet(user *auth.User, id int64) (allowed bool, cost int32) {
 	s.meter = meter{limit: setCheckCost, over: ErrDeferred}
-	check := permissionCheck{Store: s, meter: &s.meter, user: user}
+	check := permissionCheck{s: s, table: &s.table, meter: &s.meter, user: user}
 	allowed = check.lease(id, auth.Write)
 	return allowed, int32(min(s.meter.spent, setCheckCost))
 }
@@ -220,8 +220,8 @@ func (s *Store) endLease(id int64) {
 	s.leases.Remove(id)
 	s.locks.NoteEndOf(id)
 	s.writeRev = s.rev + 1
-	entries := s.attachedTo(id)
-	delete(s.largeLeases, id) // rather than take them out of it one by one
+	entries := s.table.attachedTo(id)
+	delete(s.table.largeLeases, id) // rather than take them out of it one by one
 	s.deleteEntries(entries)
 }
 
@@ -239,11 +239,11 @@ func (s *Store) expireLeases(t *wire.Tick) {
 	s.endLeases(t, s.leases.ExpiringOf(t.WantedLeases, by))
 	order := lease.Order{
 		// While a deletion is unsettled, replicas may differ on which leases have keys.
-		KeyedFirst: s.rules >= 1 && len(s.deletions) == 0,
+		KeyedFirst: s.rules >= 1 && len(s.table.deletions) == 0,
 		TakeTurns:  s.rules >= 2,
 		FirstTurn:  int(mix(s.index) >> 33),
 	}
-	s.endLeases(t, s.leases.Expiring(by, order, s.prefetchEnds))
+	s.endLeases(t, s.leases.Expiring(by, order, s.table.prefetchEnds))
 	s.leases.EndTick(by)
 }
 
@@ -254,7 +254,7 @@ func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
 		if s.leases.Reprieve(id, t.SilentRelays, lag) {
 			continue
 		}
-		keys, first := s.firstKeyOf(id)
+		keys, first := s.table.firstKeyOf(id)
 		s.leases.NoteExpiry(id, s.index, keys, first)
 		s.endLease(id)
 		if s.nextSeq >= lastSeq {

@@ -35,7 +35,7 @@ func ticksToFreeALock(t *testing.T, crowd int, withKeys bool) (ticks int) {
 	transfer(t, s, copied, nil, 0)
 	elapse(s, 2000+lease.SlackMillis)
 	elapse(copied, 2000+lease.SlackMillis)
-	for ; s.live(s.find(lock)) != nil; ticks++ {
+	for ; s.table.live(s.table.find(lock)) != nil; ticks++ {
 		instantTick(s)
 		instantTick(copied)
 	}
@@ -70,7 +70,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 		},
 	} {
 		ticksAmid := func(crowd int) (ticks int) {
-			for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+			for s := storeWithExpiredCrowd(t, crowd); s.table.live(s.table.find(keyName(crowd/2))) != nil; ticks++ {
 				must[proto.Message](t, s, ask(crowd/2))
 				apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.LeaseView().Wanted()}})
 			}
@@ -85,7 +85,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 // A watch of the whole crowd sees this one end, but does not count as asking about it.
 func TestALeaseThatNobodyAsksAboutEndsInTime(t *testing.T) {
 	ticksAmid := func(crowd int) (ticks int) {
-		for s := storeWithExpiredCrowd(t, crowd); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+		for s := storeWithExpiredCrowd(t, crowd); s.table.live(s.table.find(keyName(crowd/2))) != nil; ticks++ {
 			apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), WantedLeases: s.LeaseView().Wanted()}})
 		}
 		return ticks

@@ -35,11 +35,13 @@ func (v LeaseView) ExpiredInAll() uint64 { return v.s.leases.ExpiredInAll() }
 func (v LeaseView) Expired() []*api.LeaseReport { return v.s.leases.Expired() }
 
 // Holder returns who was granted a lease.
-func (v LeaseView) Holder(id int64) (_ lessor.Holder, found bool) { return v.s.leases.HolderOf(id) }
+func (v LeaseView) Holder(id int64) (_ lessor.Holder, found bool) {
+	return v.s.leases.HolderOf(id)
+}
 
 // Describe gives only the ID, if there is no such lease.
 func (v LeaseView) Describe(id int64) *api.LeaseReport {
-	return v.s.leases.Describe(id, v.s.attached.Get(id).keys)
+	return v.s.leases.Describe(id, v.s.table.attached.Get(id).keys)
 }
 
 // TTLs yields each lease's ID and granted seconds, in no particular order.
@@ -66,16 +68,16 @@ func (v LeaseView) FindLocks(from, budget, longestName int) (names []string, nex
 		id := s.leases.IDAt(next)
 		hexadecimal = strconv.AppendInt(append(hexadecimal[:0], '/'), id, 16)
 		decimal = strconv.AppendInt(append(decimal[:0], '/'), id, 10) // as Node's client writes it
-		e := s.attached.Get(id).first
+		e := s.table.attached.Get(id).first
 		for seen := 0; e != 0 && seen < fewLeaseKeys; seen++ {
-			name, ok := bytes.CutSuffix(s.entry(e).Key(), hexadecimal)
+			name, ok := bytes.CutSuffix(s.table.entry(e).Key(), hexadecimal)
 			if !ok {
 				name, ok = bytes.CutSuffix(name, decimal)
 			}
 			if ok && len(name) <= longestName {
 				names = append(names, string(name))
 			}
-			e = s.entry(e).LeaseNext
+			e = s.table.entry(e).LeaseNext
 			budget--
 		}
 	}

@@ -32,11 +32,11 @@ func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {
 
 // digest summarises the state with its old versions, which Hash leaves out. It visits every record.
 func (s *Store) digest() uint64 {
-	s.writeAllMarkers()
+	s.table.writeAllMarkers()
 	sum := mix(s.Hash(), s.index)
-	s.bySeq.Ascend(1, func(seq uint64, at ref) bool {
-		r := s.record(at)
-		sum = mix(sum, seq, r.HashWith(s.keyOf(r), r.Value()))
+	s.table.bySeq.Ascend(1, func(seq uint64, at ref) bool {
+		r := s.table.record(at)
+		sum = mix(sum, seq, r.HashWith(s.table.keyOf(r), r.Value()))
 		return true
 	})
 	return sum

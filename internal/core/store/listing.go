@@ -31,14 +31,14 @@ func (s *Store) newKeyListing(id int64, withKeys bool, ceiling int64) *longRead 
 		head = appendInt(head, 3, -1)
 	}
 	if withKeys {
-		s.releaseHidden(id)
+		s.table.releaseHidden(id)
 	}
 	l := new(listing)
 	var entryAt func(i int) ref
-	switch index := s.largeLeases[id]; {
+	switch index := s.table.largeLeases[id]; {
 	case !found || !withKeys:
 	case index == nil:
-		entries := s.attachedTo(id)
+		entries := s.table.attachedTo(id)
 		l.items = len(entries)
 		entryAt = func(i int) ref { return entries[i] }
 	default:
@@ -47,9 +47,9 @@ func (s *Store) newKeyListing(id int64, withKeys bool, ceiling int64) *longRead 
 		entryAt = func(i int) ref { return itemAt(entries, i) }
 	}
 	l.measure = func(i int) (size, visits int, err error) {
-		return nestedSize(int(s.entry(entryAt(i)).Size())), 1, nil
+		return nestedSize(int(s.table.entry(entryAt(i)).Size())), 1, nil
 	}
-	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.checkedKey(entryAt(i))) }
+	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.table.checkedKey(entryAt(i))) }
 	return &longRead{oldest: s.rev, present: true, out: head, listing: l}
 }
 
@@ -63,7 +63,7 @@ func (s *Store) newLeaseListing(user *auth.User) *longRead {
 		id := leases.At(i).ID
 		sorted.Add(leases.At(i))
 		m := newMeter(0, 0, 0)
-		check := permissionCheck{Store: s, meter: &m, user: user}
+		check := permissionCheck{s: s, table: &s.table, meter: &m, user: user}
 		if !user.Unlimited() && !check.lease(id, auth.Read) {
 			return 0, 0, rpctypes.ErrGRPCPermissionDenied
 		}

@@ -22,10 +22,10 @@ func (s *Store) tickLocks(t *wire.Tick) {
 	s.writeRev = s.rev + 1
 	for _, turn := range t.MissedTurns {
 		if s.locks.Evict(turn) {
-			s.change(s.find(turn.Key), record{}, nil)
+			s.change(s.table.find(turn.Key), record{}, nil)
 		}
 	}
-	putsRefused := s.noSpace || s.noPuts || s.liveBytes > s.quotaLimit || len(s.Alarms()) > 0
+	putsRefused := s.noSpace || s.noPuts || s.table.liveBytes > s.quotaLimit || len(s.Alarms()) > 0
 	s.locks.TimeTurns(t.ElapsedMs, ExpiryLag(t), !putsRefused)
 }
 

@@ -16,8 +16,8 @@ import (
 
 // heldBytes is the size of the keys and values of every record that has not been freed.
 func heldBytes(s *Store) (bytes int64) {
-	s.bySeq.Ascend(0, func(_ uint64, at ref) bool {
-		bytes += index.RecordBytes + s.record(at).Size()
+	s.table.bySeq.Ascend(0, func(_ uint64, at ref) bool {
+		bytes += index.RecordBytes + s.table.record(at).Size()
 		return true
 	})
 	return bytes
@@ -76,8 +76,8 @@ func TestTrimmingPassesADeletionThatIsNotSettled(t *testing.T) {
 			t.Fatalf("the deletion was trimmed after only %d puts", i+1)
 		}
 	}
-	if tidy(s); len(s.deletions) == 0 || heldBytes(s) > 2*limit {
-		t.Errorf("%d bytes are held beside %d deletions", heldBytes(s), len(s.deletions))
+	if tidy(s); len(s.table.deletions) == 0 || heldBytes(s) > 2*limit {
+		t.Errorf("%d bytes are held beside %d deletions", heldBytes(s), len(s.table.deletions))
 	}
 	audit(t, s)
 }
@@ -111,15 +111,15 @@ func TestLongKeysLeaveNothingInTheIndex(t *testing.T) {
 		}
 		must[proto.Message](t, s, putOf(key, 0))
 	}
-	if s.byKey.BoundBytes() < rounds/2*long || s.Footprint() < s.Bytes()+int64(s.byKey.BoundBytes()) {
-		t.Errorf("%d bytes of keys and %d of bounds have a footprint of %d", s.Bytes(), s.byKey.BoundBytes(), s.Footprint())
+	if s.table.byKey.BoundBytes() < rounds/2*long || s.Footprint() < s.Bytes()+int64(s.table.byKey.BoundBytes()) {
+		t.Errorf("%d bytes of keys and %d of bounds have a footprint of %d", s.Bytes(), s.table.byKey.BoundBytes(), s.Footprint())
 	}
 	for _, key := range longKeys {
 		must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: key})
 	}
 	overwrite(s, 100)
-	if tidy(s); s.byKey.BoundBytes() > long {
-		t.Errorf("the bounds still take %d bytes", s.byKey.BoundBytes())
+	if tidy(s); s.table.byKey.BoundBytes() > long {
+		t.Errorf("the bounds still take %d bytes", s.table.byKey.BoundBytes())
 	}
 	audit(t, s)
 	for i := 1; i < rounds*half; i += half {
@@ -215,9 +215,9 @@ func TestALargeTrimIsFreedAtThePaceOfTheWrites(t *testing.T) {
 		must[proto.Message](t, s, putOf([]byte("hot"), 1024))
 	}
 	s.raiseCompacted(s.rev)
-	before := s.arena.Freed()
+	before := s.table.arena.Freed()
 	more := s.TidyAfter(added, 1024)
-	if freed := s.arena.Freed() - before; !more || freed < added || freed > 3*added {
+	if freed := s.table.arena.Freed() - before; !more || freed < added || freed > 3*added {
 		t.Errorf("%d bytes were freed after %d were added, and more is %v", freed, added, more)
 	}
 }

@@ -112,7 +112,7 @@ func TestALoggedCommandRunsWhateverThisReplicaWouldLetIn(t *testing.T) {
 	}
 	transfer(t, s, copied, nil, 1<<20)
 	got := must[*pb.RangeResponse](t, copied, &pb.RangeRequest{Key: large.Key})
-	if copied.Hash() != s.Hash() || len(got.Kvs[0].Value) != size || copied.liveKeys != int64(len(long.Success))+1 {
+	if copied.Hash() != s.Hash() || len(got.Kvs[0].Value) != size || copied.table.liveKeys != int64(len(long.Success))+1 {
 		t.Error("the copy differs")
 	}
 	audit(t, s)

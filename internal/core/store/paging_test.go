@@ -119,7 +119,7 @@ func TestAPageCountsWhatTheWholeRangeHolds(t *testing.T) {
 			if page, _ := readInSteps(t, c.s, request, 1<<c.random.IntN(12), disturb); page.Count != int64(len(whole.Kvs)) {
 				t.Fatalf("with %d bytes of history, %v counted %d keys of %d", historyBytes, request, page.Count, len(whole.Kvs))
 			}
-			if size := c.s.turnover.Bytes(); size > 2*historyBytes/turnoverShare {
+			if size := c.s.table.turnover.Bytes(); size > 2*historyBytes/turnoverShare {
 				t.Fatalf("counting takes %d bytes, beside %d of history", size, historyBytes)
 			}
 		}

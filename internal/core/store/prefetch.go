@@ -36,11 +36,11 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	keys := make([]uint32, 0, prefetch.Window)
 	for _, c := range window[:n] {
 		if key := request.LikelyKey(c); key != nil {
-			keys = append(keys, s.byHash.PrefetchBucket(key))
+			keys = append(keys, s.table.byHash.PrefetchBucket(key))
 		}
 	}
 	sessions.Sessions()
-	s.byHash.PrefetchKeys(keys)
+	s.table.byHash.PrefetchKeys(keys)
 	sessions.Rings()
 	for _, c := range window[:n] {
 		prefetch.Slice(c.GetBody(), prefetchBodyBytes)

@@ -70,7 +70,7 @@ func TestAnswersMatchTheModel(t *testing.T) {
 			// The history may pass its limit only if nothing can be trimmed: it is empty, or begins with
 			// a deletion that is not settled.
 			stuck := s.historySeq == s.nextSeq ||
-				slices.ContainsFunc(s.deletions, func(d *deletion) bool { return d.first == s.historySeq })
+				slices.ContainsFunc(s.table.deletions, func(d *deletion) bool { return d.first == s.historySeq })
 			untrimmed := s.spent-s.compactedSpent > history && !stuck
 			if s.Compacted() != m.compacted && history == 1<<20 || untrimmed {
 				t.Fatalf("compacted to %d, keeping %d of %d bytes", s.Compacted(), s.spent-s.compactedSpent, history)
@@ -120,7 +120,7 @@ func (c *cluster) extend() {
 	for _, b := range e.Batches {
 		b.CostAllowance = c.maxCost
 	}
-	defer first.writeAllMarkers() // the others write theirs as late as they may
+	defer first.table.writeAllMarkers() // the others write theirs as late as they may
 	c.log, c.results, c.hashes = append(c.log, e), append(c.results, apply(first, e)), append(c.hashes, 0)
 	c.hashes[len(c.log)-1] = first.Hash()
 	c.costs = append(c.costs, first.meter.spent)
@@ -150,7 +150,7 @@ func sameHistory(t failer, a, b *Store) {
 		}
 	}
 	events := func(s *Store) (b []byte) {
-		s.writeAllMarkers()
+		s.table.writeAllMarkers()
 		for c := range s.Changes(s.PositionOf(max(s.compacted, 1))) {
 			b = c.AppendEvent(b, c.Revision() > s.compacted)
 		}
@@ -251,7 +251,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 						sweeps++
 						missed += int(boolInt(!rewound))
 					}
-					unsettled += len(importer.deletions)
+					unsettled += len(importer.table.deletions)
 					unsafeStart, rewound = false, false
 					if importer.index != current || current > 0 && importer.Hash() != c.hashes[current-1] {
 						t.Fatalf("the importer is at entry %d, and should be just as after entry %d", importer.index, current)

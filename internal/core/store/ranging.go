@@ -122,7 +122,7 @@ type remainder struct {
 func (r *ranging) newRemainder(from []byte) *remainder {
 	return &remainder{
 		Count:   mvcc.Count{Key: from, End: r.o.End, From: r.s.seqAfter(r.rev), To: r.s.nextSeq},
-		indexed: r.count + r.s.countLive(from, r.o.End),
+		indexed: r.count + r.s.table.countLive(from, r.o.End),
 	}
 }
 
@@ -132,7 +132,7 @@ func (r *ranging) countRest(budget *int) (done bool) {
 	if d, unwritten := s.UnwrittenAfter(0); unwritten && d.From < r.rest.To {
 		return false // Tidy is writing its markers
 	}
-	if done = s.turnover.Advance(&r.rest.Count, s.historyLimit/turnoverShare, budget); done {
+	if done = s.table.turnover.Advance(&r.rest.Count, s.historyLimit/turnoverShare, budget); done {
 		r.count = r.rest.indexed - r.rest.Gain
 	}
 	return done
@@ -151,46 +151,46 @@ func (r *ranging) visitKeys(budget *int) (done bool) {
 		case enough && r.uncounted:
 			return false
 		case enough && present:
-			r.count += r.s.countLive(r.s.checkedKey(e), o.End)
+			r.count += r.s.table.countLive(r.s.table.checkedKey(e), o.End)
 			*budget -= visitsPerCount
 			return false
 		case enough && r.sliced && r.rest == nil && len(o.End) > 0:
-			r.rest = r.newRemainder(bytes.Clone(r.s.checkedKey(e)))
+			r.rest = r.newRemainder(bytes.Clone(r.s.table.checkedKey(e)))
 			*budget -= 2 * visitsPerCount
 		case *budget > 0 && r.visitKey(e, enough, budget):
 			return true
 		}
-		r.from = bytes.Clone(r.s.checkedKey(e))
+		r.from = bytes.Clone(r.s.table.checkedKey(e))
 		done = false
 		return false
 	}
 	switch {
 	case present:
-		r.s.eachLive(r.from, o.End, visit)
+		r.s.table.eachLive(r.from, o.End, visit)
 	case o.Candidates != nil: // in a write, which never pauses
 		for _, e := range o.Candidates {
 			visit(e)
 		}
 	default:
-		r.s.each(r.from, o.End, visit)
+		r.s.table.each(r.from, o.End, visit)
 	}
 	return done
 }
 
 // visitKey counts a key if it existed, and takes its record if more are wanted. It reports whether the budget sufficed.
 func (r *ranging) visitKey(e ref, enough bool, budget *int) (done bool) {
-	version, done := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).Head), r.rev, budget)
+	version, done := r.s.table.versionAt(cmp.Or(r.newer, r.s.table.entry(e).Head), r.rev, budget)
 	if !done {
 		r.newer = version
 		return false
 	}
 	r.newer = 0
-	*budget -= int(r.s.entry(e).Size()) / bytesPerVisit
+	*budget -= int(r.s.table.entry(e).Size()) / bytesPerVisit
 	if version == 0 {
 		return true
 	}
 	r.count++
-	if !enough && admits(&r.o.RangeOptions, r.s.record(version)) {
+	if !enough && admits(&r.o.RangeOptions, r.s.table.record(version)) {
 		r.take(version)
 	}
 	return true
@@ -200,8 +200,8 @@ func (r *ranging) visitKey(e ref, enough bool, budget *int) (done bool) {
 func (r *ranging) take(at ref) {
 	if r.found.len <= maxSortAtOnce || !r.o.PicksFromLine() {
 		r.found.add(at)
-		r.sortBytes += r.s.sortBytes(r.o.Target, at)
-	} else if best := r.found.at(maxSortAtOnce); r.sign()*r.s.compareBy(r.o.Target, at, *best) < 0 {
+		r.sortBytes += r.s.table.sortBytes(r.o.Target, at)
+	} else if best := r.found.at(maxSortAtOnce); r.sign()*r.s.table.compareBy(r.o.Target, at, *best) < 0 {
 		*best = at
 	}
 }
@@ -255,13 +255,13 @@ func (r *ranging) sort(budget *int) (done bool) {
 	}
 	s, target, sign := r.s, r.o.Target, r.sign()
 	if r.found.len <= maxSortAtOnce && r.sortBytes <= maxSortBytesAtOnce {
-		slices.SortFunc(r.found.first, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
+		slices.SortFunc(r.found.first, func(a, b ref) int { return sign * s.table.compareBy(target, a, b) })
 		*budget -= r.found.len
 		return true
 	}
 	if r.sorted == nil {
 		r.sorted = btree.NewBTreeGOptions(func(a, b ref) bool {
-			return cmp.Or(sign*s.compareBy(target, a, b), s.compareBy(pb.RangeRequest_KEY, a, b)) < 0
+			return cmp.Or(sign*s.table.compareBy(target, a, b), s.table.compareBy(pb.RangeRequest_KEY, a, b)) < 0
 		}, btree.Options{NoLocks: true})
 	}
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
@@ -269,7 +269,7 @@ func (r *ranging) sort(budget *int) (done bool) {
 		if r.o.Limit > 0 && int64(r.sorted.Len()) > r.o.Limit {
 			r.sorted.PopMax()
 		}
-		*budget -= visitsPerSort * (1 + s.sortBytes(target, *r.found.at(r.next))/bytesPerVisit)
+		*budget -= visitsPerSort * (1 + s.table.sortBytes(target, *r.found.at(r.next))/bytesPerVisit)
 	}
 	return r.next == r.found.len
 }
@@ -290,7 +290,7 @@ func (r *ranging) unsort(budget *int) (done bool) {
 
 func (r *ranging) measure(budget *int) (done bool) {
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
-		size := nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.detail))
+		size := nestedSize(r.s.table.kvSize(r.s.table.record(*r.found.at(r.next)), r.detail))
 		if pageIsFull := r.o.Limit > 0 && r.next > 0 && r.kvBytes+size > r.pageBytes; pageIsFull {
 			r.found.len, r.more = r.next, true
 			break
@@ -314,11 +314,11 @@ func (r *ranging) encode(b []byte, budget *int) (_ []byte, done bool) {
 			return b, false
 		}
 		before := len(b)
-		b = r.s.appendKV(b, 2, r.s.record(*r.found.at(r.next)), r.detail)
+		b = r.s.table.appendKV(b, 2, r.s.table.record(*r.found.at(r.next)), r.detail)
 		*budget -= 1 + (len(b)-before)/bytesPerVisit
 	}
 	if r.found.len > 0 { // The first may be the holder of a lock.
-		r.s.leases.Want(r.s.record(*r.found.at(0)).Lease)
+		r.s.leases.Want(r.s.table.record(*r.found.at(0)).Lease)
 	}
 	return appendInt(appendInt(b, 3, boolInt(r.more)), 4, r.count), true
 }

@@ -110,9 +110,9 @@ func (r *Reading) waitsForMarkers(budget int) bool {
 	case r.op != api.Op_OP_HASH && r.op != api.Op_OP_HASH_KV:
 		return false
 	case budget == unlimited:
-		r.s.writeAllMarkers()
+		r.s.table.writeAllMarkers()
 	default:
-		r.s.writeMarkers(max(budget, 1))
+		r.s.table.writeMarkers(max(budget, 1))
 	}
 	return r.s.Deleting()
 }
@@ -211,13 +211,13 @@ func (r *Reading) start() {
 
 // get is a shortcut for the commonest read.
 func (s *Store) get(key []byte, d detail) []byte {
-	r := s.live(s.find(key))
+	r := s.table.live(s.table.find(key))
 	if r == nil {
 		return appendHeader(make([]byte, 0, headerSize(s.rev)), s.rev)
 	}
 	s.leases.Want(r.Lease)
-	b := make([]byte, 0, headerSize(s.rev)+nestedSize(s.kvSize(r, d))+intSize(1))
-	return appendInt(s.appendKV(appendHeader(b, s.rev), 2, r, d), 4, 1)
+	b := make([]byte, 0, headerSize(s.rev)+nestedSize(s.table.kvSize(r, d))+intSize(1))
+	return appendInt(s.table.appendKV(appendHeader(b, s.rev), 2, r, d), 4, 1)
 }
 
 func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {

@@ -22,14 +22,14 @@ func (s *Store) loggedTime() time.Duration { return time.Duration(s.clock) * tim
 func (s *Store) moment() mvcc.Moment {
 	return mvcc.Moment{
 		Clock: s.loggedTime(), Revision: s.rev, Compacted: s.compacted, ByClient: s.explicit > 0 && s.explicit == s.compacted,
-		LiveBytes: s.liveBytes, PastBytes: s.added - s.liveBytes,
+		LiveBytes: s.table.liveBytes, PastBytes: s.added - s.table.liveBytes,
 	}
 }
 
 // trimTo obeys a tick. A deletion stays for its watchers until it is settled.
 func (s *Store) trimTo(rev int64) {
-	if len(s.deletions) > 0 {
-		rev = min(rev, s.deletions[0].rev-1)
+	if len(s.table.deletions) > 0 {
+		rev = min(rev, s.table.deletions[0].rev-1)
 	}
 	if rev > 0 {
 		s.raiseCompacted(min(rev, s.rev))

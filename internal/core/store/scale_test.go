@@ -78,11 +78,11 @@ func TestMemoryIsFlat(t *testing.T) {
 			s.CollectGarbage(8)
 		}
 		if round == 1 {
-			pages = s.arena.Pages()
+			pages = s.table.arena.Pages()
 		}
 	}
-	if s.arena.Pages() > pages+2 || s.bySeq.Slots() > 100 || s.byKey.Slots() > 100 {
-		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, s.arena.Pages(), s.bySeq.Slots(), s.byKey.Slots())
+	if s.table.arena.Pages() > pages+2 || s.table.bySeq.Slots() > 100 || s.table.byKey.Slots() > 100 {
+		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, s.table.arena.Pages(), s.table.bySeq.Slots(), s.table.byKey.Slots())
 	}
 	audit(t, s)
 }
@@ -191,7 +191,7 @@ func TestRegionsAreReportedBeforeUseAndPopulatingChangesNothing(t *testing.T) {
 	})
 	fill(s, 5000, 1000)
 	fill(plain, 5000, 1000)
-	mapped, _ := s.arena.Mapped()
+	mapped, _ := s.table.arena.Mapped()
 	if len(regions) < 2 || len(regions) != mapped-1 || !bytes.Contains(regions[0], []byte("vvvv")) {
 		t.Fatalf("%d of %d regions were reported, or the first went unused", len(regions), mapped)
 	}
@@ -211,9 +211,9 @@ func TestAPageWithoutACountStopsAtItsLimit(t *testing.T) {
 	must[proto.Message](t, s, putOf([]byte("other"), 1))
 	want := must[*pb.RangeResponse](t, s, page)
 	api.MarkLaterPage(page)
-	before := s.scanned
+	before := s.table.scanned
 	got := must[*pb.RangeResponse](t, s, page)
-	if got.Count = want.Count; !proto.Equal(got, want) || s.scanned-before > 20 {
-		t.Errorf("it visited %d keys, and gave %v", s.scanned-before, got)
+	if got.Count = want.Count; !proto.Equal(got, want) || s.table.scanned-before > 20 {
+		t.Errorf("it visited %d keys, and gave %v", s.table.scanned-before, got)
 	}
 }

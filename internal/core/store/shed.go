@@ -34,17 +34,17 @@ func (s *Store) Shedder() *Shedder { return &s.shedder }
 // No read, watch or export may be under way.
 func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
 	s := d.from
-	if int64(s.arena.Used()) <= memoryBytes || s.Deleting() {
+	if int64(s.table.arena.Used()) <= memoryBytes || s.Deleting() {
 		return
 	}
 	edgeRev := d.moveEdge(max(s.spent, s.importer.spent) - historyBytes)
-	s.bySeq.Ascend(max(d.next, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
-		r := s.record(at)
+	s.table.bySeq.Ascend(max(d.next, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
+		r := s.table.record(at)
 		if r.Rev >= edgeRev {
 			return false
 		}
 		d.next = seq + 1
-		if r.Prev != 0 && s.record(r.Prev).Size() > 0 && !d.spares(s.record(r.Prev).Rev, r.Rev) {
+		if r.Prev != 0 && s.table.record(r.Prev).Size() > 0 && !d.spares(s.table.record(r.Prev).Rev, r.Rev) {
 			d.hollowPredecessor(r)
 		}
 		return true
@@ -54,19 +54,19 @@ func (d *Shedder) Shed(historyBytes, memoryBytes int64) {
 // moveEdge goes to the first record with a running cost of at least spent, and returns its revision.
 func (d *Shedder) moveEdge(spent int64) (rev int64) {
 	s := d.from
-	s.bySeq.Ascend(max(d.edge, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
+	s.table.bySeq.Ascend(max(d.edge, s.gc.tidiedSeq), func(seq uint64, at ref) bool {
 		d.edge = seq
-		rev = s.record(at).Rev
-		return s.record(at).Spent < spent
+		rev = s.table.record(at).Rev
+		return s.table.record(at).Spent < spent
 	})
 	return rev
 }
 
 func (d *Shedder) hollowPredecessor(r *record) {
 	s := d.from
-	hollow := index.NewRecord(&s.arena, s.record(r.Prev), nil)
-	s.bySeq.Replace(s.record(r.Prev), hollow)
-	s.arena.Free(r.Prev)
+	hollow := index.NewRecord(&s.table.arena, s.table.record(r.Prev), nil)
+	s.table.bySeq.Replace(s.table.record(r.Prev), hollow)
+	s.table.arena.Free(r.Prev)
 	r.Prev = hollow
 	s.hollowUntil = max(s.hollowUntil, r.Rev)
 }

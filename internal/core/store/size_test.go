@@ -20,7 +20,7 @@ func TestAKeyTakesLittleMoreThanItsBytes(t *testing.T) {
 	for i := range keys {
 		apply(s, entryOf(command(putOf(scatteredKey(i), i%64))))
 	}
-	taken := int64(s.arena.Used())
+	taken := int64(s.table.arena.Used())
 	if overhead := (taken - s.Bytes()) / keys; overhead > mostOverhead || taken > s.Footprint()*21/20 {
 		t.Errorf("a key's overhead is %d bytes; they take %d, and count as %d", overhead, taken, s.Footprint())
 	}
@@ -54,7 +54,7 @@ func BenchmarkStepsBySize(b *testing.B) {
 					write(func(i int) int { return step*putsAStep + i })
 					return step+1 < keys/putsAStep
 				})
-				b.ReportMetric(float64(int64(s.arena.Used())-s.Bytes())/float64(keys), "overhead-B/key")
+				b.ReportMetric(float64(int64(s.table.arena.Used())-s.Bytes())/float64(keys), "overhead-B/key")
 				timeSteps(b, "overwrite", func(step int) bool {
 					write(func(int) int { return random.IntN(keys) })
 					return step < keys*3/2/putsAStep

@@ -119,7 +119,7 @@ func (x *exporter) endSmall(ends func(*smallExport) bool) {
 // willFree must be called before a record is freed.
 func (x *exporter) willFree(at ref) {
 	for _, e := range x.unfinished {
-		e.list.willFree(x.from.record(at))
+		e.list.willFree(x.from.table.record(at))
 	}
 }
 

@@ -49,7 +49,7 @@ func (m *Importer) restoreSmallState(d *codec.Decoder, format uint8) error {
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.Int(), d.Int(), d.Uint()
 	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.Int(), d.Int(), d.Int(), d.Uint()
 
-	ok := s.leases.Import(d, format, s.clock, s.hasKeys) && s.importVersioned(d, format) &&
+	ok := s.leases.Import(d, format, s.clock, s.table.hasKeys) && s.importVersioned(d, format) &&
 		s.sessions.Restore(d) && s.importLineage(d, format) && m.restoreFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)

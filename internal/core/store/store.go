@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
@@ -48,10 +49,12 @@ type Result struct {
 	unbuilt bool // the response would have been too large to keep
 }
 
-// A Store is one replica's copy of the state.
+// A Store is one replica's copy of the state. It runs the log's commands, and leaves each part of the state to its owner:
+// the keys to a table, the leases to a lessor, the locks' lines to lockqueue, and the freeing of old records to a collector.
 type Store struct {
-	table
+	table table
 	counters
+	leases      lessor.Lessor
 	sessions    session.Cache
 	roster      *wire.Roster
 	auth        *auth.State
@@ -144,7 +147,7 @@ func New() *Store {
 // MapAhead makes the store map its memory one region before it needs it, and report each such
 // region, so that another goroutine can Populate it. Report must not block. Values over
 // 16 KiB live in other regions, which are not reported.
-func (s *Store) MapAhead(report func(region []byte)) { s.arena.MapAhead(report) }
+func (s *Store) MapAhead(report func(region []byte)) { s.table.arena.MapAhead(report) }
 
 // Populate takes the page faults of a region from MapAhead. Any goroutine may call it, until Close.
 func Populate(region []byte) { arena.Populate(region) }
@@ -156,7 +159,7 @@ func (s *Store) AnswerOnly(awaited func(*api.Command) bool) { s.awaited = awaite
 // Reset empties the store, keeping its memory for reuse.
 func (s *Store) Reset() {
 	*s = Store{
-		table: table{arena: s.arena},
+		table: table{arena: s.table.arena},
 		counters: counters{
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
@@ -170,7 +173,7 @@ func (s *Store) Reset() {
 	s.exporter = exporter{from: s}
 	s.importer = Importer{into: s}
 	s.shedder = Shedder{from: s}
-	s.resetTable()
+	s.table.reset(&s.leases)
 	s.leases.Clear(0)
 	s.sessions.Reset()
 	s.locks = lockqueue.New(lockKeys{&s.table})
@@ -178,7 +181,7 @@ func (s *Store) Reset() {
 
 // Close empties the store and returns its memory to the system.
 func (s *Store) Close() {
-	s.arena.Close()
+	s.table.arena.Close()
 	s.Reset()
 }
 
@@ -313,15 +316,15 @@ func (s *Store) Clock() int64 { return s.clock }
 
 // Bytes is the size of the keys that exist and their present values. It falls only some ticks
 // after the deletion of a large range.
-func (s *Store) Bytes() int64 { return s.liveBytes }
+func (s *Store) Bytes() int64 { return s.table.liveBytes }
 
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
-	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.deletionsHash()
+	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.table.deletionsHash()
 	parts += uint64(s.jump) + s.locks.Hash()
-	return parts + mix(s.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
+	return parts + mix(s.table.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -113,7 +113,7 @@ func (w *listWriter) stage(t *table) func([]byte, int) ([]byte, bool) {
 // shortList lists some of the records between two numbers, and returns where the next list starts.
 func (x *exporter) shortList(after, end uint64, limit, most int) (list []byte, next uint64) {
 	if x.from.Deleting() {
-		end = min(end, x.from.writing[0].next) // Another store may have sent the markers that this one lacks.
+		end = min(end, x.from.table.writing[0].next) // Another store may have sent the markers that this one lacks.
 	}
 	if after+1 >= end {
 		after = 0
@@ -129,7 +129,7 @@ func (x *exporter) shortList(after, end uint64, limit, most int) (list []byte, n
 // freeRecord removes a record, having told the exports that have yet to list it.
 func (s *Store) freeRecord(at ref) {
 	s.exporter.willFree(at)
-	s.removeRecord(at)
+	s.table.removeRecord(at)
 }
 
 // A sweep acts on a list, a slice at a time.
@@ -164,7 +164,7 @@ func (w *sweep) step(s *Store, budget int) (done bool) {
 	s.batch = s.batch[:0] // the records to be removed
 	var recreated []ref
 	exhausted := true
-	s.bySeq.Ascend(w.next, func(seq uint64, at ref) bool {
+	s.table.bySeq.Ascend(w.next, func(seq uint64, at ref) bool {
 		for ; w.item < seq && !w.done && budget > 0; budget-- {
 			w.readItem()
 		}
@@ -174,10 +174,10 @@ func (w *sweep) step(s *Store, budget int) (done bool) {
 		}
 		switch {
 		case seq >= s.gc.tidiedSeq:
-			if missedDeletionBefore(s, s.record(at)) {
+			if missedDeletionBefore(s, s.table.record(at)) {
 				recreated = append(recreated, at)
 			}
-		case (seq < w.item || !w.needed) && s.record(at).Until == 0:
+		case (seq < w.item || !w.needed) && s.table.record(at).Until == 0:
 			s.batch = append(s.batch, at)
 		}
 		w.next, budget = seq+1, budget-1
@@ -190,8 +190,8 @@ func (w *sweep) step(s *Store, budget int) (done bool) {
 		s.importer.removeKey(at)
 	}
 	for _, at := range recreated {
-		s.removeRecord(s.record(at).Prev)
-		s.record(at).Prev = 0
+		s.table.removeRecord(s.table.record(at).Prev)
+		s.table.record(at).Prev = 0
 	}
 	return w.done
 }
@@ -202,23 +202,23 @@ func missedDeletionBefore(s *Store, r *record) bool {
 	if r.Version != 1 || r.Prev == 0 {
 		return false
 	}
-	old := s.record(r.Prev)
+	old := s.table.record(r.Prev)
 	return !old.Deleted() && old.Seq < s.gc.tidiedSeq
 }
 
 // removeKey removes a key's only record, and so the key, without leaving a marker.
 func (m *Importer) removeKey(at ref) {
 	s := m.into
-	r := s.record(at)
+	r := s.table.record(at)
 	if r.Deleted() {
 		s.gc.unlistMarker(r)
 	} else {
 		m.swept++
-		s.liveKeys--
-		s.liveBytes -= s.entry(r.Entry).Size() + r.Size()
-		s.liveHash -= r.Hash
-		s.detach(r.Entry, r.Lease)
+		s.table.liveKeys--
+		s.table.liveBytes -= s.table.entry(r.Entry).Size() + r.Size()
+		s.table.liveHash -= r.Hash
+		s.table.detach(r.Entry, r.Lease)
 	}
-	s.removeEntry(r.Entry)
-	s.removeRecord(at)
+	s.table.removeEntry(r.Entry)
+	s.table.removeRecord(at)
 }

@@ -98,7 +98,7 @@ func testConvergence(t *testing.T, churn func(failer, *Store, int), history int6
 				t.Fatalf("chunk %d: %v", chunks, err)
 			}
 		}
-		mostKeys = max(mostKeys, to.liveKeys)
+		mostKeys = max(mostKeys, to.table.liveKeys)
 		write(10)
 	}
 	if to.Hash() != twin.Hash() || reloaded.Hash() != twin.Hash() {
@@ -106,8 +106,8 @@ func testConvergence(t *testing.T, churn func(failer, *Store, int), history int6
 	}
 	sameHistory(t, to, twin)
 	audit(t, to)
-	if most := max(twin.liveKeys, churnKeys) * 13 / 10; mostKeys > most {
-		t.Errorf("the importer held %d keys at one time, and ended with %d", mostKeys, to.liveKeys)
+	if most := max(twin.table.liveKeys, churnKeys) * 13 / 10; mostKeys > most {
+		t.Errorf("the importer held %d keys at one time, and ended with %d", mostKeys, to.table.liveKeys)
 	}
 	// The last cursor serves for the next increment.
 	transfer(t, from, to, at, 4096)
@@ -153,9 +153,9 @@ func TestTheEndOfAnImportIsSliced(t *testing.T) {
 		t.Fatalf("final %v, %v", final, err)
 	}
 	for !to.Whole() {
-		before := to.liveKeys
-		if _, err := to.Importer().Finish(budget); err != nil || before-to.liveKeys > budget+1 {
-			t.Fatalf("a slice removed %d keys: %v", before-to.liveKeys, err)
+		before := to.table.liveKeys
+		if _, err := to.Importer().Finish(budget); err != nil || before-to.table.liveKeys > budget+1 {
+			t.Fatalf("a slice removed %d keys: %v", before-to.table.liveKeys, err)
 		}
 	}
 	if to.Hash() != from.Hash() {
@@ -244,7 +244,7 @@ func TestADonorThatHasYetToWriteItsMarkersHasNoneSweptAway(t *testing.T) {
 		}
 		must[proto.Message](t, s, &pb.CompactionRequest{Revision: deleted.Header.Revision})
 	}
-	prompt.writeAllMarkers()
+	prompt.table.writeAllMarkers()
 	at, _ := WithLists(to.Cursor())
 	for _, donor := range []*Store{prompt, prompt, late} {
 		if place, _, _ := decodeCursor(at); donor == late {

@@ -28,7 +28,7 @@ type table struct {
 	bySeq    index.BySeq            // records, in the order written
 	turnover *mvcc.Turnover         // of those records
 	attached *idmap.Map[attachment] // by lease
-	leases   lessor.Lessor
+	leases   *lessor.Lessor         // the store's, which is told whether each has keys
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
 
@@ -53,7 +53,7 @@ type attachment struct {
 	keys  int64
 }
 
-func (t *table) resetTable() {
+func (t *table) reset(leases *lessor.Lessor) {
 	t.arena.Reset()
 	*t = table{
 		arena:    t.arena,
@@ -61,6 +61,7 @@ func (t *table) resetTable() {
 		byKey:    index.NewByKey(&t.arena, &t.byHash),
 		bySeq:    index.NewBySeq(&t.arena),
 		attached: idmap.New[attachment](),
+		leases:   leases,
 
 		largeLeases: map[int64]*leaseKeys{},
 	}

@@ -23,7 +23,8 @@ const (
 
 // A writer runs one write command and builds its response.
 type writer struct {
-	*Store
+	s *Store
+	*table
 	out      []byte
 	overflow bool
 	nesting  nesting
@@ -43,7 +44,7 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 		return Result{Err: rpctypes.ErrGRPCNoSpace}
 	}
 	s.writeRev = s.rev + 1
-	w := writer{Store: s, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
+	w := writer{s: s, table: &s.table, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
 	var err error
 	switch op {
 	case api.Op_OP_PUT:
@@ -98,11 +99,11 @@ func (w *writer) fits(n int) bool {
 }
 
 func (w *writer) mustAnswer() bool {
-	return w.ration.maxCost <= 0 || w.awaited == nil || w.awaited(w.running)
+	return w.s.ration.maxCost <= 0 || w.s.awaited == nil || w.s.awaited(w.s.running)
 }
 
 // estimate starts to work out the cost of the running command.
-func (w *writer) estimate() estimate { return estimate{Store: w.Store, meter: &w.meter} }
+func (w *writer) estimate() estimate { return estimate{s: w.s, table: w.table, meter: &w.s.meter} }
 
 func (w *writer) checkedDelete(o *request.Operation) error {
 	cost := w.estimate()
@@ -113,7 +114,7 @@ func (w *writer) checkedDelete(o *request.Operation) error {
 	if w.deleteInSlices(o) {
 		return nil
 	}
-	if err := w.checkReach(o); err != nil {
+	if err := w.s.checkReach(o); err != nil {
 		return err
 	}
 	w.deleteRange(o)
@@ -125,27 +126,27 @@ func (s *Store) change(e ref, r record, value []byte) {
 	s.rev = s.writeRev
 	r.Entry, r.Rev, r.Seq, r.PrevRev = e, s.rev, s.nextSeq, s.gc.forgotten.rev
 	cost := int64(len(value))
-	if head := s.entry(e).Head; head != 0 {
-		old := s.record(head)
-		if d := s.hiddenBy(old, latest); d != nil {
+	if head := s.table.entry(e).Head; head != 0 {
+		old := s.table.record(head)
+		if d := s.table.hiddenBy(old, latest); d != nil {
 			r.PrevRev = d.rev
 		} else {
 			r.PrevRev, cost = old.Rev, max(cost, old.Size())
 		}
 		if old.Lease != 0 && old.Lease != r.Lease {
-			s.locks.NoteDetached(s.keyOf(old), old.Create)
+			s.locks.NoteDetached(s.table.keyOf(old), old.Create)
 		}
 	}
 	s.nextSeq++
-	s.written += usualRecordPrefix + s.entry(e).Size() + int64(len(value))
-	s.added += index.RecordBytes + s.entry(e).Size() + int64(len(value))
-	s.spent += recordCharge + s.entry(e).Size() + cost
+	s.written += usualRecordPrefix + s.table.entry(e).Size() + int64(len(value))
+	s.added += index.RecordBytes + s.table.entry(e).Size() + int64(len(value))
+	s.spent += recordCharge + s.table.entry(e).Size() + cost
 	r.Spent = s.spent
-	s.addRecord(&r, value)
+	s.table.addRecord(&r, value)
 }
 
 func (s *Store) checkQuota(growth int64) error {
-	if growth > 0 && (s.noSpace || s.liveBytes+growth > s.quotaLimit) {
+	if growth > 0 && (s.noSpace || s.table.liveBytes+growth > s.quotaLimit) {
 		s.noteFull(growth)
 		return rpctypes.ErrGRPCNoSpace
 	}
@@ -159,11 +160,11 @@ func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) 
 		if !s.leases.Has(o.Lease) {
 			return 0, rpctypes.ErrGRPCLeaseNotFound
 		}
-		if s.leaseIsFull(o.Lease, s.live(e)) {
+		if s.leaseIsFull(o.Lease, s.table.live(e)) {
 			return 0, api.ErrLeaseFull
 		}
 	}
-	switch old := s.live(e); {
+	switch old := s.table.live(e); {
 	case old == nil && (o.IgnoreValue || o.IgnoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
 	case old == nil && s.noSpace && s.rules >= 1:
@@ -184,16 +185,16 @@ func (w *writer) checkedPut(o *request.Operation) error {
 	if err := cost.err(); err != nil {
 		return err
 	}
-	growth, err := w.checkPut(o, e)
-	if err = cmp.Or(err, w.checkQuota(growth)); err == nil {
+	growth, err := w.s.checkPut(o, e)
+	if err = cmp.Or(err, w.s.checkQuota(growth)); err == nil {
 		w.put(o, e)
 	}
 	return err
 }
 
 func (w *writer) put(o *request.Operation, e ref) {
-	r, value := record{Create: w.writeRev, Version: 1, Lease: o.Lease}, o.Value
-	w.out = appendHeader(w.out, w.writeRev)
+	r, value := record{Create: w.s.writeRev, Version: 1, Lease: o.Lease}, o.Value
+	w.out = appendHeader(w.out, w.s.writeRev)
 	if old := w.live(e); old != nil {
 		r.Create, r.Version = old.Create, old.Version+1
 		if o.IgnoreValue {
@@ -209,20 +210,20 @@ func (w *writer) put(o *request.Operation, e ref) {
 	if e == 0 {
 		e = w.addEntry(o.Key)
 	}
-	w.change(e, r, value)
+	w.s.change(e, r, value)
 }
 
 func (w *writer) deleteRange(o *request.Operation) {
-	s := w.Store
+	s := w.s
 	var victims []*record
 	victimBytes := 0 // in the response
 	s.batch = s.batch[:0]
-	s.eachLive(o.Key, o.End, func(e ref) bool {
+	s.table.eachLive(o.Key, o.End, func(e ref) bool {
 		s.batch = append(s.batch, e)
 		if o.PrevKV {
-			old := s.live(e)
+			old := s.table.live(e)
 			victims = append(victims, old)
-			victimBytes += nestedSize(s.kvSize(old, whole))
+			victimBytes += nestedSize(s.table.kvSize(old, whole))
 		}
 		return true
 	})
@@ -233,7 +234,7 @@ func (w *writer) deleteRange(o *request.Operation) {
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
 	if len(victims) > 0 && w.fits(victimBytes) {
 		for _, old := range victims {
-			w.out = s.appendKV(w.out, 3, old, whole)
+			w.out = s.table.appendKV(w.out, 3, old, whole)
 		}
 	}
 }
@@ -243,11 +244,11 @@ func (s *Store) deleteEntries(entries []ref) {
 	const ahead = 8
 	for i, e := range entries {
 		if i+3*ahead < len(entries) {
-			index.PrefetchEntry(&s.arena, entries[i+3*ahead])
-			index.PrefetchRecord(&s.arena, s.entry(entries[i+2*ahead]).Head)
-			if soon := s.entry(entries[i+ahead]); s.record(soon.Head).Lease != 0 {
-				index.PrefetchEntry(&s.arena, soon.LeasePrev)
-				index.PrefetchEntry(&s.arena, soon.LeaseNext)
+			index.PrefetchEntry(&s.table.arena, entries[i+3*ahead])
+			index.PrefetchRecord(&s.table.arena, s.table.entry(entries[i+2*ahead]).Head)
+			if soon := s.table.entry(entries[i+ahead]); s.table.record(soon.Head).Lease != 0 {
+				index.PrefetchEntry(&s.table.arena, soon.LeasePrev)
+				index.PrefetchEntry(&s.table.arena, soon.LeaseNext)
 			}
 		}
 		s.change(e, record{}, nil)
@@ -255,27 +256,27 @@ func (s *Store) deleteEntries(entries []ref) {
 }
 
 func (w *writer) checkedTxn(t *request.Txn) error {
-	if err := w.checkReach(&request.Operation{Txn: t}); err != nil {
+	if err := w.s.checkReach(&request.Operation{Txn: t}); err != nil {
 		return err
 	}
-	growth, err := w.decide(t, &w.meter)
+	growth, err := w.s.decide(t, &w.s.meter)
 	if err == nil {
 		cost := w.estimate()
 		cost.txn(t)
 	}
-	if overrun := w.meter.err(); overrun != nil {
+	if overrun := w.s.meter.err(); overrun != nil {
 		return overrun
 	}
-	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
+	if err = cmp.Or(err, w.s.checkQuota(growth)); err != nil {
 		return err
 	}
-	rules := w.lockRules()
-	w.withdraws = w.locks.BeforeTxn(t, rules)
+	rules := w.s.lockRules()
+	w.withdraws = w.s.locks.BeforeTxn(t, rules)
 	w.txn(t)
-	w.locks.AfterTxn(t, rules, w.running.GetSession(), w.writeRev)
+	w.s.locks.AfterTxn(t, rules, w.s.running.GetSession(), w.s.writeRev)
 	if !w.overflow {
 		var header [16]byte
-		w.out = w.nesting.insert(w.out, appendHeader(header[:0], w.rev))
+		w.out = w.nesting.insert(w.out, appendHeader(header[:0], w.s.rev))
 	}
 	return nil
 }
@@ -297,7 +298,7 @@ func (s *Store) decide(t *request.Txn, m *meter) (growth int64, err error) {
 				err = s.checkRevision(o.Rev)
 			}
 		case request.OpPut:
-			n, err = s.checkPut(o, s.find(o.Key))
+			n, err = s.checkPut(o, s.table.find(o.Key))
 		case request.OpTxn:
 			n, err = s.decide(o.Txn, m)
 		}
@@ -319,16 +320,16 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 		}
 	}
 	found, holds := false, true
-	s.eachLive(c.Key, c.End, func(e ref) bool {
-		r := s.live(e)
+	s.table.eachLive(c.Key, c.End, func(e ref) bool {
+		r := s.table.live(e)
 		if !found {
 			s.leases.Want(r.Lease)
 		}
 		found = true
-		if readsValue := c.Target == pb.Compare_VALUE && r.Size() <= int64(len(c.Value)); readsValue || s.arena.Overflowing() {
-			s.checkRecord(r)
+		if readsValue := c.Target == pb.Compare_VALUE && r.Size() <= int64(len(c.Value)); readsValue || s.table.arena.Overflowing() {
+			s.table.checkRecord(r)
 		}
-		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, r)
+		holds = m.charge(visitCost+s.table.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, r)
 		return holds
 	})
 	if !found {
@@ -340,12 +341,12 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 // unchangedSince reports whether the history shows that a key has been neither written nor deleted after a revision.
 // Replicas differ in the older deletions that they remember.
 func (s *Store) unchangedSince(key []byte, rev int64) bool {
-	e := s.find(key)
-	if rev < s.compacted || e == 0 || s.entry(e).Head == 0 {
+	e := s.table.find(key)
+	if rev < s.compacted || e == 0 || s.table.entry(e).Head == 0 {
 		return rev >= s.compacted
 	}
-	newest := s.record(s.entry(e).Head)
-	if d := s.hiddenBy(newest, latest); d != nil {
+	newest := s.table.record(s.table.entry(e).Head)
+	if d := s.table.hiddenBy(newest, latest); d != nil {
 		return d.rev <= rev
 	}
 	return newest.Rev <= rev
@@ -409,8 +410,8 @@ func (w *writer) rangeNow(o *request.Operation) {
 		return
 	}
 	budget := unlimited
-	r := w.newRanging(o)
-	if w.rules < 3 && o.KeysOnly && o.Target != pb.RangeRequest_VALUE {
+	r := w.s.newRanging(o)
+	if w.s.rules < 3 && o.KeysOnly && o.Target != pb.RangeRequest_VALUE {
 		r.detail = withoutValueOrLease // The result is kept, and so is part of the state.
 	}
 	r.prepare(&budget)
