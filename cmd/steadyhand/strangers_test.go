@@ -97,14 +97,20 @@ func TestOnlyAUserIsToldTheMembers(t *testing.T) {
 
 func TestAClientAndARelayFindTheOtherMembersByAUsersCredential(t *testing.T) {
 	t.Parallel()
+	released := localtest.ReleasedBinary(t)
 	c, _ := withPasswords(t, local.Config{Replicas: 5})
 	given, ctx := c.Endpoints()[:3], patient(t)
-	relay, err := c.StartRelayTo(given, "relay")
-	must(t, err)
-	t.Cleanup(relay.Close)
-	must(t, relay.WaitServing(ctx))
+	ways := [][]string{given}
+	for name, binary := range map[string]string{"present": localtest.Binary(t), "released": released} {
+		relay, err := c.StartRelayTo(given, name)
+		must(t, err)
+		t.Cleanup(relay.Close)
+		must(t, relay.WaitServing(ctx))
+		must(t, relay.Install(ctx, binary))
+		ways = append(ways, []string{relay.Endpoint()})
+	}
 	var clients []*clientv3.Client
-	for _, endpoints := range [][]string{given, {relay.Endpoint()}} {
+	for _, endpoints := range ways {
 		cli, err := client.New(clientv3.Config{Endpoints: endpoints, Username: "root", Password: "secret", Logger: zap.NewNop()})
 		must(t, err)
 		defer cli.Close()

@@ -205,6 +205,9 @@ func checkStreamsAndWaiters(t *testing.T, flag string) {
 	expectEvent(t, stream, 0)
 	check(cli.Delete(ctx, "lock/holder"))
 	must(t, <-locked)
+	leader, err := observed.Recv()
+	must(t, err)
+	check(cli.Put(ctx, string(leader.Kv.Key), "proclaimed", clientv3.WithIgnoreLease())) // a key that was not watched before the expiry
 	check(observed.Recv())
 	left := cli.Watch(ctx, "left/", clientv3.WithPrefix())
 	giveUp()
