@@ -3,9 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
-	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // Auth returns the users and roles as of the last entry applied here.
@@ -27,18 +25,4 @@ func (r *Replica) LacksAuth() bool { return r.judge.LacksUsers(r.view()) }
 // It holds only until the next event, so whatever it permits must be done at once.
 func (r *Replica) RequireRoot(credential []byte) error {
 	return r.judge.RequireRoot(r.view(), credential)
-}
-
-// mayHaveHad notes a forwarded batch, and reports whether it must be dropped as a possible duplicate.
-// Its door may have refused a token on the strength of the only copy that it sent, and a second would
-// run if authentication were off by then. Without users a duplicate does no harm. A door sends again
-// whatever is dropped in error.
-func (r *Replica) mayHaveHad(p *group.Peer, m *wire.Message) bool {
-	id := wire.BatchID{Boot: m.Boot, Number: wire.EncodedBatch(m.Forward).ID().Number}
-	last := r.lastForwarded.Of(p)
-	if m.Boot != p.Incarnation || m.ToBoot != r.incarnation || id.Boot == last.Boot && id.Number <= last.Number {
-		return r.Auth() != nil
-	}
-	*last = id
-	return false
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -25,19 +26,18 @@ type applier struct {
 
 func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
 
-// stepApply keeps the state loop supplied for two of its steps.
-func (r *Replica) stepApply() {
-	a := &r.applier
-	if r.fetcher.importing() {
+// supply keeps the state loop supplied with committed entries for two of its steps.
+func (a *applier) supply(v group.View, loop *handoff, f *frontend.Frontend, stepBytes int) {
+	if v.Copying {
 		return
 	}
-	for handed := r.applied() + uint64(a.pending); handed < r.commit; handed++ {
-		pendingBytes := r.memLog.Total(handed) - r.memLog.Total(r.applied())
-		if a.pending >= 2 && pendingBytes >= 2*r.limits.BatchBytes {
+	for handed := v.Applied + uint64(a.pending); handed < v.Commit; handed++ {
+		pendingBytes := v.Log.Total(handed) - v.Log.Total(v.Applied)
+		if a.pending >= 2 && pendingBytes >= 2*stepBytes {
 			return
 		}
 		a.pending++
-		r.handoff.apply(a.requestFor(r.memLog.At(handed+1), r.frontend))
+		loop.apply(a.requestFor(v.Log.At(handed+1), f))
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	r.tally.applied += commands
 	r.memLog.MarkApplied(r.applied(), r.now)
 	r.memLog.Trim(r.applied(), r.tailBytes())
-	if r.applied() < r.commit {
+	if r.applied() < r.raft.Commit() {
 		r.again()
 	}
 }
@@ -153,7 +153,7 @@ func (r *Replica) answerEntry(e *state.Apply) {
 func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 	for _, b := range e.Entry.GetBatches() {
 		if b.Boot == r.incarnation {
-			behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.commit)+r.limits.BatchBytes
+			behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.raft.Commit())+r.limits.BatchBytes
 			r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
 		}
 		r.reports.NoteRequest(r.now)
@@ -170,7 +170,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		r.again() // the leader may owe the next
 	}
 	if r.rejoin.EntersAt(r.view(), e.Term, e.Index, e.Entry) {
-		r.markWhole(false)
+		r.wal.markWhole(r.view(), false)
 		r.rejoin.CaughtUp(e.Term, e.Index, r.walQueue.Written())
 	}
 	return commands

@@ -68,7 +68,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 			e.Mark = forks.Tag(r.view(), index)
 		}
 		c.Roster.Floors = r.rejoin.Marks()
-		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.term, e.Mark).WithVoters(voters).Encode()
+		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Mark).WithVoters(voters).Encode()
 	}
 	r.propose(e)
 	r.reconfig.Proposed(r.nextIndex() - 1)

@@ -39,7 +39,7 @@ func (r *Replica) checkpointView() checkpointer.View {
 		Now: r.now, Applied: r.applied(), SyncedCommit: r.walQueue.SyncedCommit(),
 		Rank: r.group.Rank(r.cfg.ID), Members: len(r.group.Roster().Members),
 		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.Phase() == catchup.FinishingCheckpoint,
-		Diverged: r.diverged, FolderSpared: r.sparesFolder(),
+		Diverged: r.diverged, FolderSpared: r.wal.sparesFolder(r.view()),
 	}
 }
 

@@ -210,6 +210,22 @@ func (l *Limits) costUnit() int64 {
 	return min(l.MaxCost, store.DefaultMaxCost)
 }
 
+// setDefaults stands in for the sensors that the owner lacks.
+func (c *Config) setDefaults() {
+	if c.Processor == nil {
+		c.Processor = func() health.Processor { return health.Processor{} }
+	}
+	if c.Uplink == nil {
+		c.Uplink = func() uplink.Sample { return uplink.Sample{} }
+	}
+	if c.Unread == nil {
+		c.Unread = func() time.Duration { return 0 }
+	}
+	if c.Stopwatch == nil {
+		c.Stopwatch = func() time.Duration { return 0 }
+	}
+}
+
 func (c *Config) check() error {
 	l := c.Limits
 	switch {

@@ -1,53 +1,17 @@
 package replica
 
 import (
-	"io"
-	"log"
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
-	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
+	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-const (
-	// repeatAfter is how long an identical append or acknowledgement is not sent again.
-	// Raft repeats them for each heartbeat, and every round of reads is one.
-	repeatAfter = 80 * time.Millisecond
-
-	// windowAppends bounds the appends that a follower has yet to acknowledge, as WindowBytes does their size.
-	windowAppends = 8192
-)
-
-// consensus is the raft library, and what it last said of itself.
-type consensus struct {
-	raft   *raft.RawNode
-	memLog memlog.Log
-	links  group.PerPeer[link]
-
-	role         raft.StateType
-	leader       uint64
-	term, commit uint64
-
-	asker uint64 // the incarnation whose vote request is being answered
-}
-
-// A link remembers what was last sent to one peer, so that repeats can be dropped.
-type link struct {
-	term                 uint64
-	first, end, commit   uint64 // of the appends
-	entriesAt, appendsAt time.Duration
-	laggard              bool // it is to fetch its entries, and is sent none
-	acked                uint64
-	ackedAt              time.Duration
-	heartbeatAt          time.Duration
-}
+// This file is the loop around Raft: what reaches it, and how what it wants is done. docs/raft.md lists the departures from the library's contract.
 
 func (r *Replica) startConsensus(from datadir.Recovered) error {
 	r.memLog.Recover(from.Base, from.Entries)
@@ -55,34 +19,8 @@ func (r *Replica) startConsensus(from datadir.Recovered) error {
 	if r.summary.HasSkips { // A peer that was sent such a command would run it, so it must copy the state.
 		r.memLog.Trim(from.Checkpoint.Index, 0)
 	}
-	return r.startRaft()
-}
-
-// startRaft makes a follower of the log, with the term and vote that were last queued for the disk.
-func (r *Replica) startRaft() (err error) {
-	state := r.walQueue.State()
-	r.term, r.commit = state.Term, state.Commit
-	r.memLog.SetInitialState(state)
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        r.cfg.ID,
-		Storage:                   &r.memLog,
-		Applied:                   state.Commit,
-		HeartbeatTick:             1,
-		ElectionTick:              int(group.LeaderTimeout / group.HeartbeatInterval),
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		CheckQuorum:               true,
-		ReadOnlyOption:            raft.ReadOnlySafe,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             uint64(2 * r.limits.BatchBytes),
-		MaxCommittedSizePerReady:  uint64(r.limits.WindowBytes),
-		MaxInflightMsgs:           windowAppends,
-		MaxInflightBytes:          uint64(r.limits.WindowBytes),
-		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
-	})
-	r.election.RaftStarted(state.Term, r.now)
-	return err
+	r.election.RaftStarted(from.State.Term, r.now)
+	return r.raft.Start(from.State)
 }
 
 // receiveRaft lets a peer's message through to raft, if it is sound and this replica may act on it.
@@ -94,8 +32,8 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 		r.receiveVoteRequest(p, envelope)
 		return
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		for _, vote := range r.election.CountVote(r.view(), p, envelope, r.fromWire(p.ID, m)) {
-			r.stepRaft(vote)
+		for _, vote := range r.election.CountVote(r.view(), p, envelope, r.raft.FromWire(p.ID, m)) {
+			r.raft.Step(vote)
 		}
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
@@ -109,7 +47,7 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	if fromLeader && r.replacement.Fenced(m.Term, r.now) {
 		return
 	}
-	if fromLeader && m.Term >= r.term {
+	if fromLeader && m.Term >= r.raft.Term() {
 		r.election.HeardLeader(r.now)
 	}
 	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
@@ -117,46 +55,22 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	}
 	switch last := r.memLog.Last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
-	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
-	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
+	case kind == raftpb.MsgHeartbeat && m.Term >= r.raft.Term() && m.Commit > last:
+	case kind == raftpb.MsgAppResp && m.Term == r.raft.Term() && !m.Reject && m.Index > last:
 	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.leaderState.readRounds.HasStarted(m.Context):
 	default:
-		r.stepRaft(r.skipCommitted(r.fromWire(p.ID, m)))
+		r.raft.Receive(p.ID, m)
 		if fromLeader {
 			r.drainRaft() // keeps the tail, by which the next message is judged, up to date
 		}
 	}
 }
 
-// skipCommitted makes an append that begins among the committed entries begin after them. Raft would ignore all
-// of it, and leave the leader to start again from the next acknowledgement, which may wait for a slow disk.
-func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
-	if m.GetIndex() >= r.commit || r.commit-m.GetIndex() >= uint64(len(m.Entries)) {
-		return m
-	}
-	known := r.commit - m.GetIndex()
-	previous := m.Entries[known-1]
-	m.Index, m.LogTerm, m.Entries = previous.Index, previous.Term, m.Entries[known:]
-	return m
-}
-
 // hasRoom reports whether the replica can take more entries into its log. Those not yet
 // committed are bounded by the leader. The rest share a window with what waits in the filler.
 func (r *Replica) hasRoom() bool {
-	unapplied := r.memLog.Total(r.commit) - r.memLog.Total(r.applied())
+	unapplied := r.memLog.Total(r.raft.Commit()) - r.memLog.Total(r.applied())
 	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.filler.Bytes() < r.limits.WindowBytes
-}
-
-func (r *Replica) stepRaft(m *raftpb.Message) {
-	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored
-}
-
-// countActive counts p towards the quorum without which a leader steps down. Raft takes a stale rejection
-// for that and nothing else. The answer to a heartbeat could make it send a long entry again.
-func (r *Replica) countActive(p *group.Peer) {
-	if r.role == raft.StateLeader {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &p.ID, Term: new(r.term), Reject: new(true)})
-	}
 }
 
 // nextIndex has Raft log every proposal so far, and returns the index of the next.
@@ -165,20 +79,10 @@ func (r *Replica) nextIndex() uint64 {
 	return r.memLog.Last().Index + 1
 }
 
-// progress returns a leader's record of a member's log, or the zero value.
-func (r *Replica) progress(id uint64) (found tracker.Progress) {
-	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if other == id {
-			found = progress
-		}
-	})
-	return found
-}
-
 // adoptTerm moves to a later term, as a follower without a leader.
 func (r *Replica) adoptTerm(term uint64) {
-	if term > r.term {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.cfg.ID, Term: &term})
+	if term > r.raft.Term() {
+		r.raft.RaiseTerm(term)
 		r.drainRaft()
 	}
 }
@@ -186,19 +90,12 @@ func (r *Replica) adoptTerm(term uint64) {
 // drainRaft carries out all that raft wants done.
 func (r *Replica) drainRaft() {
 	for r.raft.HasReady() {
-		ready := r.raft.Ready()
-		role, leader, term := r.role, r.leader, r.term
-		if s := ready.SoftState; s != nil {
-			r.role, r.leader = s.RaftState, s.Lead
-		}
-		if s := ready.HardState; !raft.IsEmptyHardState(s) {
-			r.term, r.commit = s.GetTerm(), s.GetCommit()
-		}
-		r.timing.Ready(r.leader, r.term, r.commit, ready.Entries, r.now)
-		if role != r.role && r.role == raft.StateLeader {
+		ready, changed := r.raft.Ready()
+		r.timing.Ready(r.raft.Leader(), r.raft.Term(), r.raft.Commit(), ready.Entries, r.now)
+		if changed.Role && r.raft.Leads() {
 			r.tagElection(ready.Entries)
 		}
-		if role != r.role && r.election.Electors(r.view()) != nil {
+		if changed.Role && r.election.Electors(r.view()) != nil {
 			r.broadcast(wire.Log) // electors drop the first append unless they have heard that they count
 		}
 		var voteRequests []*raftpb.Message
@@ -208,7 +105,7 @@ func (r *Replica) drainRaft() {
 				r.storeAppend(m)
 			case raftpb.MsgStorageApply:
 				// Entries are applied from the tail, at a pace of our own, which keeps them until then.
-				r.stepRaft(m.Responses[0])
+				r.raft.Step(m.Responses[0])
 				r.again()
 			case raftpb.MsgVote:
 				voteRequests = append(voteRequests, m)
@@ -223,8 +120,8 @@ func (r *Replica) drainRaft() {
 		for _, s := range ready.ReadStates {
 			r.leaderState.readRounds.Confirm(s)
 		}
-		r.leaderState.readRounds.Finish(r.commit, r.answerReadRequest)
-		if role != r.role || leader != r.leader || term != r.term {
+		r.leaderState.readRounds.Finish(r.raft.Commit(), r.answerReadRequest)
+		if changed.Leadership {
 			r.leadershipChanged()
 		}
 	}
@@ -249,7 +146,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
-	r.writeLog(record, state)
+	r.wal.write(r.view(), record, state)
 
 	for _, response := range m.Responses {
 		switch response.GetType() {
@@ -291,7 +188,7 @@ func (r *Replica) leadershipChanged() {
 	r.election.LeadershipChanged(r.view())
 	if electors := r.election.Electors(r.view()); electors != nil {
 		r.obey(r.rejoin.LearnMarks(r.view(), r.election.Newcomers()))
-		r.obey(r.rejoin.NoteElectors(r.view(), r.term, electors))
+		r.obey(r.rejoin.NoteElectors(r.view(), r.raft.Term(), electors))
 	}
 	r.election.Postpone(r.view(), r.unfit())
 	r.resetLeaderState()
@@ -299,9 +196,9 @@ func (r *Replica) leadershipChanged() {
 	r.frontend.ResendWrites(r.frontendView())
 	r.frontend.ResendReads()
 	r.again()
-	if r.leader != raft.None {
+	if r.raft.Leader() != raft.None {
 		r.leaderChanges++
-		r.log.Info("leader known", "leader", r.group.Name(r.leader), "term", r.term)
+		r.log.Info("leader known", "leader", r.group.Name(r.raft.Leader()), "term", r.raft.Term())
 	}
 }
 
@@ -311,7 +208,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	p := r.group.Peer(m.GetTo())
 	if p == nil {
 		if m.GetTo() == r.cfg.ID { // or else it has been removed since
-			r.stepRaft(m)
+			r.raft.Step(m)
 		}
 		return
 	}
@@ -330,7 +227,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			m.Commit = nil // it rests on what another run acknowledged
 		}
 	case raftpb.MsgHeartbeatResp:
-		if answersOwnHeartbeat(m) {
+		if raftnode.AnswersCommitTo(m) {
 			return
 		}
 	case raftpb.MsgPreVote:
@@ -346,7 +243,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		lane, warning, known = wire.Control, r.election.Warning(r.view()), r.rejoin.Marks()
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)
-		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.term || r.links.Of(p).repeatsAppend(m, r.now) {
+		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.raft.Term() || r.links.Of(p).repeatsAppend(m, r.now) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -354,77 +251,16 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 	}
-	entries := entriesToWire(m.Entries)
-	for _, e := range entries {
+	out := raftnode.ToWire(m)
+	out.Unanimous, out.Newcomers, out.Warning = unanimous, newcomers, warning
+	for _, e := range out.Entries {
 		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
 	}
-	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: &wire.Raft{
-		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: entries, Unanimous: unanimous, Newcomers: newcomers, Warning: warning,
-	}})
+	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: out})
 }
 
 // wantsEntries reports whether p would do anything but drop an append. One that is copying
 // state takes them too: its donor may be unable to commit what it needs without it.
 func (r *Replica) wantsEntries(p *group.Peer) bool {
 	return p.Admitted() || r.rejoin.MayAdmitElector(r.view(), p, r.election.Electors(r.view()))
-}
-
-func (l *link) enter(term uint64) {
-	if l.term != term {
-		*l = link{term: term, entriesAt: group.LongAgo, appendsAt: group.LongAgo, ackedAt: group.LongAgo}
-	}
-}
-
-func (l *link) repeatsAppend(m *raftpb.Message, now time.Duration) bool {
-	l.enter(m.GetTerm())
-	if len(m.Entries) > 0 {
-		if m.GetIndex() == l.first && now-l.entriesAt < repeatAfter {
-			return true
-		}
-		l.first, l.entriesAt = m.GetIndex(), now
-	} else if m.GetIndex() == l.end && m.GetCommit() <= l.commit && now-l.appendsAt < repeatAfter {
-		return true
-	}
-	l.end, l.commit, l.appendsAt = m.GetIndex()+uint64(len(m.Entries)), m.GetCommit(), now
-	return false
-}
-
-func (l *link) repeatsAck(m *raftpb.Message, now time.Duration) bool {
-	l.enter(m.GetTerm())
-	if m.GetReject() {
-		l.ackedAt = group.LongAgo // the leader will probe, and must hear the answer
-		return false
-	}
-	if m.GetIndex() == l.acked && now-l.ackedAt < repeatAfter {
-		return true
-	}
-	l.acked, l.ackedAt = m.GetIndex(), now
-	return false
-}
-
-func (r *Replica) fromWire(from uint64, m *wire.Raft) *raftpb.Message {
-	return &raftpb.Message{
-		Type: raftpb.MessageType(m.Type).Enum(), From: &from, To: &r.cfg.ID,
-		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
-		Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
-		Entries: entriesFromWire(m.Index, m.Entries),
-	}
-}
-
-func entriesToWire(entries []*raftpb.Entry) []*wire.LogEntry {
-	converted := make([]*wire.LogEntry, len(entries))
-	for i, e := range entries {
-		converted[i] = &wire.LogEntry{Term: e.GetTerm(), Data: e.Data}
-	}
-	return converted
-}
-
-func entriesFromWire(after uint64, entries []*wire.LogEntry) []*raftpb.Entry {
-	converted := make([]*raftpb.Entry, len(entries))
-	for i, e := range entries {
-		converted[i] = &raftpb.Entry{Index: new(after + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
-	}
-	return converted
 }

@@ -1,19 +1,11 @@
 package replica
 
 import (
-	"bytes"
-
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 )
 
 // This file joins package direct, which states the rules, to the rest of the replica.
-
-// ownHeartbeat is the context of a heartbeat that no leader sent, and whose answer goes nowhere.
-var ownHeartbeat = []byte("own")
 
 func (r *Replica) directSelf() direct.Self {
 	return direct.Self{
@@ -27,14 +19,11 @@ func (r *Replica) stepDirect() {
 	if !usable {
 		return
 	}
-	if index > r.commit {
-		heartbeat := &wire.Raft{Type: int32(raftpb.MsgHeartbeat), Term: r.term, Commit: index, Context: ownHeartbeat}
-		r.stepRaft(r.fromWire(r.leader, heartbeat))
+	if index > r.raft.Commit() {
+		r.raft.CommitTo(index)
 		r.drainRaft()
 	}
-	if round := r.direct.Confirm(r.commit); round != 0 {
-		r.frontend.ConfirmPolledReads(round, r.commit, timing.Confirmation{At: r.now, Wait: r.timing.WaitForPoll()})
+	if round := r.direct.Confirm(r.raft.Commit()); round != 0 {
+		r.frontend.ConfirmPolledReads(round, r.raft.Commit(), timing.Confirmation{At: r.now, Wait: r.timing.WaitForPoll()})
 	}
 }
-
-func answersOwnHeartbeat(m *raftpb.Message) bool { return bytes.Equal(m.Context, ownHeartbeat) }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
@@ -35,7 +36,7 @@ type donorSource struct{ r *Replica }
 func (s donorSource) StartJob(job state.Job) { s.r.handoff.start(job) }
 func (s donorSource) MayWork() bool          { return s.r.mayWork(background.CatchUp) }
 func (s donorSource) Spend(bytes int)        { s.r.background.Spend(background.CatchUp, bytes) }
-func (s donorSource) Term() uint64           { return s.r.term }
+func (s donorSource) Term() uint64           { return s.r.raft.Term() }
 func (s donorSource) Again()                 { s.r.again() }
 
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
@@ -51,7 +52,7 @@ func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, after
 		return nil, 0, false
 	}
 	entries, _ := r.memLog.Entries(after+1, r.applied()+1, uint64(bytes))
-	return entriesToWire(entries), afterTerm, true
+	return raftnode.EntriesToWire(entries), afterTerm, true
 }
 
 func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done func([]*wire.LogEntry, uint64)) bool {
@@ -68,7 +69,7 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 		if err != nil {
 			r.log.Warn("the log could not be read for a peer, which will copy the state instead", "error", err)
 		}
-		done(entriesToWire(entries), afterTerm)
+		done(raftnode.EntriesToWire(entries), afterTerm)
 	})
 	return true
 }

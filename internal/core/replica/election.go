@@ -25,7 +25,7 @@ func (r *Replica) stepElection() {
 		return
 	}
 	if at, wanted := r.walQueue.RetimeAt(); wanted && r.due(at) { // The last sync's delay may be out of date.
-		r.queueRecord(wal.Record{}, r.walQueue.State())
+		r.wal.force(r.view(), wal.Record{}, r.walQueue.State())
 		r.walQueue.MarkRetiming()
 	}
 	if !r.election.CampaignIsDue(r.view()) {
@@ -34,7 +34,7 @@ func (r *Replica) stepElection() {
 	switch choice, voters := r.election.Choose(r.view(), r.gate.Stopping()); choice {
 	case election.Wait:
 	case election.Ordinary:
-		_ = r.raft.Campaign()
+		r.raft.Campaign()
 	case election.Unanimous:
 		r.campaignUnanimously(voters)
 	case election.Blocked:
@@ -44,13 +44,13 @@ func (r *Replica) stepElection() {
 }
 
 func (r *Replica) forgetLeader() {
-	_ = r.raft.ForgetLeader()
+	r.raft.ForgetLeader()
 	r.drainRaft()
 }
 
 // campaignNow skips the pre-vote, and the voters' loyalty to the present leader.
 func (r *Replica) campaignNow() {
-	r.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.cfg.ID, Term: new(r.term)})
+	r.raft.CampaignNow()
 	r.drainRaft()
 }
 
@@ -62,9 +62,9 @@ func (r *Replica) campaignUnanimously(voters []*group.Peer) {
 	}
 	r.obey(r.rejoin.NoteTerm(r.view(), plan.Term))
 	if r.memLog.Last().Index == 0 {
-		r.markWhole(true) // founding: there is nothing to have lost
+		r.wal.markWhole(r.view(), true) // founding: there is nothing to have lost
 	}
-	if r.adoptTerm(plan.Term); r.role != raft.StateFollower {
+	if r.adoptTerm(plan.Term); r.raft.Role() != raft.StateFollower {
 		r.adoptTerm(plan.Term + 1) // only a follower can be made to campaign
 	}
 	r.election.BeginUnanimous(r.view(), plan)
@@ -91,11 +91,11 @@ func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 	}
 	r.obey(r.rejoin.NoteTerm(r.view(), m.Term))
 	if election.AsksUnanimously(r.view(), envelope) && m.Index == 0 && r.memLog.Last() == (wal.Position{}) {
-		r.markWhole(true) // founding
+		r.wal.markWhole(r.view(), true) // founding
 	}
 	r.election.Voting(r.view(), p, envelope)
 	r.asker = envelope.Boot
-	r.stepRaft(r.fromWire(p.ID, m))
+	r.raft.Step(r.raft.FromWire(p.ID, m))
 	r.drainRaft()
 	r.asker = 0
 }
@@ -106,7 +106,7 @@ func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 func (r *Replica) tagElection(entries []*raftpb.Entry) {
 	v := r.view()
 	electors := r.election.Electors(v)
-	i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
+	i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.raft.Term() })
 	if i < 0 || electors == nil && len(v.Voters()) > group.FewVoters {
 		return
 	}
@@ -124,7 +124,7 @@ func (r *Replica) tagElection(entries []*raftpb.Entry) {
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move
 // it should wait, or a series of them could stop that clock: each change loses a moment, and all of a term that has no tick.
 func (r *Replica) NewInOffice(now time.Duration) bool {
-	return r.role == raft.StateLeader && !r.unfit() && !r.clock.Settled(r.applied(), now)
+	return r.raft.Leads() && !r.unfit() && !r.clock.Settled(r.applied(), now)
 }
 
 // MoveLeader makes one attempt to hand over to another member. Writes pause only briefly, and only for a member that looks able.

@@ -1,6 +1,4 @@
 package replica
 
-import "go.etcd.io/raft/v3"
-
 // Leads reports whether Raft is in the leader's role, which Status hides from a replica that is cut off.
-func (r *Replica) Leads() bool { return r.role == raft.StateLeader }
+func (r *Replica) Leads() bool { return r.raft.Leads() }

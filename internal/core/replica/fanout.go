@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -20,7 +19,7 @@ const gapTimeout = 250 * time.Millisecond
 
 // receiveWant sends a follower the batches that it lacks.
 func (r *Replica) receiveWant(p *group.Peer, w *wire.Want) {
-	if r.role != raft.StateLeader || w.Index <= r.memLog.Base().Index || w.Index > r.memLog.Last().Index {
+	if !r.raft.Leads() || w.Index <= r.memLog.Base().Index || w.Index > r.memLog.Last().Index {
 		return
 	}
 	for _, c := range r.leaderState.elider.Supply(r.memLog.At(w.Index).Data, w.Gaps, p.ID, r.now) {
@@ -36,7 +35,7 @@ func (r *Replica) receiveInOrder(p *group.Peer, m *wire.Message) {
 	switch {
 	case raftpb.MessageType(m.Raft.Type) != raftpb.MsgApp || !mayWait:
 		r.receiveRaft(p, m)
-	case m.Raft.Term >= r.term:
+	case m.Raft.Term >= r.raft.Term():
 		r.filler.Hold(fanout.Append{From: p.ID, Message: m}, r.now)
 		r.releaseAppends()
 	}
@@ -60,7 +59,7 @@ func (r *Replica) stepFiller() {
 		return
 	}
 	giveUpAt := since + gapTimeout
-	if leader := r.group.Peer(r.leader); leader != nil {
+	if leader := r.group.Peer(r.raft.Leader()); leader != nil {
 		giveUpAt = max(giveUpAt, leader.ArrivingUntil) // that may be the batch
 	}
 	if r.due(giveUpAt) {

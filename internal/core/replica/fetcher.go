@@ -3,9 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
@@ -14,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // This file connects catchup.Fetcher to Raft, the state loop and the checkpoints.
@@ -39,8 +37,8 @@ func (r *Replica) startCatchUp() {
 func (r *Replica) fetcherView() *catchup.View {
 	v := &r.fetcher.view
 	*v = catchup.View{
-		Now: r.now, Summary: &r.summary, Commit: r.commit, Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
-		Leading: r.role == raft.StateLeader, Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
+		Now: r.now, Summary: &r.summary, Commit: r.raft.Commit(), Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
+		Leading: r.raft.Leads(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
@@ -88,20 +86,13 @@ func (r *Replica) takeImportJob(job state.Job) {
 	r.fetcher.TakeJob(r.fetcherView(), job)
 }
 
-// repeatAck tells the leader how far this replica's log is committed, which restarts replication.
-func (r *Replica) repeatAck() {
-	if r.role == raft.StateFollower && r.leader != raft.None {
-		r.stepRaft(r.fromWire(r.leader, &wire.Raft{Type: int32(raftpb.MsgApp), Term: r.term}))
-	}
-}
-
 // correctLeader answers a report that this replica is beyond the leader's log in memory, if it is not. The
 // leader may have missed an acknowledgement, or have taken Raft's empty answer to a message of an
 // earlier term for one. It sends nothing until it hears better, and no donor need have anything to give.
 func (r *Replica) correctLeader(p *group.Peer) {
-	followsOn := p.Report.FirstIndex <= r.commit+1
-	if p.ID == r.leader && p == r.view().ReportedLeader() && followsOn && !r.diverged {
-		r.repeatAck()
+	followsOn := p.Report.FirstIndex <= r.raft.Commit()+1
+	if p.ID == r.raft.Leader() && p == r.view().ReportedLeader() && followsOn && !r.diverged {
+		r.raft.RepeatAck()
 	}
 }
 
@@ -132,7 +123,7 @@ func (h fetcherHost) SendFetch(to uint64, f *wire.Fetch) {
 // log has them too, since they were committed in its term or before.
 func (h fetcherHost) Append(piece *wire.Piece) bool {
 	r := h.r
-	if term, err := r.memLog.Term(piece.After); err == nil && piece.After <= r.commit && term != piece.AfterTerm {
+	if term, err := r.memLog.Term(piece.After); err == nil && piece.After <= r.raft.Commit() && term != piece.AfterTerm {
 		r.diverge() // the others went on without this replica, on an operator's word
 		return false
 	}
@@ -142,10 +133,7 @@ func (h fetcherHost) Append(piece *wire.Piece) bool {
 		return false
 	}
 	r.election.HeardLeader(r.now)
-	r.stepRaft(r.fromWire(leader.ID, &wire.Raft{
-		Type: int32(raftpb.MsgApp), Term: leader.Report.Term, Index: piece.After, LogTerm: piece.AfterTerm,
-		Entries: piece.Entries, Commit: piece.After + uint64(len(piece.Entries)),
-	}))
+	r.raft.AppendCommitted(leader.ID, leader.Report.Term, piece)
 	r.drainRaft()
 	return true
 }
@@ -154,7 +142,7 @@ func (h fetcherHost) Append(piece *wire.Piece) bool {
 func (h fetcherHost) Install(donorTerm uint64) bool {
 	r := h.r
 	index, term := r.summary.Index, r.summary.Term
-	if index <= r.commit {
+	if index <= r.raft.Commit() {
 		return true
 	}
 	// Only a leader elected since the state's last entry was committed is sure to have it.
@@ -167,12 +155,9 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 		return false
 	}
 	r.election.HeardLeader(r.now)
-	r.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: &leader.ID, To: &r.cfg.ID, Term: new(leader.Report.Term),
-		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: r.memLog.ConfState()}},
-	})
+	r.raft.SkipTo(leader.ID, leader.Report.Term, wal.Position{Index: index, Term: term})
 	r.drainRaft()
-	return r.commit >= index
+	return r.raft.Commit() >= index
 }
 
 // copyDisk implements catchup.Disk.

@@ -46,7 +46,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.FrontendBytes),
 		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
 		service.Bytes("proposals", r.leaderState.proposer.TakenBytes()+r.memLog.BytesAfter(applied), l.WindowBytes),
-		service.Bytes("unapplied", r.memLog.Total(r.commit)-r.memLog.Total(applied), l.WindowBytes),
+		service.Bytes("unapplied", r.memLog.Total(r.raft.Commit())-r.memLog.Total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
 		service.Bytes("tail", r.memLog.Total(applied)-r.memLog.Total(0), l.TailBytes).Retaining(),
@@ -56,7 +56,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,
 	}
-	if r.role == raft.StateLeader {
+	if r.raft.Leads() {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			if id != r.cfg.ID {
 				inFlight := 0

@@ -20,8 +20,8 @@ func (r *Replica) stopIfOutgrown(theirs *wire.Roster) {
 	}
 	r.statusChanged = true
 	r.reports.Announce()
-	if r.role != raft.StateFollower {
-		r.adoptTerm(r.term + 1)
+	if r.raft.Role() != raft.StateFollower {
+		r.adoptTerm(r.raft.Term() + 1)
 	}
 	r.obey(r.rejoin.Outgrown(r.view()))
 	r.updateServing()

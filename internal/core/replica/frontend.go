@@ -45,14 +45,14 @@ func (r *Replica) frontendView() frontend.View {
 	// This dates a write that was lent its identity. This replica's own state may be older than
 	// sessions that the cluster has since forgotten, and the write would then pass for a late retry.
 	latestApplied := r.applied()
-	if p := r.group.Peer(r.leader); p != nil {
+	if p := r.group.Peer(r.raft.Leader()); p != nil {
 		latestApplied = max(latestApplied, p.Report.Applied)
 	}
 	return frontend.View{
 		Now: r.now, TickAt: r.clock.TickAt(), Applied: r.applied(), LatestApplied: latestApplied,
 		Auth: r.Auth(), Roster: r.group.Roster(),
 		Serving: r.gate.Serving(), Stopping: r.gate.Stopping(), Importing: r.fetcher.importing(),
-		HasLeader: r.leader != raft.None, CutOff: r.gate.CutOff(), Diverged: r.diverged, PutsWait: r.putsWait(),
+		HasLeader: r.raft.Leader() != raft.None, CutOff: r.gate.CutOff(), Diverged: r.diverged, PutsWait: r.putsWait(),
 	}
 }
 
@@ -74,7 +74,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 
 func (r *Replica) stepFrontend() {
 	if r.frontend.Sweep(r.frontendView()) {
-		saturated := r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader)
+		saturated := r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.raft.Leader())
 		r.frontend.SetConditions(r.view().QuorumSyncTime(r.limits.CallTimeout), saturated, r.now)
 		if renewalsAreStarved(r.view(), r.frontend, r.limits.CallTimeout) {
 			r.frontend.Swamp(r.now)
@@ -86,7 +86,7 @@ func (r *Replica) stepFrontend() {
 
 func (r *Replica) forward(batch *wire.Batch) {
 	encoded := batch.Encode()
-	leader := r.group.Peer(r.leader)
+	leader := r.group.Peer(r.raft.Leader())
 	if leader == nil {
 		r.takeBatch(proposer.Forwarded{Batch: encoded, Applied: r.applied()})
 		return

@@ -11,21 +11,19 @@ import (
 
 // assertStepped checks what is true at the end of every Step.
 func (r *Replica) assertStepped() {
-	last, onDisk, status := r.memLog.Last(), r.walQueue.State(), r.raft.BasicStatus()
+	last, onDisk := r.memLog.Last(), r.walQueue.State()
 	invariant.Ordered("tail's base <= applied <= commit <= last index",
-		r.memLog.Base().Index, r.applied(), r.commit, last.Index)
-	invariant.Ordered("last entry's term <= term", last.Term, r.term)
-	invariant.Holds("the term, commit index, role and leader are Raft's", r.term == status.GetTerm() &&
-		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
-	invariant.Holds("the term and vote are logged", onDisk.Term == r.term && onDisk.Vote == status.GetVote())
+		r.memLog.Base().Index, r.applied(), r.raft.Commit(), last.Index)
+	invariant.Ordered("last entry's term <= term", last.Term, r.raft.Term())
+	r.raft.AssertInvariants(onDisk)
 
 	if index, term := r.summary.Index, r.summary.Term; !r.fetcher.importing() {
 		logged, _ := r.memLog.Term(index)
 		invariant.Holds("the store's last entry is in the log", logged == term)
 	}
-	if r.role == raft.StateLeader {
+	if r.raft.Leads() {
 		invariant.Holds("a leader is a voter", r.group.Votes())
-		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
+		invariant.Holds("a leader's log ends in its own term", last.Term == r.raft.Term())
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
 		!r.gate.Serving() || r.rejoin.Current() && r.summary.Whole)
@@ -35,8 +33,7 @@ func (r *Replica) assertStepped() {
 }
 
 // assertLoggable checks a record, and the state that goes with it, against all that were logged before.
-func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
-	before := r.walQueue.State()
+func assertLoggable(before wal.State, record wal.Record, state wal.State) {
 	invariant.Ordered("the term never falls", before.Term, state.Term)
 	invariant.Ordered("the commit index never falls", before.Commit, state.Commit)
 	invariant.Holds("a term has one vote",

@@ -29,7 +29,7 @@ const (
 // noteLaggards decides which followers are to fetch their entries.
 func (r *Replica) noteLaggards() {
 	for _, p := range r.group.Peers() {
-		r.links.Of(p).enter(r.term)
+		r.links.Of(p).enter(r.raft.Term())
 		limit, much := laggardAfter, min(laggardBatches*r.limits.BatchBytes, r.limits.TailBytes/2)
 		if r.links.Of(p).laggard {
 			limit, much = laggardUntil, min(r.limits.BatchBytes, much)
@@ -37,7 +37,7 @@ func (r *Replica) noteLaggards() {
 		limit += 2 * p.Path.Distance() // its reports are late by its distance
 		has := p.Report.LastIndex
 		// The next entry does not count. It may be crossing, and would then cross twice only because it is long.
-		lacksMuch := r.memLog.Total(r.commit)-r.memLog.Total(has+1) > much
+		lacksMuch := r.memLog.Total(r.raft.Commit())-r.memLog.Total(has+1) > much
 		was := r.links.Of(p).laggard
 		// One that is unfit may be unable to fetch.
 		r.links.Of(p).laggard = r.view().LagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
@@ -54,7 +54,7 @@ func (r *Replica) appendsAwaitDisk(p *group.Peer) (waiting bool) {
 		return false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		waiting = waiting || id == p.ID && progress.Next <= r.commit
+		waiting = waiting || id == p.ID && progress.Next <= r.raft.Commit()
 	})
 	return waiting
 }
@@ -75,8 +75,8 @@ func (r *Replica) resumeAppends(p *group.Peer) {
 		}
 		afterTerm, _ := r.memLog.Term(after)
 		r.sendRaft(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), To: &p.ID, Term: &r.term,
-			Index: &after, LogTerm: &afterTerm, Entries: entries, Commit: &r.commit,
+			Type: raftpb.MsgApp.Enum(), To: &p.ID, Term: new(r.raft.Term()),
+			Index: &after, LogTerm: &afterTerm, Entries: entries, Commit: new(r.raft.Commit()),
 		}, 0)
 		after += uint64(len(entries))
 	}

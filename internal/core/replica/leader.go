@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
@@ -49,7 +47,7 @@ func (r *Replica) resetLeaderState() {
 
 // takeBatch queues a frontend's batch for the log, or drops it.
 func (r *Replica) takeBatch(f proposer.Forwarded) {
-	if r.role != raft.StateLeader || r.fetcher.importing() || r.disks.Overwhelmed(r.applied()) {
+	if !r.raft.Leads() || r.fetcher.importing() || r.disks.Overwhelmed(r.applied()) {
 		return
 	}
 	if r.putsWait() && slices.ContainsFunc(f.Batch.Decode().GetCommands(), store.Adds) {
@@ -60,7 +58,7 @@ func (r *Replica) takeBatch(f proposer.Forwarded) {
 }
 
 func (r *Replica) takeReadRequest(request readindex.Request) {
-	if r.role != raft.StateLeader {
+	if !r.raft.Leads() {
 		return
 	}
 	r.reports.NoteRequest(r.now)
@@ -69,27 +67,27 @@ func (r *Replica) takeReadRequest(request readindex.Request) {
 }
 
 func (r *Replica) stepLeader() {
-	if r.role != raft.StateLeader {
+	if !r.raft.Leads() {
 		return
 	}
 	o := &r.leaderState
 	if r.due(o.heartbeatAt) {
 		o.heartbeatAt = r.now + r.election.HeartbeatInterval(r.view())
 		r.raft.Tick()
-		if r.drainRaft(); r.role != raft.StateLeader {
+		if r.drainRaft(); !r.raft.Leads() {
 			return
 		}
 	}
 	r.noteLaggards()
 	r.reports.AnnounceIf(r.disks.Decide(r.view(), r.unfit()))
-	r.longWrite.Reached(r.commit, r.now)
+	r.longWrite.Reached(r.raft.Commit(), r.now)
 	if r.disks.MustResign(r.view(), r.rejoin.Admitted()) {
-		r.adoptTerm(r.term + 1)
+		r.adoptTerm(r.raft.Term() + 1)
 		return
 	}
 	if paused, heir := r.handover.Step(r.view()); paused {
 		if heir != nil {
-			r.send(heir, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.term, LastIndex: r.memLog.Last().Index}})
+			r.send(heir, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.raft.Term(), LastIndex: r.memLog.Last().Index}})
 		}
 		return
 	}
@@ -117,7 +115,7 @@ func (r *Replica) stepLeader() {
 
 // nextEntryAt lets the leader's disk stand for them all, unless a quorum's are quicker.
 func (r *Replica) nextEntryAt() time.Duration {
-	syncing := !r.walQueue.Idle() && r.commit < r.memLog.Last().Index
+	syncing := !r.walQueue.Idle() && r.raft.Commit() < r.memLog.Last().Index
 	return r.leaderState.proposer.DueAt(syncing)
 }
 
@@ -131,14 +129,14 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	}
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
-	e.ClockMicros = r.clockForJump()
+	e.ClockMicros = clockForJump(r.view(), r.cfg.TimeOfDay, r.log)
 	if !r.summary.HasTokenSecret && r.cfg.TokenSecret != nil && max(r.view().ClusterVersion(), e.Change.GetRoster().GetClusterVersion()) >= version.Fourth {
 		e.TokenSecret = r.cfg.TokenSecret()
 	}
 	if e.Rejoins != nil || e.Change != nil {
 		e.Floors = r.rejoin.Marks()
 	}
-	_ = r.raft.Propose(o.proposer.Encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
+	r.raft.Propose(o.proposer.Encode(e, batches))
 }
 
 // proposeUpkeep logs the passing of time, and the return of restarted replicas.
@@ -149,7 +147,7 @@ func (r *Replica) proposeUpkeep() {
 	}
 	e := wire.Entry{Tick: r.nextTick()}
 	rejoinsDue := r.now >= o.rejoinsAt+r.handoff.delay(r.now)/2 // A stalled state loop frees none, so their gaps double while it lasts.
-	if rejoinsDue && r.memLog.BytesAfter(r.commit) < r.limits.WindowBytes {
+	if rejoinsDue && r.memLog.BytesAfter(r.raft.Commit()) < r.limits.WindowBytes {
 		for _, p := range r.group.Peers() {
 			if p.Present(r.now) && !p.Report.Importing && (!r.wantsEntries(p) || p.Report.Resumed) {
 				r.readmit(p, &e)
@@ -186,7 +184,7 @@ func (r *Replica) nextTick() *wire.Tick {
 }
 
 func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
-	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.commit, r.now)}
+	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.raft.Commit(), r.now)}
 	wait := r.timing.WaitForIndex(index, to.At, r.now)
 	if p := r.group.Peer(to.From); p != nil {
 		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToBoot: to.Boot, ReadReply: reply}))

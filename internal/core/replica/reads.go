@@ -23,7 +23,7 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 	if r.direct.Poll(r.view(), r.directSelf(), round) && !needsClock {
 		return
 	}
-	if p := r.group.Peer(r.leader); p != nil {
+	if p := r.group.Peer(r.raft.Leader()); p != nil {
 		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
 	} else {
 		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Boot: r.incarnation, Number: round})

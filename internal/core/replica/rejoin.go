@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
@@ -22,7 +20,7 @@ func (r *Replica) obey(d rejoin.Decision) {
 	if d.MarkDiskOld {
 		state := r.walQueue.State()
 		state.Whole = false
-		r.writeLog(wal.Record{}, state)
+		r.wal.write(r.view(), wal.Record{}, state)
 	}
 	if d.Unconfirmed {
 		r.updateServing()
@@ -32,7 +30,7 @@ func (r *Replica) obey(d rejoin.Decision) {
 	}
 	if d.Confirmed {
 		r.election.HeardLeader(r.now)
-		r.repeatAck()
+		r.raft.RepeatAck()
 	}
 }
 
@@ -50,9 +48,9 @@ func (r *Replica) stepRejoin() {
 func (r *Replica) restartRaftUnder(leader *group.Peer) {
 	state := r.walQueue.State()
 	state.Term, state.Vote, state.Provisional = leader.Report.Term, leader.ID, true
-	r.queueRecord(wal.Record{}, state)
-	r.role, r.leader = raft.StateFollower, raft.None
-	if err := r.startRaft(); err != nil {
+	r.wal.force(r.view(), wal.Record{}, state)
+	r.election.RaftStarted(state.Term, r.now)
+	if err := r.raft.Start(state); err != nil {
 		panic(err) // it took the same settings at the start
 	}
 	r.leadershipChanged()

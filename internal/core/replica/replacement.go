@@ -13,15 +13,15 @@ import (
 func (r *Replica) replacementView() replacement.View {
 	last := r.memLog.Last()
 	v := replacement.View{
-		Now: r.now, Role: r.role, Term: r.term, Leader: r.leader, LastTerm: last.Term, LastIndex: last.Index,
+		Now: r.now, Role: r.raft.Role(), Term: r.raft.Term(), Leader: r.raft.Leader(), LastTerm: last.Term, LastIndex: last.Index,
 		Roster: r.group.Roster(), Quorum: r.group.Quorum(), DiskDelay: r.walQueue.Delay(r.now),
 		Votes: r.group.Votes(), Confirmed: r.rejoin.Confirmed(), Unfit: r.unfit(),
 		SlowLinks: r.routes.Slow(), NarrowPeers: r.routes.Narrow(r.now),
 	}
-	if p := r.group.Peer(r.leader); p != nil {
+	if p := r.group.Peer(r.raft.Leader()); p != nil {
 		v.LeaderReport = p.Report
 	}
-	if r.leader != raft.None {
+	if r.raft.Leader() != raft.None {
 		v.LongWrite = gossip.LongWriteMayExplain(r.view())
 		v.NoLongWrite = !gossip.LeaderSendsLongWrite(r.view())
 	}
@@ -43,7 +43,7 @@ func (r *Replica) stepReplacement() {
 	case order.Campaign && r.view().RosterIsRecent():
 		r.replacement.LogReason()
 		r.campaignNow()
-	case order.HandOverTo != 0 && !r.handover.Tried(r.term):
+	case order.HandOverTo != 0 && !r.handover.Tried(r.raft.Term()):
 		// The log is then complete, so no call is sent twice.
 		if r.MoveLeader(order.HandOverTo, r.now) == nil {
 			r.replacement.LogReason()

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
@@ -36,6 +35,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
+	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
@@ -45,7 +45,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/router"
-	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -64,15 +63,19 @@ type Replica struct {
 	timer group.Timer // when Step next has work to do
 
 	// Raft, its log, and what a leader does with it.
-	consensus
-	group         *group.Group
-	walQueue      *walqueue.Queue
-	leaderState   leaderState
-	lastForwarded group.PerPeer[wire.BatchID]
-	clock         *leaseclock.Clock
-	direct        *direct.Agent
-	spreader      *fanout.Spreader
-	filler        *fanout.Filler
+	raft        *raftnode.Node
+	memLog      memlog.Log
+	links       group.PerPeer[link]
+	asker       uint64 // the incarnation whose vote request is being answered
+	group       *group.Group
+	walQueue    *walqueue.Queue
+	wal         walWriter
+	leaderState leaderState
+	forwards    forwards
+	clock       *leaseclock.Clock
+	direct      *direct.Agent
+	spreader    *fanout.Spreader
+	filler      *fanout.Filler
 
 	// Who may take part, and who leads.
 	rejoin   *rejoin.Process
@@ -108,14 +111,13 @@ type Replica struct {
 	statusChanged    bool
 
 	// Checkpoints, backups and catch-ups, which share the background budget with huge reads.
-	background      *background.Budget
-	checkpoints     *checkpointer.Checkpointer
-	disks           *disklimit.Governor
-	exports         exports
-	fetcher         fetcher
-	donor           *catchup.Donor
-	archive         *catchup.Archive
-	folderUnaltered bool // as in datadir.Recovered
+	background  *background.Budget
+	checkpoints *checkpointer.Checkpointer
+	disks       *disklimit.Governor
+	exports     exports
+	fetcher     fetcher
+	donor       *catchup.Donor
+	archive     *catchup.Archive
 
 	tally         tally
 	leaderChanges uint64
@@ -126,23 +128,13 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
-	if cfg.Processor == nil {
-		cfg.Processor = func() health.Processor { return health.Processor{} }
-	}
-	if cfg.Uplink == nil {
-		cfg.Uplink = func() uplink.Sample { return uplink.Sample{} }
-	}
-	if cfg.Unread == nil {
-		cfg.Unread = func() time.Duration { return 0 }
-	}
-	if cfg.Stopwatch == nil {
-		cfg.Stopwatch = func() time.Duration { return 0 }
-	}
+	cfg.setDefaults()
 	r := &Replica{
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, now: now, timer: group.Timer{At: now},
 		incarnation: cfg.Rand.Uint64() | 1, statusChanged: true, newestVersion: st.NewestVersion(),
 	}
 	r.group = group.New(cfg.ID, r.incarnation)
+	r.raft = raftnode.New(raftnode.Config{ID: cfg.ID, BatchBytes: r.limits.BatchBytes, WindowBytes: r.limits.WindowBytes, Log: &r.memLog})
 	r.forks = forks.New(cfg.Log)
 	r.rejoin = rejoin.New(rejoin.Config{
 		TrustDisk: cfg.TrustDisk, Continues: cfg.Continues, Record: cfg.Record, KeepRecord: cfg.KeepRecord,
@@ -159,7 +151,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	})
 	r.linkTest = gossip.NewLinkTest(r.replacement, r.routes, cfg.Log)
 	r.startCatchUp()
-	r.startStateLoop(st)
+	r.stateLoop = newStateLoop(&cfg, st)
+	r.summary = r.stateLoop.Summary()
 	// A donor earns by whole entries, of up to proposer.BatchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
@@ -167,8 +160,9 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, laggardAfter)
 	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
-	r.walQueue, r.folderUnaltered = walqueue.New(cfg.ID, from.State), from.Unaltered()
+	r.walQueue = walqueue.New(cfg.ID, from.State)
 	r.startCheckpoints(from)
+	r.wal = walWriter{queue: r.walQueue, process: r.rejoin, checkpoints: r.checkpoints, disk: cfg.Effects, unaltered: from.Unaltered()}
 	r.judge = authority.New(r.rejoin)
 	r.election = election.New(election.Config{
 		ListenFirst: cfg.ListenFirst, Existing: cfg.Existing, Rand: cfg.Rand, Log: cfg.Log,
@@ -177,7 +171,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.handover = handover.New()
 	r.reconfig = reconfig.New(reconfig.Config{
 		Self: &wire.Member{Name: cfg.Name, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
-		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.progress, NextIndex: r.nextIndex,
+		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.raft.Progress, NextIndex: r.nextIndex,
 	})
 	r.gate = serving.New(serving.Config{
 		Process: r.rejoin, Forks: r.forks, Election: r.election, Handover: r.handover,
@@ -187,7 +181,10 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
-	r.startMembership()
+	first, isGiven := r.forks.FirstRoster(r.view(), cfg.Roster, cfg.HeardRoster)
+	if r.adoptRoster(first); isGiven {
+		r.forks.StoreRoster(r.view(), nil, r.cfg.KeepRoster)
+	}
 	r.obey(r.rejoin.Start(r.view(), from))
 	r.divergeIfMisread()
 	return r, nil
@@ -236,8 +233,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Report != nil:
 		r.receiveReport(p, m)
 	case m.Forward != nil:
-		sentInThisEpoch := m.Lineage.GetTerm() >= r.view().Epoch()
-		if !r.mayHaveHad(p, m) && sentInThisEpoch {
+		if r.forwards.accept(r.view(), p, m) {
 			r.takeBatch(proposer.Forwarded{Batch: m.Forward, Applied: m.Applied, Holders: m.Holders})
 		}
 	case m.Poll != nil:
@@ -295,7 +291,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.drainRaft()
 
 	r.stepDirect()
-	r.stepApply()
+	r.applier.supply(r.view(), &r.handoff, r.frontend, r.limits.BatchBytes)
 	r.stepReads()
 	if r.applier.pending == 0 {
 		if forecast := r.judge.NextForecast(r.view()); forecast != nil {
@@ -329,7 +325,7 @@ func (r *Replica) Stop() {
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.frontend.HeldBytes() == 0 && (r.group.Quorum() == 1 || r.role != raft.StateLeader)
+	return r.frontend.HeldBytes() == 0 && (r.group.Quorum() == 1 || !r.raft.Leads())
 }
 
 // Close ends every call and watch. The replica must not be used afterwards. An owner that runs the
@@ -346,7 +342,7 @@ func (r *Replica) Close() {
 // view is what the policies are shown of the group, and of this replica's place in it.
 func (r *Replica) view() group.View {
 	return group.View{
-		Group: r.group, Now: r.now, Role: r.role, Leader: r.leader, Term: r.term, Commit: r.commit, Log: &r.memLog,
+		Group: r.group, Now: r.now, Role: r.raft.Role(), Leader: r.raft.Leader(), Term: r.raft.Term(), Commit: r.raft.Commit(), Log: &r.memLog,
 		Store: &r.summary, Applied: r.applied(), Copying: r.fetcher.importing(), Diverged: r.diverged,
 		Health: r.health, Timer: &r.timer,
 	}

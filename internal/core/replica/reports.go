@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
+	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/gossip"
 )
 
@@ -19,9 +20,9 @@ func (r *Replica) report() *wire.Report {
 	v, last := r.view(), r.memLog.Last()
 	users := r.judge.Users(v)
 	report := &wire.Report{
-		Term: r.term, Leading: v.Leads(), Electors: r.election.Electors(v), Existing: r.cfg.Existing, Unfit: r.unfit(),
+		Term: r.raft.Term(), Leading: v.Leads(), Electors: r.election.Electors(v), Existing: r.cfg.Existing, Unfit: r.unfit(),
 		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: v.Applied,
-		Importing: v.Copying, KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit),
+		Importing: v.Copying, KeepAfter: r.fetcher.KeepAfter(&r.summary, r.raft.Commit()),
 
 		RosterVersion: v.Roster().Version, Introduction: r.reconfig.Introduction(v), NewestVersion: r.newestVersion,
 		Drained: r.handover.Leaving(r.now) && !r.gate.Serving() && r.frontend.OwesOnlyChanges(),
@@ -34,8 +35,8 @@ func (r *Replica) report() *wire.Report {
 		WantsCopies: r.rejoin.Admitted() && !v.Copying && r.hasRoom(), WantsDurable: r.direct.Far(v, r.directSelf()),
 		LongWrite: r.longWrite.Sending(r.now),
 	}
-	if leader := v.Peer(r.leader); leader != nil && r.now < leader.ArrivingUntil {
-		report.AwaitsRest = r.term
+	if leader := v.Peer(r.raft.Leader()); leader != nil && r.now < leader.ArrivingUntil {
+		report.AwaitsRest = r.raft.Term()
 	}
 	r.rejoin.Describe(v, report, r.walQueue.State().Whole)
 	r.monitor.Describe(report, r.delays(), r.now)
@@ -52,7 +53,7 @@ func (r *Replica) report() *wire.Report {
 func (r *Replica) delays() gossip.Delays {
 	return gossip.Delays{
 		Disk: r.walQueue.Delay(r.now), State: r.handoff.delay(r.now),
-		DiskBacklogged: r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > windowAppends/4*3,
+		DiskBacklogged: r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > raftnode.WindowAppends/4*3,
 	}
 }
 
@@ -142,14 +143,14 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	if report.YouAreBehind {
 		r.correctLeader(p)
 	}
-	if report.YouAreLeaving && report.Term >= r.term {
+	if report.YouAreLeaving && report.Term >= r.raft.Term() {
 		r.reports.AnnounceIf(r.handover.Leave(r.now))
 	}
 	if report.LongWrite {
 		r.longWrite.Heard(r.now)
 	}
-	if report.AwaitsRest == r.term { // A long append is still crossing to p.
-		r.countActive(p)
+	if report.AwaitsRest == r.raft.Term() { // A long append is still crossing to p.
+		r.raft.CountActive(p.ID)
 		r.links.Of(p).entriesAt = r.now // Heartbeats pass it, and Raft may answer each of their answers by repeating it.
 		r.longWrite.Reached(report.LastIndex, r.now)
 	}
@@ -170,10 +171,10 @@ func (r *Replica) noteArriving(p *group.Peer, incarnation uint64) {
 		return
 	}
 	r.health.Arriving(p.ID, r.now)
-	if p.ID == r.leader {
+	if p.ID == r.raft.Leader() {
 		r.election.HeardLeader(r.now)
-	} else if p.Report.Term == r.term {
-		r.countActive(p)
+	} else if p.Report.Term == r.raft.Term() {
+		r.raft.CountActive(p.ID)
 	}
 }
 

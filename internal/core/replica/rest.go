@@ -1,7 +1,5 @@
 package replica
 
-import "go.etcd.io/raft/v3"
-
 // A rest says what need not be reported before the next Step that the replica has asked for, or any other event.
 type rest struct{ calls, batches bool }
 
@@ -14,7 +12,7 @@ func (r *Replica) BatchesCanWait() bool { return r.rest.batches }
 // planRest ends a Step. It asks for another by the time that whatever waits is of use.
 func (r *Replica) planRest() {
 	r.rest.calls = !r.due(r.frontend.GathersUntil())
-	if r.role == raft.StateLeader {
+	if r.raft.Leads() {
 		r.rest.batches = !r.due(r.nextEntryAt())
 		return
 	}

@@ -18,15 +18,15 @@ const (
 	hopelessStateDelay = 20 * time.Second
 )
 
-func (r *Replica) startStateLoop(st *store.Store) {
-	r.stateLoop = state.New(state.Config{
-		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID,
-		StepBytes: r.limits.BatchBytes, CostUnit: r.limits.costUnit(), Memory: r.limits.Memory, Retention: r.limits.Retention,
-		ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
-		Watches: r.limits.Watches, WatchProgressEvery: r.cfg.WatchProgressEvery,
-		Stopwatch: r.cfg.Stopwatch,
+func newStateLoop(cfg *Config, st *store.Store) *state.Loop {
+	l := &cfg.Limits
+	return state.New(state.Config{
+		ClusterID: cfg.ClusterID, MemberID: cfg.ID,
+		StepBytes: l.BatchBytes, CostUnit: l.costUnit(), Memory: l.Memory, Retention: l.Retention,
+		ResponseBytes: l.ResponseBytes, LargestResponseBytes: l.LargestResponseBytes,
+		Watches: l.Watches, WatchProgressEvery: cfg.WatchProgressEvery,
+		Stopwatch: cfg.Stopwatch,
 	}, st)
-	r.summary = r.stateLoop.Summary()
 }
 
 // StateLoop returns the state loop, for an owner that runs it. See Config.PostRequests.
@@ -44,7 +44,7 @@ func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
 // postRequests sends the state loop what has been gathered for it, and reports whether there was anything.
 func (r *Replica) postRequests() (posted bool) {
 	conditions := state.Conditions{
-		Term: r.term, Serving: r.gate.Serving(), Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
+		Term: r.raft.Term(), Serving: r.gate.Serving(), Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
 	}
 	batch, posted := r.handoff.seal(conditions, r.now)
 	switch {

@@ -33,15 +33,15 @@ func (r *Replica) Status() *service.Status {
 	// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.
 	fault := r.health.Verdict(r.cfg.ID).Resource
 	s.CPUOverloaded = r.frontend.CPUOverloaded(r.now) && !s.Lesser && fault != health.Network && fault != health.Narrowed && fault != health.Cores
-	s.HeaderClusterID = r.summary.Lineage.ClusterID(r.cfg.ClusterID, r.term)
+	s.HeaderClusterID = r.summary.Lineage.ClusterID(r.cfg.ClusterID, r.raft.Term())
 	if leader := r.view().ReportedLeader(); s.HeaderClusterID == 0 && leader != nil { // It forwards calls while it catches up.
-		s.HeaderClusterID = leader.Lineage.ClusterID(r.cfg.ClusterID, r.term)
+		s.HeaderClusterID = leader.Lineage.ClusterID(r.cfg.ClusterID, r.raft.Term())
 	}
 	return s
 }
 
 // AtRest reports whether the replica is well, has a leader, and has had nothing to do for a while.
 func (r *Replica) AtRest() bool {
-	led := r.leader != raft.None && !r.gate.CutOff()
+	led := r.raft.Leader() != raft.None && !r.gate.CutOff()
 	return !r.reports.Busy(r.now) && r.gate.Serving() && led && !r.gate.Stalled(r.view()) && !r.health.Slow(r.cfg.ID)
 }

@@ -6,6 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -13,44 +16,54 @@ import (
 
 // This file joins package walqueue to Raft, to the run's record and to the disk.
 
+// A walWriter queues records for the write-ahead log, and tells each part that must know of them first.
+type walWriter struct {
+	queue       *walqueue.Queue
+	process     *rejoin.Process
+	checkpoints *checkpointer.Checkpointer
+	disk        Effects
+	unaltered   bool // as in datadir.Recovered
+}
+
 // sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
 // up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
 // election, or for a leader that has every write.
-func (r *Replica) sparesFolder() bool {
-	return r.folderUnaltered && r.walQueue.Written() == 0 && r.view().ReportedLeader() == nil
+func (w *walWriter) sparesFolder(v group.View) bool {
+	return w.unaltered && w.queue.Written() == 0 && v.ReportedLeader() == nil
 }
 
-// writeLog queues a record. A new commit index alone is not worth a sync, since it can be
-// learnt again, so it waits for the next record.
-func (r *Replica) writeLog(record wal.Record, state wal.State) {
+// write queues a record, unless it says nothing new. A new commit index alone is not worth a sync,
+// since it can be learnt again, so it waits for the next record.
+func (w *walWriter) write(v group.View, record wal.Record, state wal.State) {
 	if invariant.Enabled {
-		r.assertLoggable(record, state)
+		assertLoggable(w.queue.State(), record, state)
 	}
-	r.walQueue.SetCommit(state.Commit)
-	if state == r.walQueue.State() && record.Reset == nil && len(record.Entries) == 0 {
+	w.queue.SetCommit(state.Commit)
+	if state == w.queue.State() && record.Reset == nil && len(record.Entries) == 0 {
 		return
 	}
-	r.queueRecord(record, state)
+	w.force(v, record, state)
 }
 
-func (r *Replica) queueRecord(record wal.Record, state wal.State) {
+// force queues a record whatever it says.
+func (w *walWriter) force(v group.View, record wal.Record, state wal.State) {
 	record.State = &state
 	size := memlog.EntryOverhead
 	for _, e := range record.Entries {
 		size += memlog.EntryBytes(e)
 	}
-	disk := walqueue.DiskState{Term: state.Term, Vote: state.Vote, Last: r.memLog.Last()}
-	r.rejoin.LogQueued(r.view(), disk)
-	number := r.walQueue.Add(record, size, disk, r.now)
-	r.checkpoints.LogGrew(size)
-	r.cfg.Effects.WriteLog(number, record)
+	disk := walqueue.DiskState{Term: state.Term, Vote: state.Vote, Last: v.Log.Last()}
+	w.process.LogQueued(v, disk)
+	number := w.queue.Add(record, size, disk, v.Now)
+	w.checkpoints.LogGrew(size)
+	w.disk.WriteLog(number, record)
 }
 
-// markWhole records that this disk holds all that the replica has ever vouched for.
-func (r *Replica) markWhole(provisional bool) {
-	state := r.walQueue.State()
+// markWhole records that this disk holds all that the member has ever acknowledged.
+func (w *walWriter) markWhole(v group.View, provisional bool) {
+	state := w.queue.State()
 	state.Whole, state.Provisional = true, provisional
-	r.writeLog(wal.Record{}, state)
+	w.write(v, wal.Record{}, state)
 }
 
 // holdUntilSynced sends m once every record queued so far is durable.
