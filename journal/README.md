@@ -115,6 +115,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 ## State and disks
 
 - [store-layout](store-layout.md): keys and values live in pages off the Go heap, and not in Pebble.
+- [owners-in-the-store](owners-in-the-store.md): leases, locks' lines and garbage collection get their own types, and nothing embeds the store.
 - [lease-clock](lease-clock.md): leases expire by capped ticks in the log.
 - [Renewals as sets](lease-sets.md): a table for a million leases, and ticks in true time.
 - [held-up-renewals](held-up-renewals.md): three doubts about when leases end, none of which was a bug.

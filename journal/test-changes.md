@@ -501,3 +501,6 @@ All were read apart from the work that made them. No script or planted bug was c
 | A range with a limit must be whole or refused, where two tests expected or allowed a short page (B1500) | Stricter. The old ones held the bug. |
 | The tests of a relay's floor became one of a linearizable creation (B1402) | Stricter in the cases that were expected to fail. Those of a cluster that was put back are gone with the floor, since nothing is left that could hide an event. So are two of replicas that ignore a floor. |
 | One stranger among three endpoints must be refused, where it had to be outvoted (B1220) | Stricter about wrong answers: the stranger now has two of the three. **Looser** about service: the cases that were outvoted now choose nothing, and three wait 250 ms that did not. |
+| B1365's four expected failures became assertions | Stricter. The first also requires etcd's error of both calls, and the fourth refuses each step in turn. No separate review yet. |
+| The expected failure that wanted a killed candidate's key gone now requires it to stay (B140) | **The opposite outcome,** with the same fault and wait. [The proof](bugs/b140-unanswered-join.md#why-no-rule-can-remove-a-candidate) shows that both cannot hold. No separate review yet. |
+| Three of the store's tests of evictions and tickets read no private field of `lockqueue` | They ask by comparisons, further ticks or the exported bytes. The check that no record leaks moved to that package. No separate review yet. |
