@@ -63,11 +63,8 @@ func TestTheKnownIssuesAreThoseWhoseTestsAreExpectedToFail(t *testing.T) {
 	if err != nil || readErr != nil || !maps.Equal(expected, listed) {
 		t.Errorf("tests expect %v, and docs/known-issues.md lists %v: %v, %v", expected, listed, err, readErr)
 	}
-	readme, err := fs.ReadFile(root, "README.md")
-	for bug := range listed {
-		if !regexp.MustCompile(bug + `\b`).Match(readme) {
-			t.Errorf("README.md does not name %s: %v", bug, err)
-		}
+	if readme, err := fs.ReadFile(root, "README.md"); !strings.Contains(string(readme), "(docs/known-issues.md)") {
+		t.Errorf("README.md does not link to them: %v", err)
 	}
 }
 

@@ -46,7 +46,7 @@ var layers = []string{
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue rawtcp idle pace admission background",
 	"routing epoll idmap callstats",
-	"api arrival latency chart version invariant intact knownbug share splitmix pipeline uplink netpath cgroup prefetch",
+	"api arrival latency chart version invariant intact damage knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
