@@ -52,7 +52,7 @@ func (w twinStores) put(t *testing.T, count, valueBytes int) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		w.apply(&wire.Entry{Batches: []*wire.Batch{{Boot: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
+		w.apply(&wire.Entry{Batches: []*wire.Batch{{Incarnation: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
 	}
 }
 
@@ -134,7 +134,7 @@ func TestDamageToTheOverflowFileGivesNoWrongAnswer(t *testing.T) {
 		w := newTwinStores(t, t.TempDir())
 		for key := range keys {
 			body, _ := proto.Marshal(&pb.PutRequest{Key: fmt.Appendf(nil, "%0200d", key), Value: bytes.Repeat([]byte("v"), 700)})
-			w.apply(&wire.Entry{Batches: []*wire.Batch{{Boot: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
+			w.apply(&wire.Entry{Batches: []*wire.Batch{{Incarnation: 1, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}}})
 		}
 		for at := int64(0); at < w.overflow.length; at += 50 << 10 {
 			if _, err := w.overflow.file.WriteAt(damage, at); err != nil {

@@ -58,8 +58,8 @@ func (n *node) forgetEarlierCluster(folder vfs.FS, found datadir.Recovered) {
 // With one of those, and the members that were left behind, it could resume the abandoned history.
 // A record of the roster's own era stays: that era is news only to this run, as when it was started on an empty folder.
 func (n *node) forgetOtherFolders(next *wire.Roster) {
-	era := lineage.Era(next.Version)
-	if n.cfg.RuntimeDir == "" || era == lineage.Era(n.cluster.roster.GetVersion()) {
+	era := lineage.Epoch(next.Version)
+	if n.cfg.RuntimeDir == "" || era == lineage.Epoch(n.cluster.roster.GetVersion()) {
 		return
 	}
 	runrecord.ForgetIf(n.cfg.RuntimeDir, func(recorded runrecord.Owner, _ time.Time, encoded []byte) bool {
@@ -67,7 +67,7 @@ func (n *node) forgetOtherFolders(next *wire.Roster) {
 			return false
 		}
 		record := new(wire.RunRecord)
-		return record.UnmarshalVTUnsafe(encoded) != nil || lineage.Era(record.RosterVersion) != era
+		return record.UnmarshalVTUnsafe(encoded) != nil || lineage.Epoch(record.RosterVersion) != era
 	})
 }
 

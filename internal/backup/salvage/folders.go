@@ -81,7 +81,7 @@ func (f *folder) survey(ctx context.Context, without []store.Omission) (err erro
 	for _, raw := range found.Unapplied() {
 		// The commit index reaches the disk late, so a command here may have been acknowledged.
 		e := f.noteRevision(raw)
-		if logged = logged.Extend(raw.GetIndex(), raw.GetTerm()); len(e.GetBatches()) > 0 || e.GetChange() != nil || !lineage.SameEra(logged, f.lineage) {
+		if logged = logged.Extend(raw.GetIndex(), raw.GetTerm()); len(e.GetBatches()) > 0 || e.GetChange() != nil || !lineage.SameEpoch(logged, f.lineage) {
 			f.lineage = logged
 		}
 	}

@@ -46,7 +46,7 @@ func (r *firstRun) log(inFlight int, commands ...*api.Command) {
 	index, applied := uint64(len(r.entries)+1), max(len(r.entries)-inFlight, 0)
 	e := &wire.Entry{
 		Rules: version.Rules, LeaderApplied: uint64(applied), LeaderRevision: r.revisions[applied], MaxCost: r.maxCost,
-		Batches: []*wire.Batch{{Boot: 1, Commands: commands, CostAllowance: store.OrdinaryAllowance}},
+		Batches: []*wire.Batch{{Incarnation: 1, Commands: commands, CostAllowance: store.OrdinaryAllowance}},
 		Tick:    &wire.Tick{FromMs: r.Clock(), ElapsedMs: 400, QuotaBytes: r.quotaBytes, HistoryBytes: r.historyBytes},
 	}
 	if len(commands) == 0 {

@@ -110,7 +110,7 @@ func TestALockIsListedIfItsRenewalsAreNowRefused(t *testing.T) {
 }
 
 func TestAFolderIsOfAnotherHistoryThoughItDoesNotKnowItsLastEntryToBeCommitted(t *testing.T) {
-	const laterEra = 1 << 41
+	const laterEpoch = 1 << 41
 	for _, forked := range []bool{false, true} {
 		var paths []string
 		for i := range 2 {
@@ -121,7 +121,7 @@ func TestAFolderIsOfAnotherHistoryThoughItDoesNotKnowItsLastEntryToBeCommitted(t
 			} else {
 				run.log(0, put(fmt.Sprint(i), 0))
 			}
-			*run.entries[1].Term += uint64(i) * laterEra
+			*run.entries[1].Term += uint64(i) * laterEpoch
 			paths = append(paths, t.TempDir())
 			files, err := vfs.OS(paths[i])
 			must(t, err)

@@ -10,7 +10,7 @@ import (
 )
 
 func sampleBatch(commands, bodyBytes int) *Batch {
-	b := &Batch{Boot: 7, Number: 300, CostAllowance: 5, Renewals: []*Renewals{{Leases: []int64{1, 2}}}}
+	b := &Batch{Incarnation: 7, Number: 300, CostAllowance: 5, Renewals: []*Renewals{{Leases: []int64{1, 2}}}}
 	for i := range uint64(commands) {
 		b.Commands = append(b.Commands, &api.Command{Op: api.Op_OP_PUT, Body: make([]byte, bodyBytes), Session: 9, Sequence: i})
 	}

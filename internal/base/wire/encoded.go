@@ -11,13 +11,13 @@ import (
 
 // Fields are encoded in the order of their numbers. So an Entry begins with its batches, and a Batch with its boot and number.
 const (
-	entryBatchTag  = 1<<3 | byte(protowire.BytesType)
-	batchBootTag   = 1<<3 | byte(protowire.Fixed64Type)
-	batchNumberTag = 2<<3 | byte(protowire.VarintType)
+	entryBatchTag       = 1<<3 | byte(protowire.BytesType)
+	batchIncarnationTag = 1<<3 | byte(protowire.Fixed64Type)
+	batchNumberTag      = 2<<3 | byte(protowire.VarintType)
 )
 
 // A BatchID names a batch by its frontend's run, and its place among that run's.
-type BatchID struct{ Boot, Number uint64 }
+type BatchID struct{ Incarnation, Number uint64 }
 
 // An EncodedBatch is a Batch as its frontend encoded it. Its bytes never change.
 type EncodedBatch []byte
@@ -82,7 +82,7 @@ func (b EncodedBatch) Without(positions []uint32) EncodedBatch {
 
 // ID returns the batch's, or zero if it has none.
 func (b EncodedBatch) ID() BatchID {
-	if len(b) <= 10 || b[0] != batchBootTag || b[9] != batchNumberTag {
+	if len(b) <= 10 || b[0] != batchIncarnationTag || b[9] != batchNumberTag {
 		return BatchID{}
 	}
 	boot, _ := protowire.ConsumeFixed64(b[1:])

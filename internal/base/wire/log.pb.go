@@ -31,7 +31,7 @@ type Entry struct {
 	// The boots of the restarted replicas that this entry readmits.
 	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// The leader's, in an entry with rejoins or a change. They alter nothing in the state.
-	Floors *Floors `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`
+	RejoinMarks *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`
 	// An entry with a change has no batches, tick or rejoins.
 	Change *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
 	// The leader's time of day, if this entry may be the first of a new history. The revision then jumps, before all else.
@@ -124,9 +124,9 @@ func (x *Entry) GetRejoins() []uint64 {
 	return nil
 }
 
-func (x *Entry) GetFloors() *Floors {
+func (x *Entry) GetRejoinMarks() *RejoinMarks {
 	if x != nil {
-		return x.Floors
+		return x.RejoinMarks
 	}
 	return nil
 }
@@ -308,13 +308,13 @@ func (x *Place) GetPosition() uint64 {
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change. It is 1 for the founders, and 0 for a replica that knows no roster.
-	Version        uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members        []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                        // the founders by name, then the others as they were added
-	Removed        []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`                               // the latest to leave. An ID is never used again.
-	Lineage        *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                       // of the log in which it was made; absent for the founders
-	Token          uint64    `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                         // a digest of the founders' --initial-cluster-token, or zero if it is not known
-	ClusterVersion uint32    `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
-	Floors         *Floors   `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                                        // those of the leader that made it, from cluster version 3
+	Version        uint64       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members        []*Member    `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                        // the founders by name, then the others as they were added
+	Removed        []uint64     `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`                               // the latest to leave. An ID is never used again.
+	Lineage        *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                       // of the log in which it was made; absent for the founders
+	Token          uint64       `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                         // a digest of the founders' --initial-cluster-token, or zero if it is not known
+	ClusterVersion uint32       `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
+	RejoinMarks    *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`           // those of the leader that made it, from cluster version 3
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -391,9 +391,9 @@ func (x *Roster) GetClusterVersion() uint32 {
 	return 0
 }
 
-func (x *Roster) GetFloors() *Floors {
+func (x *Roster) GetRejoinMarks() *RejoinMarks {
 	if x != nil {
-		return x.Floors
+		return x.RejoinMarks
 	}
 	return nil
 }
@@ -539,7 +539,7 @@ func (x *Lineage) GetOwnClusterId() bool {
 	return false
 }
 
-// A Fork is the start of an era: the term of its first entry, and the entry before that.
+// A Fork is the start of an epoch: the term of its first entry, and the entry before that.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -780,14 +780,14 @@ func (x *Change) GetRefusal() string {
 	return ""
 }
 
-// A Batch is the commands that one replica's front door gathered at one time.
+// A Batch is the commands that one replica's frontend gathered at one time.
 type Batch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Boot     uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // the random number that names this run of that replica
-	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Commands []*api.Command         `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // the random number that names that process of the replica
+	Number      uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Commands    []*api.Command         `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
 	// How much its commands may cost, together, beyond what is in proportion to their size. One that
-	// needs more is deferred: it does nothing, and the door sends it again when its turn comes.
+	// needs more is deferred: it does nothing, and the frontend sends it again when its turn comes.
 	CostAllowance int64 `protobuf:"varint,4,opt,name=cost_allowance,json=costAllowance,proto3" json:"cost_allowance,omitempty"`
 	// These are applied before the commands.
 	Renewals      []*Renewals `protobuf:"bytes,5,rep,name=renewals,proto3" json:"renewals,omitempty"`
@@ -825,9 +825,9 @@ func (*Batch) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Batch) GetBoot() uint64 {
+func (x *Batch) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
@@ -865,7 +865,7 @@ type Renewals struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Credential []byte                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
 	Leases     []int64                `protobuf:"fixed64,2,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	// The identity of each renewal, by which a late copy is known. Without these it is the batch's boot and number.
+	// The identity of each renewal, by which a late copy is known. Without these it is the batch's incarnation and number.
 	Sessions      []uint64 `protobuf:"fixed64,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Sequences     []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1138,7 +1138,7 @@ type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"` // in a member's floor: the one that was let in there, if that is known
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // in a member's rejoin mark: the process that was admitted there, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,15 +1187,15 @@ func (x *Mark) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Mark) GetRun() uint64 {
+func (x *Mark) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Run
+		return x.Incarnation
 	}
 	return 0
 }
 
-// A Floor says that a member's record is out of date unless it has reached some place.
-type Floor struct {
+// A RejoinMark says that a member's record is out of date unless it has reached some place.
+type RejoinMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"` // zero for every member
 	At            *Mark                  `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
@@ -1203,20 +1203,20 @@ type Floor struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Floor) Reset() {
-	*x = Floor{}
+func (x *RejoinMark) Reset() {
+	*x = RejoinMark{}
 	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Floor) String() string {
+func (x *RejoinMark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Floor) ProtoMessage() {}
+func (*RejoinMark) ProtoMessage() {}
 
-func (x *Floor) ProtoReflect() protoreflect.Message {
+func (x *RejoinMark) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1228,46 +1228,46 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
-func (*Floor) Descriptor() ([]byte, []int) {
+// Deprecated: Use RejoinMark.ProtoReflect.Descriptor instead.
+func (*RejoinMark) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Floor) GetMember() uint64 {
+func (x *RejoinMark) GetMember() uint64 {
 	if x != nil {
 		return x.Member
 	}
 	return 0
 }
 
-func (x *Floor) GetAt() *Mark {
+func (x *RejoinMark) GetAt() *Mark {
 	if x != nil {
 		return x.At
 	}
 	return nil
 }
 
-type Floors struct {
+type RejoinMarks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []*Floor               `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	List          []*RejoinMark          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Floors) Reset() {
-	*x = Floors{}
+func (x *RejoinMarks) Reset() {
+	*x = RejoinMarks{}
 	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Floors) String() string {
+func (x *RejoinMarks) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Floors) ProtoMessage() {}
+func (*RejoinMarks) ProtoMessage() {}
 
-func (x *Floors) ProtoReflect() protoreflect.Message {
+func (x *RejoinMarks) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1279,12 +1279,12 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Floors.ProtoReflect.Descriptor instead.
-func (*Floors) Descriptor() ([]byte, []int) {
+// Deprecated: Use RejoinMarks.ProtoReflect.Descriptor instead.
+func (*RejoinMarks) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Floors) GetList() []*Floor {
+func (x *RejoinMarks) GetList() []*RejoinMark {
 	if x != nil {
 		return x.List
 	}
@@ -1293,10 +1293,10 @@ func (x *Floors) GetList() []*Floor {
 
 // A RunRecord is what a replica keeps in its machine's memory, for its next process there.
 type RunRecord struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Reached *Mark                  `protobuf:"bytes,2,opt,name=reached,proto3" json:"reached,omitempty"` // the best log that it has had on disk while confirmed
-	Floors  *Floors                `protobuf:"bytes,3,opt,name=floors,proto3" json:"floors,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Lineage     *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Reached     *Mark                  `protobuf:"bytes,2,opt,name=reached,proto3" json:"reached,omitempty"` // the best log that it has had on disk while confirmed
+	RejoinMarks *RejoinMarks           `protobuf:"bytes,3,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`
 	// The disk has at least this.
 	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Vote uint64 `protobuf:"fixed64,5,opt,name=vote,proto3" json:"vote,omitempty"`
@@ -1306,7 +1306,7 @@ type RunRecord struct {
 	QueuedLastTerm uint64 `protobuf:"varint,8,opt,name=queued_last_term,json=queuedLastTerm,proto3" json:"queued_last_term,omitempty"`
 	RosterVersion  uint64 `protobuf:"varint,9,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // the newest that it knew of
 	HadPeers       bool   `protobuf:"varint,10,opt,name=had_peers,json=hadPeers,proto3" json:"had_peers,omitempty"`
-	// What it had reached when it heard of a later era, and a term of that. It claims this again once it is shown that era's floors.
+	// What it had reached when it heard of a later epoch, and a term of that. It claims this again once it is shown that epoch's rejoin marks.
 	Suspended     *Mark  `protobuf:"bytes,11,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	SuspendedIn   uint64 `protobuf:"varint,12,opt,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1357,9 +1357,9 @@ func (x *RunRecord) GetReached() *Mark {
 	return nil
 }
 
-func (x *RunRecord) GetFloors() *Floors {
+func (x *RunRecord) GetRejoinMarks() *RejoinMarks {
 	if x != nil {
-		return x.Floors
+		return x.RejoinMarks
 	}
 	return nil
 }
@@ -1431,12 +1431,12 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xff\x05\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x8f\x06\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
-	"\arejoins\x18\x03 \x03(\x06R\arejoins\x120\n" +
-	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x12/\n" +
+	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12@\n" +
+	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\"\n" +
 	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
@@ -1456,15 +1456,15 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x95\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa5\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
-	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x120\n" +
-	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x9c\x03\n" +
+	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x12@\n" +
+	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\"\x9c\x03\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1501,9 +1501,9 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x1a\n" +
 	"\bresponse\x18\x04 \x01(\fR\bresponse\x12!\n" +
 	"\frefusal_code\x18\x05 \x01(\rR\vrefusalCode\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xc6\x01\n" +
-	"\x05Batch\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xd4\x01\n" +
+	"\x05Batch\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
 	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\x12%\n" +
 	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\x125\n" +
@@ -1534,20 +1534,21 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"MissedTurn\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\awritten\x18\x02 \x01(\x03R\awritten\"B\n" +
+	"\awritten\x18\x02 \x01(\x03R\awritten\"R\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"F\n" +
-	"\x05Floor\x12\x16\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"K\n" +
+	"\n" +
+	"RejoinMark\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
-	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\"4\n" +
-	"\x06Floors\x12*\n" +
-	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\xdb\x03\n" +
+	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\">\n" +
+	"\vRejoinMarks\x12/\n" +
+	"\x04list\x18\x01 \x03(\v2\x1b.steadyhand.wire.RejoinMarkR\x04list\"\xeb\x03\n" +
 	"\tRunRecord\x122\n" +
 	"\alineage\x18\x01 \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12/\n" +
-	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12/\n" +
-	"\x06floors\x18\x03 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x12\x12\n" +
+	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12?\n" +
+	"\frejoin_marks\x18\x03 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x05 \x01(\x06R\x04vote\x12)\n" +
 	"\x04last\x18\x06 \x01(\v2\x15.steadyhand.wire.MarkR\x04last\x12\x1f\n" +
@@ -1586,31 +1587,31 @@ var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Tick)(nil),        // 9: steadyhand.wire.Tick
 	(*MissedTurn)(nil),  // 10: steadyhand.wire.MissedTurn
 	(*Mark)(nil),        // 11: steadyhand.wire.Mark
-	(*Floor)(nil),       // 12: steadyhand.wire.Floor
-	(*Floors)(nil),      // 13: steadyhand.wire.Floors
+	(*RejoinMark)(nil),  // 12: steadyhand.wire.RejoinMark
+	(*RejoinMarks)(nil), // 13: steadyhand.wire.RejoinMarks
 	(*RunRecord)(nil),   // 14: steadyhand.wire.RunRecord
 	(*api.Command)(nil), // 15: steadyhand.api.Command
 }
 var file_internal_base_wire_log_proto_depIdxs = []int32{
 	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
 	9,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	13, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
+	13, // 2: steadyhand.wire.Entry.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
 	6,  // 3: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
 	1,  // 4: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
 	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
 	3,  // 6: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
-	13, // 7: steadyhand.wire.Roster.floors:type_name -> steadyhand.wire.Floors
+	13, // 7: steadyhand.wire.Roster.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
 	4,  // 8: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
 	7,  // 9: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
 	2,  // 10: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
 	15, // 11: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
 	8,  // 12: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
 	10, // 13: steadyhand.wire.Tick.missed_turns:type_name -> steadyhand.wire.MissedTurn
-	11, // 14: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
-	12, // 15: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
+	11, // 14: steadyhand.wire.RejoinMark.at:type_name -> steadyhand.wire.Mark
+	12, // 15: steadyhand.wire.RejoinMarks.list:type_name -> steadyhand.wire.RejoinMark
 	3,  // 16: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
 	11, // 17: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
-	13, // 18: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
+	13, // 18: steadyhand.wire.RunRecord.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
 	11, // 19: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
 	11, // 20: steadyhand.wire.RunRecord.suspended:type_name -> steadyhand.wire.Mark
 	21, // [21:21] is the sub-list for method output_type

@@ -59,8 +59,8 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Floors != nil {
-		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinMarks != nil {
+		size, err := m.RejoinMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -325,8 +325,8 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Floors != nil {
-		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinMarks != nil {
+		size, err := m.RejoinMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -834,9 +834,9 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -1127,9 +1127,9 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Run != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -1146,7 +1146,7 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Floor) MarshalVT() (dAtA []byte, err error) {
+func (m *RejoinMark) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1159,12 +1159,12 @@ func (m *Floor) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Floor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RejoinMark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RejoinMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1195,7 +1195,7 @@ func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Floors) MarshalVT() (dAtA []byte, err error) {
+func (m *RejoinMarks) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1208,12 +1208,12 @@ func (m *Floors) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Floors) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RejoinMarks) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Floors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RejoinMarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1331,8 +1331,8 @@ func (m *RunRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Floors != nil {
-		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinMarks != nil {
+		size, err := m.RejoinMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1433,8 +1433,8 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ClockMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
 	}
-	if m.Floors != nil {
-		l = m.Floors.SizeVT()
+	if m.RejoinMarks != nil {
+		l = m.RejoinMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.KeptResultBytes != 0 {
@@ -1488,8 +1488,8 @@ func (m *Roster) SizeVT() (n int) {
 	if m.Token != 0 {
 		n += 10
 	}
-	if m.Floors != nil {
-		l = m.Floors.SizeVT()
+	if m.RejoinMarks != nil {
+		l = m.RejoinMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterVersion != 0 {
@@ -1650,7 +1650,7 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Number != 0 {
@@ -1789,14 +1789,14 @@ func (m *Mark) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Run != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Floor) SizeVT() (n int) {
+func (m *RejoinMark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1813,7 +1813,7 @@ func (m *Floor) SizeVT() (n int) {
 	return n
 }
 
-func (m *Floors) SizeVT() (n int) {
+func (m *RejoinMarks) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1843,8 +1843,8 @@ func (m *RunRecord) SizeVT() (n int) {
 		l = m.Reached.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Floors != nil {
-		l = m.Floors.SizeVT()
+	if m.RejoinMarks != nil {
+		l = m.RejoinMarks.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Term != 0 {
@@ -2356,7 +2356,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 260:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2383,10 +2383,10 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floors == nil {
-				m.Floors = &Floors{}
+			if m.RejoinMarks == nil {
+				m.RejoinMarks = &RejoinMarks{}
 			}
-			if err := m.Floors.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RejoinMarks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2721,7 +2721,7 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 260:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2748,10 +2748,10 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floors == nil {
-				m.Floors = &Floors{}
+			if m.RejoinMarks == nil {
+				m.RejoinMarks = &RejoinMarks{}
 			}
-			if err := m.Floors.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RejoinMarks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3793,13 +3793,13 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4740,13 +4740,13 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Run = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4770,7 +4770,7 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RejoinMark) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4793,10 +4793,10 @@ func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Floor: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejoinMark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Floor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejoinMark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4867,7 +4867,7 @@ func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Floors) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RejoinMarks) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4890,10 +4890,10 @@ func (m *Floors) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Floors: wiretype end group for non-group")
+			return fmt.Errorf("proto: RejoinMarks: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Floors: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RejoinMarks: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4925,7 +4925,7 @@ func (m *Floors) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.List = append(m.List, &Floor{})
+			m.List = append(m.List, &RejoinMark{})
 			if err := m.List[len(m.List)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5055,7 +5055,7 @@ func (m *RunRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5082,10 +5082,10 @@ func (m *RunRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floors == nil {
-				m.Floors = &Floors{}
+			if m.RejoinMarks == nil {
+				m.RejoinMarks = &RejoinMarks{}
 			}
-			if err := m.Floors.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RejoinMarks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -350,8 +350,8 @@ func (x *Endorsement) GetSignature() []byte {
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Boot           uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
-	ToBoot         uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Incarnation    uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                          // the random number that names the sender's process
+	ToIncarnation  uint64                 `protobuf:"fixed64,2,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"` // the process of the recipient that the sender has in mind
 	Raft           *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
 	Forward        []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
 	ReadRequest    *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
@@ -379,12 +379,12 @@ type Message struct {
 	Holders   []uint64 `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	Applied   uint64   `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
 	// For explaining slow calls; see package timing. Nothing is decided on them.
-	SyncUs        uint32   `protobuf:"varint,150,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`       // with an acknowledgement or a durable: how long the disk took. From a leader: that part of quorum_us
-	QuorumUs      uint32   `protobuf:"varint,151,opt,name=quorum_us,json=quorumUs,proto3" json:"quorum_us,omitempty"` // from a leader: how long its latest commit waited for a quorum, or else this read reply
-	Awaited       uint32   `protobuf:"varint,152,opt,name=awaited,proto3" json:"awaited,omitempty"`                   // with quorum_us: the voters that it waited for, one bit for each place in the roster
-	Lineage       *Lineage `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the sender's state and log; it comes with every body
-	Floors        *Floors  `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                      // the sender's: with a vote, a piece or a report, or alone for a run that they oust
-	Footing       *Mark    `protobuf:"bytes,261,opt,name=footing,proto3" json:"footing,omitempty"`                    // this run's word counts, unless another was let in for its member beyond here
+	SyncUs        uint32       `protobuf:"varint,150,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`               // with an acknowledgement or a durable: how long the disk took. From a leader: that part of quorum_us
+	QuorumUs      uint32       `protobuf:"varint,151,opt,name=quorum_us,json=quorumUs,proto3" json:"quorum_us,omitempty"`         // from a leader: how long its latest commit waited for a quorum, or else this read reply
+	Awaited       uint32       `protobuf:"varint,152,opt,name=awaited,proto3" json:"awaited,omitempty"`                           // with quorum_us: the voters that it waited for, one bit for each place in the roster
+	Lineage       *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                             // of the sender's state and log; it comes with every body
+	RejoinMarks   *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"` // the sender's: with a vote, a piece or a report, or alone for a process that they supersede
+	Progress      *Mark        `protobuf:"bytes,261,opt,name=progress,proto3" json:"progress,omitempty"`                          // this process counts, unless another was admitted for its member beyond here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,16 +419,16 @@ func (*Message) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Message) GetBoot() uint64 {
+func (x *Message) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Message) GetToBoot() uint64 {
+func (x *Message) GetToIncarnation() uint64 {
 	if x != nil {
-		return x.ToBoot
+		return x.ToIncarnation
 	}
 	return 0
 }
@@ -636,16 +636,16 @@ func (x *Message) GetLineage() *Lineage {
 	return nil
 }
 
-func (x *Message) GetFloors() *Floors {
+func (x *Message) GetRejoinMarks() *RejoinMarks {
 	if x != nil {
-		return x.Floors
+		return x.RejoinMarks
 	}
 	return nil
 }
 
-func (x *Message) GetFooting() *Mark {
+func (x *Message) GetProgress() *Mark {
 	if x != nil {
-		return x.Footing
+		return x.Progress
 	}
 	return nil
 }
@@ -779,8 +779,8 @@ type Raft struct {
 	Unanimous  bool                   `protobuf:"varint,10,opt,name=unanimous,proto3" json:"unanimous,omitempty"` // a vote request in an election that needs every member
 	// In the answer to a request for a vote: the voter may have helped to elect a leader unanimously, and
 	// has no entry of that leader's yet. The number differs for each such election.
-	Warning       uint64  `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
-	Newcomers     *Floors `protobuf:"bytes,260,opt,name=newcomers,proto3" json:"newcomers,omitempty"` // with unanimous: the floors that a vote sets
+	Warning       uint64       `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
+	Newcomers     *RejoinMarks `protobuf:"bytes,260,opt,name=newcomers,proto3" json:"newcomers,omitempty"` // with unanimous: the rejoin marks that a vote sets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,7 +892,7 @@ func (x *Raft) GetWarning() uint64 {
 	return 0
 }
 
-func (x *Raft) GetNewcomers() *Floors {
+func (x *Raft) GetNewcomers() *RejoinMarks {
 	if x != nil {
 		return x.Newcomers
 	}
@@ -971,7 +971,7 @@ func (x *LogEntry) GetChecksum() uint32 {
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            uint32                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"` // where in data it belongs
-	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Omitted       []uint32               `protobuf:"varint,350,rep,packed,name=omitted,proto3" json:"omitted,omitempty"` // the commands that the leader left out of it, counting from 1
 	Size          uint32                 `protobuf:"varint,351,opt,name=size,proto3" json:"size,omitempty"`              // of what is left
@@ -1016,9 +1016,9 @@ func (x *Gap) GetAt() uint32 {
 	return 0
 }
 
-func (x *Gap) GetBoot() uint64 {
+func (x *Gap) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1044,10 +1044,10 @@ func (x *Gap) GetSize() uint32 {
 	return 0
 }
 
-// A Copy of a batch comes from its door, or from the leader in answer to a Want.
+// A Copy of a batch comes from its frontend, or from the leader in answer to a Want.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // the encoded Batch
 	unknownFields protoimpl.UnknownFields
@@ -1084,9 +1084,9 @@ func (*Copy) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Copy) GetBoot() uint64 {
+func (x *Copy) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1299,24 +1299,24 @@ func (x *Durable) GetRound() uint64 {
 
 // A Report is what a replica tells each other one about itself, many times a second.
 type Report struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	SentAt     int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
-	Probe      bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
-	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Leading    bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	FirstIndex uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
-	LastIndex  uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm   uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Applied    uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
-	Standing   Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
-	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`         // it is unconfirmed, and its record has reached this place
-	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"` // for a recipient with a claim, if the sender can vouch for having forgotten none
-	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it is confirmed by its record, and serves once an entry names it
-	Vouches    bool                   `protobuf:"varint,263,opt,name=vouches,proto3" json:"vouches,omitempty"`    // it would give testimony to a peer with a claim
-	Doubt      string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`         // its evidence, in words, that the cluster has gone on beyond the voters that it knows
-	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
-	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
-	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SentAt      int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
+	Probe       bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
+	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leading     bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	FirstIndex  uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
+	LastIndex   uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm    uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Applied     uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	Standing    Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
+	Claim       *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`                           // it is unconfirmed, and its record has reached this place
+	Attestation *RejoinMarks           `protobuf:"bytes,261,opt,name=attestation,proto3" json:"attestation,omitempty"`               // for a recipient with a claim, if the sender has forgotten none
+	Resumed     bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`                      // it is confirmed by its record, and serves once an entry names it
+	CanAttest   bool                   `protobuf:"varint,263,opt,name=can_attest,json=canAttest,proto3" json:"can_attest,omitempty"` // it would give an attestation to a peer with a claim
+	Doubt       string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`                           // its evidence, in words, that the cluster has gone on beyond the voters that it knows
+	Whole       bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`                           // its disk is not known to have lost anything
+	Importing   bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                   // it is replacing its state
+	Unfit       bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                           // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	AuthEnabled  bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
@@ -1337,7 +1337,7 @@ type Report struct {
 	LoopDelay      int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
 	LinksLosing    uint32 `protobuf:"varint,382,opt,name=links_losing,json=linksLosing,proto3" json:"links_losing,omitempty"` // with fenced: how many of its links had just lost a packet when the fence began
 	StateDelay     int64  `protobuf:"varint,380,opt,name=state_delay,json=stateDelay,proto3" json:"state_delay,omitempty"`    // how long its state loop has now kept a batch waiting
-	// On the sender's log connections to the recipient, in this run.
+	// On the sender's log connections to the recipient, from this process.
 	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
 	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`                             // the peers whose direct link to the sender is silent
@@ -1362,7 +1362,7 @@ type Report struct {
 	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
 	LogRoom       int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // if no base has fitted for more than a moment: what its log could still take
 	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
-	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
+	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its frontend has waited
 	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
 	RelayWait     int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
@@ -1484,9 +1484,9 @@ func (x *Report) GetClaim() *Mark {
 	return nil
 }
 
-func (x *Report) GetTestimony() *Floors {
+func (x *Report) GetAttestation() *RejoinMarks {
 	if x != nil {
-		return x.Testimony
+		return x.Attestation
 	}
 	return nil
 }
@@ -1498,9 +1498,9 @@ func (x *Report) GetResumed() bool {
 	return false
 }
 
-func (x *Report) GetVouches() bool {
+func (x *Report) GetCanAttest() bool {
 	if x != nil {
-		return x.Vouches
+		return x.CanAttest
 	}
 	return false
 }
@@ -2616,10 +2616,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc0\v\n" +
-	"\aMessage\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xee\v\n" +
+	"\aMessage\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12)\n" +
 	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x12\x18\n" +
 	"\aforward\x18\x04 \x01(\fR\aforward\x12=\n" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +
@@ -2654,16 +2654,16 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\async_us\x18\x96\x01 \x01(\rR\x06syncUs\x12\x1c\n" +
 	"\tquorum_us\x18\x97\x01 \x01(\rR\bquorumUs\x12\x19\n" +
 	"\aawaited\x18\x98\x01 \x01(\rR\aawaited\x122\n" +
-	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
-	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x120\n" +
-	"\afooting\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\afooting\"\x1d\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12@\n" +
+	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x122\n" +
+	"\bprogress\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\bprogress\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x122\n" +
-	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xef\x02\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xf4\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2677,21 +2677,21 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x1c\n" +
 	"\tunanimous\x18\n" +
 	" \x01(\bR\tunanimous\x12\x18\n" +
-	"\awarning\x18\v \x01(\x06R\awarning\x126\n" +
-	"\tnewcomers\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\tnewcomers\"x\n" +
+	"\awarning\x18\v \x01(\x06R\awarning\x12;\n" +
+	"\tnewcomers\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\tnewcomers\"x\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"q\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"\x7f\n" +
 	"\x03Gap\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\rR\x02at\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x16\n" +
+	"\x02at\x18\x01 \x01(\rR\x02at\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x19\n" +
 	"\aomitted\x18\xde\x02 \x03(\rR\aomitted\x12\x13\n" +
-	"\x04size\x18\xdf\x02 \x01(\rR\x04size\"F\n" +
-	"\x04Copy\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
+	"\x04size\x18\xdf\x02 \x01(\rR\x04size\"T\n" +
+	"\x04Copy\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"F\n" +
 	"\x04Want\x12\x14\n" +
@@ -2706,7 +2706,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xa1\x13\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaf\x13\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2719,10 +2719,11 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x125\n" +
 	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12,\n" +
-	"\x05claim\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x05claim\x126\n" +
-	"\ttestimony\x18\x85\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\ttestimony\x12\x19\n" +
-	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x19\n" +
-	"\avouches\x18\x87\x02 \x01(\bR\avouches\x12\x15\n" +
+	"\x05claim\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x05claim\x12?\n" +
+	"\vattestation\x18\x85\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vattestation\x12\x19\n" +
+	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x1e\n" +
+	"\n" +
+	"can_attest\x18\x87\x02 \x01(\bR\tcanAttest\x12\x15\n" +
 	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
@@ -2914,7 +2915,7 @@ var file_internal_base_wire_peer_proto_goTypes = []any{
 	(*Roster)(nil),         // 24: steadyhand.wire.Roster
 	(*api.Vitals)(nil),     // 25: steadyhand.api.Vitals
 	(*Lineage)(nil),        // 26: steadyhand.wire.Lineage
-	(*Floors)(nil),         // 27: steadyhand.wire.Floors
+	(*RejoinMarks)(nil),    // 27: steadyhand.wire.RejoinMarks
 	(*Mark)(nil),           // 28: steadyhand.wire.Mark
 	(*Member)(nil),         // 29: steadyhand.wire.Member
 }
@@ -2942,16 +2943,16 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	17, // 20: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
 	24, // 21: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
 	26, // 22: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	27, // 23: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	28, // 24: steadyhand.wire.Message.footing:type_name -> steadyhand.wire.Mark
+	27, // 23: steadyhand.wire.Message.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
+	28, // 24: steadyhand.wire.Message.progress:type_name -> steadyhand.wire.Mark
 	4,  // 25: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
 	8,  // 26: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	27, // 27: steadyhand.wire.Raft.newcomers:type_name -> steadyhand.wire.Floors
+	27, // 27: steadyhand.wire.Raft.newcomers:type_name -> steadyhand.wire.RejoinMarks
 	9,  // 28: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
 	9,  // 29: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
 	0,  // 30: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
 	28, // 31: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	27, // 32: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	27, // 32: steadyhand.wire.Report.attestation:type_name -> steadyhand.wire.RejoinMarks
 	15, // 33: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
 	28, // 34: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
 	29, // 35: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member

@@ -362,8 +362,8 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Footing != nil {
-		size, err := m.Footing.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Progress != nil {
+		size, err := m.Progress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -374,8 +374,8 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if m.Floors != nil {
-		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RejoinMarks != nil {
+		size, err := m.RejoinMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -612,15 +612,15 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.ToBoot != 0 {
+	if m.ToIncarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToBoot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToIncarnation))
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -974,9 +974,9 @@ func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1030,9 +1030,9 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -1395,9 +1395,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.Vouches {
+	if m.CanAttest {
 		i--
-		if m.Vouches {
+		if m.CanAttest {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1419,8 +1419,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.Testimony != nil {
-		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Attestation != nil {
+		size, err := m.Attestation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2551,10 +2551,10 @@ func (m *Message) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
-	if m.ToBoot != 0 {
+	if m.ToIncarnation != 0 {
 		n += 9
 	}
 	if m.Raft != nil {
@@ -2645,12 +2645,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.Awaited != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Awaited))
 	}
-	if m.Floors != nil {
-		l = m.Floors.SizeVT()
+	if m.RejoinMarks != nil {
+		l = m.RejoinMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Footing != nil {
-		l = m.Footing.SizeVT()
+	if m.Progress != nil {
+		l = m.Progress.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BulkArriving {
@@ -2807,7 +2807,7 @@ func (m *Gap) SizeVT() (n int) {
 	if m.At != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.At))
 	}
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Number != 0 {
@@ -2833,7 +2833,7 @@ func (m *Copy) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Boot != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Number != 0 {
@@ -3083,14 +3083,14 @@ func (m *Report) SizeVT() (n int) {
 		l = m.Claim.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Testimony != nil {
-		l = m.Testimony.SizeVT()
+	if m.Attestation != nil {
+		l = m.Attestation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Resumed {
 		n += 3
 	}
-	if m.Vouches {
+	if m.CanAttest {
 		n += 3
 	}
 	l = len(m.Doubt)
@@ -3925,23 +3925,23 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToBoot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ToIncarnation", wireType)
 			}
-			m.ToBoot = 0
+			m.ToIncarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ToBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ToIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -4672,7 +4672,7 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 260:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4699,16 +4699,16 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Floors == nil {
-				m.Floors = &Floors{}
+			if m.RejoinMarks == nil {
+				m.RejoinMarks = &RejoinMarks{}
 			}
-			if err := m.Floors.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RejoinMarks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 261:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Footing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4735,10 +4735,10 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Footing == nil {
-				m.Footing = &Mark{}
+			if m.Progress == nil {
+				m.Progress = &Mark{}
 			}
-			if err := m.Footing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Progress.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5496,7 +5496,7 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Newcomers == nil {
-				m.Newcomers = &Floors{}
+				m.Newcomers = &RejoinMarks{}
 			}
 			if err := m.Newcomers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5719,13 +5719,13 @@ func (m *Gap) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
@@ -5894,13 +5894,13 @@ func (m *Copy) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Boot = 0
+			m.Incarnation = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -7534,7 +7534,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 261:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Attestation", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7561,10 +7561,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Testimony == nil {
-				m.Testimony = &Floors{}
+			if m.Attestation == nil {
+				m.Attestation = &RejoinMarks{}
 			}
-			if err := m.Testimony.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Attestation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7590,7 +7590,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Resumed = bool(v != 0)
 		case 263:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CanAttest", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7607,7 +7607,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Vouches = bool(v != 0)
+			m.CanAttest = bool(v != 0)
 		case 264:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)

@@ -75,7 +75,7 @@ type Driver struct {
 // A peer is what another member has said as a voter, and as a candidate.
 type peer struct {
 	warning   warning
-	newcomers *wire.Floors // the rejoin marks that a vote in its latest unanimous campaign sets
+	newcomers *wire.RejoinMarks // the rejoin marks that a vote in its latest unanimous campaign sets
 }
 
 // New returns a Driver for a process that starts now. RaftStarted must follow.

@@ -108,7 +108,7 @@ func (d *Driver) marksOutlastRisk(v group.View, voters []*group.Peer) bool {
 	}
 	count(v.Incarnation(), d.cfg.Process.CanAttest(v))
 	for _, p := range voters {
-		count(p.Incarnation, p.Report.Vouches)
+		count(p.Incarnation, p.Report.CanAttest)
 	}
 	return remembering >= len(v.Voters())-v.Quorum() && len(voters)+1 < len(v.Voters())
 }

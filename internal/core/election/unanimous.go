@@ -22,7 +22,7 @@ type unanimousVote struct {
 	electors []uint64          // the incarnations that have granted, this process's first
 	grants   []*raftpb.Message // of the others, kept from Raft until all have come
 
-	newcomers *wire.Floors // see rejoin.Process.Newcomers
+	newcomers *wire.RejoinMarks // see rejoin.Process.Newcomers
 
 	// If it rests on an operator's acceptance of risk: when that lapses, and who was present.
 	riskUntil time.Duration
@@ -49,7 +49,7 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
 		}
-		if report.Vouches {
+		if report.CanAttest {
 			attesting++
 		}
 		if !report.Whole {
@@ -129,7 +129,7 @@ func (d *Driver) PlanUnanimous(v group.View, voters []*group.Peer) (Plan, bool) 
 		plan.Term = max(plan.Term, p.Report.Term)
 	}
 	if plan.riskUntil != 0 {
-		plan.Term = lineage.NextEra(plan.Term, d.cfg.Rand) // the missing members may have used the next few terms
+		plan.Term = lineage.NextEpoch(plan.Term, d.cfg.Rand) // the missing members may have used the next few terms
 		plan.sparesMissing = d.marksOutlastRisk(v, voters)
 	} else if d.cfg.Forks.Lineage(v).JustRestored() {
 		plan.Term = lineage.FoundingTerm(plan.Term, d.cfg.Rand)
@@ -164,4 +164,4 @@ func (d *Driver) ElectorID(v group.View, i int) uint64 {
 }
 
 // Newcomers returns the rejoin marks that a vote in this replica's latest unanimous campaign sets.
-func (d *Driver) Newcomers() *wire.Floors { return d.unanimous.newcomers }
+func (d *Driver) Newcomers() *wire.RejoinMarks { return d.unanimous.newcomers }

@@ -54,7 +54,7 @@ func (f *Frontend) forward() {
 	f.number++
 	f.sentAt = f.view.Now
 	room := min(f.waiting[admission.Renewal].len()+f.waiting[admission.Ordinary].len(), 256)
-	batch := &wire.Batch{Boot: f.cfg.Boot, Number: f.number, Commands: make([]*api.Command, 0, room)}
+	batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Commands: make([]*api.Command, 0, room)}
 	batch.CostAllowance = f.ordinaryAllowance()
 	calls := make([]*call, 0, room)
 	var bytes admission.Bytes
@@ -78,7 +78,7 @@ func (f *Frontend) forward() {
 				f.holdBack(c)
 				continue
 			}
-			if !c.forwarded && c.Command.Session == f.cfg.Boot {
+			if !c.forwarded && c.Command.Session == f.cfg.Incarnation {
 				c.Command.Born = born
 			}
 			first := !c.forwarded
@@ -160,7 +160,7 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 			}
 			// What the leader left out of a batch that it logged is gone, unless it is a change, which gets its own entry.
 			gone := b.number == applied && !members.Changes(c.Command.Op)
-			c.doubted = c.doubted || !gone && c.Command.Session != f.cfg.Boot
+			c.doubted = c.doubted || !gone && c.Command.Session != f.cfg.Incarnation
 			f.tally.Resent++
 		}
 	}

@@ -25,7 +25,7 @@ const rigSpacing = 400 * time.Microsecond
 func newRig() *rig {
 	r := &rig{view: View{Now: time.Second, Serving: true, HasLeader: true}}
 	r.Frontend = New(Config{
-		Boot: 1, Room: admission.Bytes{1 << 30, 1 << 30}, BatchBytes: 1 << 28, BatchSpacing: rigSpacing, CallTimeout: time.Hour, CostUnit: 1 << 20,
+		Incarnation: 1, Room: admission.Bytes{1 << 30, 1 << 30}, BatchBytes: 1 << 28, BatchSpacing: rigSpacing, CallTimeout: time.Hour, CostUnit: 1 << 20,
 		Effects: Effects{
 			Forward:  func(b *wire.Batch) { r.forwarded = append(r.forwarded, b) },
 			AskIndex: func(uint64, bool) {}, Queued: func(time.Duration) {}, WakeAt: func(time.Duration) {},
@@ -70,7 +70,7 @@ func BenchmarkWrites(b *testing.B) {
 				apply(batch)
 				r.BatchApplied(r.view, batch.Number, false)
 				for range frontends - 1 {
-					batch.Boot++
+					batch.Incarnation++
 					for _, command := range batch.Commands {
 						command.Session += 1000
 					}

@@ -91,7 +91,7 @@ func (f *Frontend) stepCostly() {
 		f.noteCost(c, 0)
 	default:
 		f.number++
-		batch := &wire.Batch{Boot: f.cfg.Boot, Number: f.number, Commands: []*api.Command{c.Command}, CostAllowance: allowance}
+		batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Commands: []*api.Command{c.Command}, CostAllowance: allowance}
 		f.sendBatch(batch, []*call{c}, admission.Bytes{admission.Ordinary: callBytes(c.Call)})
 	}
 }

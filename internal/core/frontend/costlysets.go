@@ -57,7 +57,7 @@ func (f *Frontend) stepCostlySets() {
 	var renewals lease.Gathering
 	c.turn, c.span, c.forwarded = turn, renewals.Add(c.Command), true
 	f.number++
-	batch := &wire.Batch{Boot: f.cfg.Boot, Number: f.number, Renewals: renewals.Sets(), CostAllowance: turnAllowance}
+	batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Renewals: renewals.Sets(), CostAllowance: turnAllowance}
 	f.sendBatch(batch, []*call{c}, admission.Bytes{admission.Renewal: c.bytesInSet()})
 }
 

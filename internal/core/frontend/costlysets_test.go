@@ -48,7 +48,7 @@ func newRenewers(t *testing.T) *renewers {
 	}}))
 	for boot := range uint64(3) {
 		r.frontends = append(r.frontends, New(Config{
-			Boot: 1 + boot, Room: admission.Bytes{1 << 30, 1 << 30}, BatchBytes: 64 << 10, CallTimeout: time.Minute, CostUnit: store.DefaultMaxCost,
+			Incarnation: 1 + boot, Room: admission.Bytes{1 << 30, 1 << 30}, BatchBytes: 64 << 10, CallTimeout: time.Minute, CostUnit: store.DefaultMaxCost,
 			Effects: Effects{Forward: func(b *wire.Batch) { r.log = append(r.log, b) }, Queued: func(time.Duration) {}, WakeAt: func(time.Duration) {}},
 		}))
 	}
@@ -62,7 +62,7 @@ func newRenewers(t *testing.T) *renewers {
 		for _, f := range r.frontends {
 			f.AnswerRenewals(r.view, b, sets)
 		}
-		r.frontends[b.Boot-1].BatchApplied(r.view, b.Number, false)
+		r.frontends[b.Incarnation-1].BatchApplied(r.view, b.Number, false)
 	})
 	return r
 }

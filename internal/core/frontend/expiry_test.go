@@ -11,7 +11,7 @@ import (
 )
 
 func TestACopyThatOutlivesTheFirstGivesBackItsOwnShare(t *testing.T) {
-	f := New(Config{Boot: 1, Room: admission.Bytes{1 << 20, 1 << 20}, BatchBytes: 1 << 10, CallTimeout: time.Minute})
+	f := New(Config{Incarnation: 1, Room: admission.Bytes{1 << 20, 1 << 20}, BatchBytes: 1 << 10, CallTimeout: time.Minute})
 	for copies := 1; copies <= 2; copies++ {
 		command := &api.Command{Op: api.Op_OP_PUT, Session: 7, Sequence: 1, Body: make([]byte, 100*copies)}
 		request := &service.Call{Command: command, Timeout: time.Duration(copies) * time.Second, Done: func(service.Answer) {}}

@@ -35,7 +35,7 @@ const outOfDateAfter = time.Minute
 
 // Config is fixed for a frontend's life. The limits are those of the same names in replica.Limits.
 type Config struct {
-	Boot         uint64          // names this run, and is the session whose identities are lent
+	Incarnation  uint64          // names this run, and is the session whose identities are lent
 	Room         admission.Bytes // for unanswered calls
 	BatchBytes   int
 	BatchSpacing time.Duration

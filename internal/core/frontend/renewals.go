@@ -62,7 +62,7 @@ func (f *Frontend) timeRenewals(now time.Duration) {
 // AnswerRenewals is called for every batch with renewals, whichever replica it came from.
 func (f *Frontend) AnswerRenewals(v View, b *wire.Batch, sets []store.Renewed) {
 	f.view = v
-	if b.Boot != f.cfg.Boot || f.view.Diverged {
+	if b.Incarnation != f.cfg.Incarnation || f.view.Diverged {
 		f.noteOthersTurn(b, sets)
 		return
 	}

@@ -22,8 +22,8 @@ type identity struct{ session, sequence uint64 }
 func (f *Frontend) takeWrite(c *call) {
 	f.noteDeadlines(c)
 	command := c.Command
-	if command.Session == 0 || command.Session == f.cfg.Boot {
-		f.lend(c, f.cfg.Boot, f.view.Applied)
+	if command.Session == 0 || command.Session == f.cfg.Incarnation {
+		f.lend(c, f.cfg.Incarnation, f.view.Applied)
 	}
 	id := identity{command.Session, command.Sequence}
 	if first := f.calls[id]; first != nil && !sameSender(first.Command, command) {
@@ -64,7 +64,7 @@ func (f *Frontend) Awaits(command *api.Command) bool {
 // session on a command at another frontend, but that is no copy of anything that was lent here.
 func (f *Frontend) callFor(b *wire.Batch, command *api.Command) *call {
 	c := f.calls[identity{command.Session, command.Sequence}]
-	namesake := command.Session == f.cfg.Boot && b.Boot != f.cfg.Boot
+	namesake := command.Session == f.cfg.Incarnation && b.Incarnation != f.cfg.Incarnation
 	if c == nil || namesake || !sameSender(c.Command, command) {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (f *Frontend) callFor(b *wire.Batch, command *api.Command) *call {
 func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result) {
 	f.view = v
 	c := f.callFor(b, b.Commands[i])
-	if b.Boot == f.cfg.Boot {
+	if b.Incarnation == f.cfg.Incarnation {
 		f.noteCost(c, result.Excess)
 		if len(f.sent) > 0 && f.sent[0].number == b.Number {
 			f.caughtUpWith(f.sent[0].sentAt) // and not with c, which may be a later copy
@@ -86,8 +86,8 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 	switch {
 	case c == nil:
 	case result.Err == api.ErrForgotten && b.Commands[i].Born < c.Command.Born: // c has been born again since
-	case result.Err == store.ErrDeferred && b.Boot != f.cfg.Boot:
-	case c.forwarded && b.Boot != f.cfg.Boot && refusesOneCopy(result.Err): // this frontend's own may yet run, and will answer
+	case result.Err == store.ErrDeferred && b.Incarnation != f.cfg.Incarnation:
+	case c.forwarded && b.Incarnation != f.cfg.Incarnation && refusesOneCopy(result.Err): // this frontend's own may yet run, and will answer
 	case result.Err == store.ErrDeferred:
 		f.deferWrite(c, result.Needed)
 	case result.Err == api.ErrForgotten && f.refreshBorn(c, b.Commands[i]):
@@ -112,7 +112,7 @@ func refusesToken(err error) bool {
 // refreshBorn gives a lent write a later born, if it was refused as too old and no copy can have run.
 // The end of c's batch sends it again.
 func (f *Frontend) refreshBorn(c *call, logged *api.Command) bool {
-	if c.Command.Session != f.cfg.Boot || c.rebirths == api.MaxRebirths || !f.sawNoCopyRun(c, logged) {
+	if c.Command.Session != f.cfg.Incarnation || c.rebirths == api.MaxRebirths || !f.sawNoCopyRun(c, logged) {
 		return false
 	}
 	c.Command = proto.CloneOf(c.Command) // The log may share the old one.

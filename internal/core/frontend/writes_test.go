@@ -52,13 +52,13 @@ func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
 }
 
 func TestALentWriteIsNotAnsweredByAClientsNamesake(t *testing.T) {
-	f := New(Config{Boot: 7})
-	lent := &call{Call: &service.Call{Command: &api.Command{Session: f.cfg.Boot, Sequence: 1}}}
-	f.calls = map[identity]*call{{f.cfg.Boot, 1}: lent}
-	if f.callFor(&wire.Batch{Boot: 9}, lent.Command) != nil {
+	f := New(Config{Incarnation: 7})
+	lent := &call{Call: &service.Call{Command: &api.Command{Session: f.cfg.Incarnation, Sequence: 1}}}
+	f.calls = map[identity]*call{{f.cfg.Incarnation, 1}: lent}
+	if f.callFor(&wire.Batch{Incarnation: 9}, lent.Command) != nil {
 		t.Error("a command from another door answers it")
 	}
-	if f.callFor(&wire.Batch{Boot: f.cfg.Boot}, lent.Command) != lent {
+	if f.callFor(&wire.Batch{Incarnation: f.cfg.Incarnation}, lent.Command) != lent {
 		t.Error("its own copy does not answer it")
 	}
 }

@@ -55,13 +55,13 @@ func (v View) Leads() bool { return v.Role == raft.StateLeader }
 
 // Epoch is the first term since an operator last accepted the risk of losing writes. The history of a later epoch
 // may lack entries that an earlier one committed.
-func (v View) Epoch() uint64 { return lineage.Era(v.Term) }
+func (v View) Epoch() uint64 { return lineage.Epoch(v.Term) }
 
 // InLaterEpoch reports whether a term is of a later epoch than this replica's.
-func (v View) InLaterEpoch(term uint64) bool { return lineage.Era(term) > v.Epoch() }
+func (v View) InLaterEpoch(term uint64) bool { return lineage.Epoch(term) > v.Epoch() }
 
 // AwaitsJump reports whether this replica is in a new history, and has yet to apply the jump in the revision that begins it.
-func (v View) AwaitsJump() bool { return v.Store.JumpDue || v.Epoch() > lineage.Era(v.Store.Term) }
+func (v View) AwaitsJump() bool { return v.Store.JumpDue || v.Epoch() > lineage.Epoch(v.Store.Term) }
 
 // ClusterVersion is the newest that is known to be committed. It is the gate for what a replica sends and proposes.
 func (v View) ClusterVersion() uint32 {

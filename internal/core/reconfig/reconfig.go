@@ -120,7 +120,7 @@ func (pl *Planner) Decide(v group.View, c *api.Command, frontend uint64) (d Deci
 			return d
 		}
 	}
-	d.Change = &wire.Change{Batch: &wire.Batch{Boot: frontend, Commands: []*api.Command{c}}, Roster: result.Roster, Response: result.Response}
+	d.Change = &wire.Change{Batch: &wire.Batch{Incarnation: frontend, Commands: []*api.Command{c}}, Roster: result.Roster, Response: result.Response}
 	if refusal := status.Convert(err); err != nil {
 		d.Change.RefusalCode, d.Change.Refusal = uint32(refusal.Code()), refusal.Message()
 	}

@@ -152,7 +152,7 @@ func (r *Replica) answerEntry(e *state.Apply) {
 
 func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 	for _, b := range e.Entry.GetBatches() {
-		if b.Boot == r.incarnation {
+		if b.Incarnation == r.incarnation {
 			behind := r.memLog.BytesAfter(r.applied()) > r.memLog.BytesAfter(r.raft.Commit())+r.limits.BatchBytes
 			r.frontend.BatchApplied(r.frontendView(), b.Number, behind)
 		}
@@ -163,7 +163,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		r.noteChangeApplied()
 	}
 	if tick := e.Entry.GetTick(); tick != nil {
-		if !r.memLog.Recovered(e.Index) { // or else it ended before this run began
+		if !r.memLog.Recovered(e.Index) { // or else it ended before this process began
 			r.clock.TickApplied(r.view(), e.Term, e.Index, tick)
 		}
 		r.hashes.Add(e.Index, e.Hash)
@@ -177,7 +177,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 }
 
 // noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
-// this door's own writes.
+// this frontend's own writes.
 func (r *Replica) noteStateReplaced() {
 	r.clock.StateReplaced(r.now)
 	r.adoptRoster(r.summary.Roster)

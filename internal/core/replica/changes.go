@@ -24,7 +24,7 @@ func (r *Replica) mayChange() bool {
 // takeChanges deals with the membership commands of one frontend's batch.
 func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
 	if len(commands) > 0 && !r.view().CommittedInTerm() {
-		r.reconfig.KeepEarly(&wire.Batch{Boot: frontend, Commands: commands})
+		r.reconfig.KeepEarly(&wire.Batch{Incarnation: frontend, Commands: commands})
 	}
 	for _, c := range commands {
 		if !r.isChange(c) || !r.mayChange() { // the users may have changed since an early one came
@@ -47,7 +47,7 @@ func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
 // stepChanges logs a change that came early, or one that nobody has to ask for.
 func (r *Replica) stepChanges() {
 	if early := r.reconfig.Early(); early != nil && r.mayChange() {
-		r.takeChanges(early.Boot, early.Commands)
+		r.takeChanges(early.Incarnation, early.Commands)
 		r.reconfig.KeepEarly(nil)
 	}
 	if !r.mayChange() {
@@ -67,7 +67,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 		if !slices.Equal(voters, r.group.Voters()) {
 			e.Mark = forks.Tag(r.view(), index)
 		}
-		c.Roster.Floors = r.rejoin.Marks()
+		c.Roster.RejoinMarks = r.rejoin.Marks()
 		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Mark).WithVoters(voters).Encode()
 	}
 	r.propose(e)

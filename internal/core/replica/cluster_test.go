@@ -35,8 +35,8 @@ type cluster struct {
 	replacement bool
 	// unnamed makes unanimous campaigns name no newcomers, so that a script can test another rule alone.
 	unnamed bool
-	// footless makes messages show no footing, so that no run is ousted.
-	footless bool
+	// unmarked makes messages show no progress mark, so that no process is superseded.
+	unmarked bool
 	// processor is what every replica's system says.
 	processor health.Processor
 	// unread is how long clients' input has waited, by replica.
@@ -187,8 +187,8 @@ func (c *cluster) deliver(p packet) {
 	}
 	m := new(wire.Message)
 	must(m.UnmarshalVTUnsafe(p.data))
-	if c.footless {
-		m.Footing = nil
+	if c.unmarked {
+		m.Progress = nil
 	}
 	if c.unnamed && m.Raft != nil {
 		m.Raft.Newcomers = nil

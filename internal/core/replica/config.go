@@ -22,7 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// Config describes one run of one replica.
+// Config describes one process of one replica.
 type Config struct {
 	ClusterID, ID uint64
 	Name          string
@@ -47,7 +47,7 @@ type Config struct {
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.
 	TrustDisk bool
-	// Continues says that this run follows one that was stranded and confirmed. It takes part at once too, but can be ousted.
+	// Continues says that this process follows one that was stranded and confirmed. It takes part at once too, but can be superseded.
 	Continues bool
 	// Record is the last that KeepRecord was given for this member since the machine booted, if any.
 	Record []byte
@@ -82,7 +82,7 @@ type Config struct {
 	// replica's loop. It must not block or call back. At most one read for each peer is outstanding.
 	ReadLog func(span wal.Span, done func([]*raftpb.Entry, error))
 
-	// Rand must differ from run to run, since it names the run.
+	// Rand must differ from process to process, since the incarnation is drawn from it.
 	Rand    *rand.Rand
 	Log     *slog.Logger
 	Effects Effects
@@ -108,7 +108,7 @@ type Packets = gossip.Packets
 
 // Limits bounds every queue of a replica, and sets its pace.
 type Limits struct {
-	// DoorBytes bounds the calls that a replica has taken and not answered, lease renewals aside.
+	// FrontendBytes bounds the calls that a replica has taken and not answered, lease renewals aside.
 	// Beyond it they are refused.
 	FrontendBytes int
 	// RenewalBytes is the same for renewals. No other call can take their room.

@@ -50,8 +50,8 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	if fromLeader && m.Term >= r.raft.Term() {
 		r.election.HeardLeader(r.now)
 	}
-	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
-		m.Commit = 0 // Raft checks no entry against it, and that run's log may differ from this one's.
+	if kind == raftpb.MsgHeartbeat && envelope.ToIncarnation != r.incarnation {
+		m.Commit = 0 // Raft checks no entry against it, and that process's log may differ from this one's.
 	}
 	switch last := r.memLog.Last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
@@ -129,7 +129,7 @@ func (r *Replica) drainRaft() {
 
 // storeAppend puts entries in the tail and queues them for the disk. Raft is told at once
 // that they are stored, so that applying them waits for a quorum's disks and not for this
-// one. Only the messages that vouch for this disk wait for it.
+// one. Only the messages that promise something of this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
 	for _, e := range m.Entries {
 		r.obey(r.rejoin.LearnEntryMarks(r.view(), e))
@@ -160,7 +160,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	}
 }
 
-// answerAppend sends the answer to an append, once the disk has all that it vouches for.
+// answerAppend sends the answer to an append, once the disk has all that it acknowledges.
 //
 // A new leader, or one that has been rejected, sends a follower nothing more until it has an acceptance. With a
 // slow disk that would keep entries from this replica's memory, and stall its clients. So what needs no further
@@ -203,8 +203,8 @@ func (r *Replica) leadershipChanged() {
 }
 
 // sendRaft delivers one of raft's messages, which may be to itself. An answer to a vote
-// request goes only to the run, toBoot, that asked.
-func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
+// request goes only to the process that asked, toIncarnation.
+func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 	p := r.group.Peer(m.GetTo())
 	if p == nil {
 		if m.GetTo() == r.cfg.ID { // or else it has been removed since
@@ -213,7 +213,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		return
 	}
 	lane, unanimous, warning := wire.Log, false, uint64(0)
-	var known, newcomers *wire.Floors
+	var known, newcomers *wire.RejoinMarks
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		if lane, unanimous = wire.Control, r.election.IsUnanimous(m.GetTerm()); unanimous {
@@ -224,7 +224,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 		if !r.wantsEntries(p) || r.rejoin.MissedAdmission(r.view(), p.ID, p.Incarnation, p.Progress) {
-			m.Commit = nil // it rests on what another run acknowledged
+			m.Commit = nil // it rests on what another process acknowledged
 		}
 	case raftpb.MsgHeartbeatResp:
 		if raftnode.AnswersCommitTo(m) {
@@ -256,7 +256,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	for _, e := range out.Entries {
 		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
 	}
-	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: out})
+	r.send(p, lane, &wire.Message{ToIncarnation: toIncarnation, RejoinMarks: known, Raft: out})
 }
 
 // wantsEntries reports whether p would do anything but drop an append. One that is copying

@@ -94,7 +94,7 @@ func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 		r.wal.markWhole(r.view(), true) // founding
 	}
 	r.election.Voting(r.view(), p, envelope)
-	r.asker = envelope.Boot
+	r.asker = envelope.Incarnation
 	r.raft.Step(r.raft.FromWire(p.ID, m))
 	r.drainRaft()
 	r.asker = 0
@@ -116,7 +116,7 @@ func (r *Replica) tagElection(entries []*raftpb.Entry) {
 			r.rejoin.MarkElector(v, r.election.ElectorID(v, n), incarnation)
 		}
 		r.obey(r.rejoin.LearnMarks(v, r.election.Newcomers()))
-		first.Floors = r.rejoin.Marks()
+		first.RejoinMarks = r.rejoin.Marks()
 	}
 	entries[i].Data, _ = first.MarshalVT() // it cannot fail
 }

@@ -46,7 +46,7 @@ func (r *Replica) fetcherView() *catchup.View {
 		d := &p.CatchUp
 		d.ID = p.ID
 		d.Name = p.Name
-		d.Boot = p.Incarnation
+		d.Incarnation = p.Incarnation
 		d.Report = p.Report
 		d.Lineage = p.Lineage
 		d.Present = p.Present(r.now)
@@ -61,7 +61,7 @@ func (r *Replica) fetcherView() *catchup.View {
 }
 
 // Stranded reports whether this replica leads with a part of a copy that no peer can complete. The whole state
-// is then only on its disk, so its owner must end this run and start another. That one may have Continues if
+// is then only on its disk, so its owner must make a new Replica in place of this one. The new one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
 	return r.fetcher.Stranded(r.now) && !r.gate.Stopping() && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
@@ -124,7 +124,7 @@ func (h fetcherHost) SendFetch(to uint64, f *wire.Fetch) {
 func (h fetcherHost) Append(piece *wire.Piece) bool {
 	r := h.r
 	if term, err := r.memLog.Term(piece.After); err == nil && piece.After <= r.raft.Commit() && term != piece.AfterTerm {
-		r.diverge() // the others went on without this replica, on an operator's word
+		r.diverge() // the others accepted a risk, and went on without this replica
 		return false
 	}
 	leader := r.view().ReportedLeader()
@@ -151,7 +151,7 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 	r.obey(r.rejoin.NoteTerm(r.view(), donorTerm))
 	r.adoptTerm(donorTerm)
 	leader := r.view().ReportedLeader()
-	if leader == nil || leader.Report.LastIndex < index { // A later report comes with the floors that the copy skips.
+	if leader == nil || leader.Report.LastIndex < index { // A later report comes with the rejoin marks that the copy skips.
 		return false
 	}
 	r.election.HeardLeader(r.now)

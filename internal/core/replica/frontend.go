@@ -21,7 +21,7 @@ func (r *Replica) startFrontend() {
 	l := &r.limits
 	r.timing = timing.New(r.cfg.ID, r.group.Roster, r.now)
 	r.frontend = frontend.New(frontend.Config{
-		Boot:         r.incarnation,
+		Incarnation:  r.incarnation,
 		Room:         admission.Bytes{admission.Ordinary: l.FrontendBytes, admission.Renewal: l.RenewalBytes},
 		BatchBytes:   l.BatchBytes,
 		BatchSpacing: l.BatchSpacing,
@@ -93,7 +93,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 	}
 	m := &wire.Message{Forward: encoded, Applied: r.applied()}
 	if v := r.view(); batch.Calls() > 0 && r.spreader.WorthCopying(v, r.monitor.Link(), len(encoded)) {
-		c := &wire.Copy{Boot: batch.Boot, Number: batch.Number, Data: encoded}
+		c := &wire.Copy{Incarnation: batch.Incarnation, Number: batch.Number, Data: encoded}
 		r.filler.Keep(c)
 		m.Holders = append(make([]uint64, 0, len(v.Peers())), r.cfg.ID)
 		for _, p := range v.Peers() {

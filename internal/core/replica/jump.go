@@ -17,7 +17,7 @@ func clockForJump(v group.View, timeOfDay func() int64, log *slog.Logger) (micro
 		log.Warn("the clock is wrong, or behind the revision: the new history begins far above this state's revision, "+
 			"but perhaps below that of a history which began since", "clock_micros", now, "revision", v.Store.Revision)
 	}
-	if v.Store.ShortJumpDue && v.Epoch() == 0 { // In a later era, the summary may be from before that jump.
+	if v.Store.ShortJumpDue && v.Epoch() == 0 { // In a later epoch, the summary may be from before that jump.
 		return store.ShortJumpClock(now)
 	}
 	return max(now, 1)

@@ -54,7 +54,7 @@ func (r *Replica) takeBatch(f proposer.Forwarded) {
 		return // Its frontend will send the rest again without the puts.
 	}
 	changes := r.leaderState.proposer.Take(f, r.memLog.Last().Index+1, r.memLog.BytesAfter(r.applied()))
-	r.takeChanges(f.Batch.ID().Boot, changes)
+	r.takeChanges(f.Batch.ID().Incarnation, changes)
 }
 
 func (r *Replica) takeReadRequest(request readindex.Request) {
@@ -134,7 +134,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 		e.TokenSecret = r.cfg.TokenSecret()
 	}
 	if e.Rejoins != nil || e.Change != nil {
-		e.Floors = r.rejoin.Marks()
+		e.RejoinMarks = r.rejoin.Marks()
 	}
 	r.raft.Propose(o.proposer.Encode(e, batches))
 }
@@ -187,7 +187,7 @@ func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
 	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.raft.Commit(), r.now)}
 	wait := r.timing.WaitForIndex(index, to.At, r.now)
 	if p := r.group.Peer(to.From); p != nil {
-		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToBoot: to.Boot, ReadReply: reply}))
+		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToIncarnation: to.Incarnation, ReadReply: reply}))
 	} else if to.From == r.cfg.ID {
 		r.takeReadReply(reply, wait)
 	}

@@ -17,7 +17,7 @@ func (s *script) requireSafeEnd(t *testing.T, end, commands string) {
 // See vote-for-earlier-run.
 func TestAVoteOfTheLastReleaseCountsOnlyForTheRunThatAsked(t *testing.T) {
 	s := newScript(t)
-	s.footless = true
+	s.unmarked = true
 	s.requireSafeEnd(t, "leaders: r1", `
 		cluster size=5
 		put r1 old

@@ -26,7 +26,7 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 	if p := r.group.Peer(r.raft.Leader()); p != nil {
 		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
 	} else {
-		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Boot: r.incarnation, Number: round})
+		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Incarnation: r.incarnation, Number: round})
 	}
 }
 

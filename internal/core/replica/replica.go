@@ -1,12 +1,22 @@
-// Package replica is Steadyhand's protocol: one replica's part in consensus, rejoining,
-// replacing a slow leader, catching up and checkpointing, and its front door for clients.
+// Package replica is the consensus loop of one replica. It drives Raft, and joins the parts that make every other decision.
 //
-// It does no I/O, starts no goroutine and reads no clock. Its owner reports events by
-// calling its methods from one goroutine, calls Step after each lot of them, and carries
-// out the Effects. So the same code runs in a server and in the simulator, and nothing in
-// it can wait for a disk or a peer. Times are offsets on any monotonic clock.
+// It does no I/O, starts no goroutine and reads no clock. Its owner reports events by calling its methods from one
+// goroutine, calls Step after each lot of them, and carries out the Effects. So the same code runs in a server and in
+// the simulator, and nothing in it can wait for a disk or a peer. Times are offsets on any monotonic clock.
+// The store and the watches belong to another loop, package state: see stateloop.go.
 //
-// This is the consensus loop. The store and the watches belong to package state: see stateloop.go.
+// Each part owns its state, and is listed in Replica. The loop shows a part a group.View, and carries out what the part
+// returns: by a call to Raft, a record for the disk, or a message. A new rule belongs in a part, and not here.
+//
+// Invariants, which invariants.go asserts:
+//
+//   - The base of the log in memory <= applied <= commit <= last index.
+//   - A vote or an acknowledgement leaves only when every earlier record is durable. Nothing else waits for this replica's disk.
+//   - Only a confirmed process with a whole store serves.
+//
+// For example, a write comes to Submit, and the frontend forwards it to the leader's takeBatch. There stepLeader proposes
+// it. At each replica drainRaft passes the entry to storeAppend, which queues it for the disk, and LogSynced later releases
+// the acknowledgement. Once it is committed the applier hands it to the state loop, and TakeResults answers the client.
 package replica
 
 import (
@@ -50,8 +60,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
-// A Replica is one run of one member. Each of its parts has a file of its own, and only
-// that file changes the part.
+// A Replica is one process of one member.
 type Replica struct {
 	cfg           Config
 	limits        Limits
@@ -196,7 +205,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.router.Received(from, m, r.now)
 	switch {
 	case m.Arriving:
-		r.noteArriving(r.group.Peer(from), m.Boot)
+		r.noteArriving(r.group.Peer(from), m.Incarnation)
 	case m.BulkArriving:
 		r.noteBulkArriving(r.group.Peer(from))
 	case m.Detour == nil:
@@ -227,7 +236,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	r.timing.Received(from, m, r.now)
 	r.obey(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
 	r.obey(r.rejoin.LearnMessageMarks(r.view(), m))
-	switch forMe := m.ToBoot == r.incarnation; {
+	switch forMe := m.ToIncarnation == r.incarnation; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
 	case m.Report != nil:
@@ -247,9 +256,9 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
-		r.takeReadRequest(readindex.Request{From: from, Boot: m.Boot, Number: m.ReadRequest.Number})
+		r.takeReadRequest(readindex.Request{From: from, Incarnation: m.Incarnation, Number: m.ReadRequest.Number})
 	case m.Fetch != nil:
-		r.receiveFetch(p, m.Boot, m.Fetch)
+		r.receiveFetch(p, m.Incarnation, m.Fetch)
 	case m.ReadReply != nil && forMe:
 		r.takeReadReply(m.ReadReply, timing.WaitIn(m))
 	case m.Echo != nil && forMe:
@@ -266,10 +275,10 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 
 // send stamps a message with what every receiver checks first, and sends it to p by the present route.
 func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
-	m.Boot, m.Lineage, m.Footing = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
+	m.Incarnation, m.Lineage, m.Progress = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
 	r.timing.Sending(m)
-	if m.ToBoot == 0 {
-		m.ToBoot = p.Incarnation
+	if m.ToIncarnation == 0 {
+		m.ToIncarnation = p.Incarnation
 	}
 	r.router.Send(p.ID, lane, m)
 }

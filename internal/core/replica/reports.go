@@ -85,7 +85,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		report := r.report()
 		report.SentAt, report.Interval, report.Probe = int64(sentAt), int64(interval), lane == wire.Log
 		report.YouAreBehind, report.YouAreLeaving = slices.Contains(behind, p.ID), r.reconfig.AsksToLeave(p.ID, r.now)
-		report.Testimony = r.rejoin.Attestation(v, p)
+		report.Attestation = r.rejoin.Attestation(v, p)
 		if left := r.election.RiskLeft(v); left > 0 {
 			report.RiskUntil = p.Report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
@@ -94,8 +94,8 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			r.router.Probing(p.ID, sentAt)
 		}
 		m := &wire.Message{Report: report}
-		if report.Testimony == nil { // That has all the rejoin marks, and the recipient reads only one of the two.
-			m.Floors = r.rejoin.AdmissionsAheadOf(p)
+		if report.Attestation == nil { // That has all the rejoin marks, and the recipient reads only one of the two.
+			m.RejoinMarks = r.rejoin.AdmissionsAheadOf(p)
 		}
 		if p.Report.RosterVersion < v.Roster().Version || !p.Present(r.now) { // a peer that knows no roster is silent
 			m.Roster = v.Roster()
@@ -109,19 +109,19 @@ func (r *Replica) broadcast(lane wire.Lane) {
 
 func (r *Replica) answerProbe(p *group.Peer, m *wire.Message) {
 	if m.Report.GetProbe() {
-		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
+		r.send(p, wire.Log, &wire.Message{ToIncarnation: m.Incarnation, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
 	}
 }
 
 func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	report, earlier := m.Report, p.Report
 	r.answerProbe(p, m)
-	restarted := m.Boot != p.Incarnation
-	if restarted && p.HeardFormer(m.Boot, r.now) || !restarted && report.SentAt <= earlier.SentAt {
+	restarted := m.Incarnation != p.Incarnation
+	if restarted && p.HeardFormer(m.Incarnation, r.now) || !restarted && report.SentAt <= earlier.SentAt {
 		return
 	}
 	if restarted {
-		p.Restarted(m.Boot, r.now)
+		p.Restarted(m.Incarnation, r.now)
 		r.monitor.Restarted(p, report, r.now)
 		r.hashes.Restarted(p)
 		r.reports.Announce()
@@ -134,7 +134,7 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	r.router.NoteReport(p, r.now)
 	if r.rejoin.MayRenewClaim(p) {
 		r.adoptTerm(report.LastTerm)
-		r.obey(r.rejoin.LearnMarks(r.view(), report.Testimony))
+		r.obey(r.rejoin.LearnMarks(r.view(), report.Attestation))
 		r.obey(r.rejoin.RenewClaim(r.view()))
 	}
 	r.clock.NoteReport(report, r.now)

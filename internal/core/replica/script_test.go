@@ -220,7 +220,7 @@ func (s *script) startCluster(a arguments) {
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")
 	s.unnamed = slices.Contains(a.words(), "unnamed")
-	s.footless = slices.Contains(a.words(), "footless")
+	s.unmarked = slices.Contains(a.words(), "unmarked")
 	if slices.Contains(a.words(), "far") {
 		s.limits.DirectFrom = 0
 	}
@@ -325,7 +325,7 @@ func (s *script) trickle(a arguments) {
 		for _, to := range f.to {
 			last := new(wire.Message)
 			must(last.UnmarshalVTUnsafe(s.node(f.from[0]).lastRaft[to]))
-			data, err := (&wire.Message{Boot: last.Boot, Arriving: true}).MarshalVT()
+			data, err := (&wire.Message{Incarnation: last.Incarnation, Arriving: true}).MarshalVT()
 			must(err)
 			s.deliver(packet{from: f.from[0], to: to, kind: "arriving", data: data})
 		}

@@ -12,14 +12,14 @@ import (
 
 // This file is how this program stands to the cluster version. Package members decides when that rises.
 //
-// No check by a leader can keep a member from being given its old program just afterwards. So each run looks after
+// No check by a leader can keep a member from being given its old program just afterwards. So each process looks after
 // itself: it takes part until it learns that a version beyond its own is committed, and then ends. Until then
 // it may store, pass on and vote by entries that it cannot read, but its store applies none of them.
 
-// Outdated returns a version.OutdatedError or BehindError once this run can go no further. Its owner must then end it.
+// Outdated returns a version.OutdatedError or BehindError once this process can go no further. Its owner must then end it.
 func (r *Replica) Outdated() error { return r.gate.Outdated() }
 
-// meetVersion is shown a committed cluster version, and reports whether this run can go on.
+// meetVersion is shown a committed cluster version, and reports whether this process can go on.
 func (r *Replica) meetVersion(cluster uint32) bool {
 	if err := version.CheckCluster(cluster, r.newestVersion); err != nil {
 		r.gate.SetOutdated(err)

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// This file joins package walqueue to Raft, to the run's record and to the disk.
+// This file joins package walqueue to Raft, to the process's record and to the disk.
 
 // A walWriter queues records for the write-ahead log, and tells each part that must know of them first.
 type walWriter struct {
@@ -72,7 +72,7 @@ func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 		r.sendRaft(m, r.asker)
 		return
 	}
-	r.walQueue.Hold(walqueue.Message{Message: m, ToBoot: r.asker})
+	r.walQueue.Hold(walqueue.Message{Message: m, ToIncarnation: r.asker})
 }
 
 // LogSynced reports that the records up to number are durable.

@@ -28,7 +28,7 @@ func twoRoots() *auth.State {
 func putAs(s *Store, user string, sequence, boot uint64) Result {
 	c := command(&pb.PutRequest{Key: []byte("k")})
 	c.Session, c.Sequence, c.Credential = 7, sequence, api.Vouch(user)
-	return apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: boot, Commands: []*api.Command{c}}}})
+	return apply(s, &wire.Entry{Batches: []*wire.Batch{{Incarnation: boot, Commands: []*api.Command{c}}}})
 }
 
 func transferred(t *testing.T, from *Store) *Store {
@@ -191,7 +191,7 @@ func TestNoClientUsesTheSessionThatADoorLends(t *testing.T) {
 		s.SetAuth(users)
 		planted := command(&pb.PutRequest{Key: []byte("k")})
 		planted.Session, planted.Sequence, planted.LowestUnanswered, planted.Credential = lender, 2, 2, api.Vouch("other")
-		apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: otherDoor, Commands: []*api.Command{planted}}}})
+		apply(s, &wire.Entry{Batches: []*wire.Batch{{Incarnation: otherDoor, Commands: []*api.Command{planted}}}})
 		for sequence := range uint64(3) {
 			before := s.Revision()
 			for range 2 {

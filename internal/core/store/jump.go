@@ -100,7 +100,7 @@ func (s *Store) JumpDue() bool { return s.jump != 0 }
 
 // jumpIfDue comes before all else that an entry does.
 func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
-	if lineage.Era(term) != lineage.Era(s.term) {
+	if lineage.Epoch(term) != lineage.Epoch(s.term) {
 		s.jump = max(s.jump, clockJump)
 	}
 	if !s.JumpDue() || e == nil {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	someClock = 1_900_000_000_000_000
-	laterEra  = 1 << 41
+	someClock  = 1_900_000_000_000_000
+	laterEpoch = 1 << 41
 )
 
 func TestALaterJumpFromOneStateEndsBeyondTheWritesSinceAnEarlier(t *testing.T) {
@@ -64,17 +64,17 @@ func TestAJumpByAWrongClockIsLongAndFitsAFloat(t *testing.T) {
 func TestADueJumpOutlastsACopyAndPrecedesTheFirstWrite(t *testing.T) {
 	donor := newStore(t)
 	donor.Apply(1, 1, entryOf(command(putOf(keyName(1), 1))), nil)
-	donor.Apply(2, laterEra, nil, nil)
+	donor.Apply(2, laterEpoch, nil, nil)
 	s := newStore(t)
 	transfer(t, donor, s, nil, 0)
-	s.Apply(3, laterEra+1, nil, nil) // another leader
+	s.Apply(3, laterEpoch+1, nil, nil) // another leader
 	if !s.JumpDue() {
 		t.Fatal("the jump was forgotten")
 	}
 	for i := range int64(2) { // Only the first entry's clock counts.
 		e := entryOf(command(putOf(keyName(1), 1)))
 		e.ClockMicros = someClock + 1000*i
-		s.Apply(uint64(4+i), laterEra+1, e, nil)
+		s.Apply(uint64(4+i), laterEpoch+1, e, nil)
 		written := must[*pb.RangeResponse](t, s, everything()).Kvs[0].ModRevision
 		if written != someClock+1+i || s.Compacted() != someClock || s.JumpDue() {
 			t.Errorf("write %d has revision %d, with %d compacted; a jump is due: %v", i, written, s.Compacted(), s.JumpDue())
@@ -86,9 +86,9 @@ func TestADueJumpOutlastsACopyAndPrecedesTheFirstWrite(t *testing.T) {
 
 func TestARiskThatAnOlderProgramAcceptedReplaysWithoutAJump(t *testing.T) {
 	s := newStore(t)
-	s.Apply(1, laterEra, nil, nil)
-	s.Apply(2, laterEra, entryOf(command(putOf(keyName(1), 1))), nil)
-	s.Apply(3, laterEra+1, &wire.Entry{ClockMicros: someClock}, nil)
+	s.Apply(1, laterEpoch, nil, nil)
+	s.Apply(2, laterEpoch, entryOf(command(putOf(keyName(1), 1))), nil)
+	s.Apply(3, laterEpoch+1, &wire.Entry{ClockMicros: someClock}, nil)
 	if s.Revision() != 2 || s.JumpDue() {
 		t.Errorf("the revision is %d; a jump is due: %v", s.Revision(), s.JumpDue())
 	}

@@ -166,7 +166,7 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 				continue
 			}
 		}
-		session, sequence := b.Boot, b.Number
+		session, sequence := b.Incarnation, b.Number
 		if i < min(len(set.Sessions), len(set.Sequences)) {
 			session, sequence = set.Sessions[i], set.Sequences[i]
 		}

@@ -171,7 +171,7 @@ func TestASetOfRenewalsIsCheckedLeaseByLease(t *testing.T) {
 	elapse(s, 5000)
 	var got []Renewed
 	s.ReportRenewals(func(_ *wire.Batch, sets []Renewed) { got = sets })
-	apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: 1, Number: 1, Renewals: []*wire.Renewals{
+	apply(s, &wire.Entry{Batches: []*wire.Batch{{Incarnation: 1, Number: 1, Renewals: []*wire.Renewals{
 		{Credential: api.Vouch("worker"), Leases: []int64{1, 2, 3}, Sessions: []uint64{7, 7, 7}, Sequences: []uint64{1, 2, 3}},
 		{Leases: []int64{2}},
 	}}}})
@@ -230,7 +230,7 @@ func TestACopyForgetsDisplacedStampsWhenItsSourceDoes(t *testing.T) {
 			set.Sessions = append(set.Sessions, session)
 			set.Sequences = append(set.Sequences, 1)
 		}
-		entry := &wire.Entry{Batches: []*wire.Batch{{Boot: 1, Number: session, Renewals: []*wire.Renewals{set}}}}
+		entry := &wire.Entry{Batches: []*wire.Batch{{Incarnation: 1, Number: session, Renewals: []*wire.Renewals{set}}}}
 		apply(s, entry)
 		apply(copied, entry)
 		if kept := s.leases.Displaced(); s.Hash() != copied.Hash() || kept > 1<<16 || kept < min(int(session)-1, 1<<15) {

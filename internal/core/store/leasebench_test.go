@@ -36,7 +36,7 @@ func newFleet(b *testing.B) *Store {
 func BenchmarkFleetRenewal(b *testing.B) {
 	s, order := newFleet(b), rand.Perm(fleetLeases)
 	set := new(wire.Renewals)
-	entry := &wire.Entry{Batches: []*wire.Batch{{Boot: 1, Renewals: []*wire.Renewals{set}}}}
+	entry := &wire.Entry{Batches: []*wire.Batch{{Incarnation: 1, Renewals: []*wire.Renewals{set}}}}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		if i%30_000 == 0 {

@@ -16,7 +16,7 @@ func (s *Store) Lineage() lineage.Lineage { return s.lineage }
 // extendLineage notes an entry, before the store's own index and term move to it.
 func (s *Store) extendLineage(index, term, mark uint64, tick *wire.Tick) {
 	founds := !s.lineage.Named() && tick.GetOwnClusterId()
-	if founds || lineage.Era(term) != lineage.Era(s.term) && s.runs(version.Fourth) {
+	if founds || lineage.Epoch(term) != lineage.Epoch(s.term) && s.runs(version.Fourth) {
 		s.lineage = s.lineage.WithOwnClusterID()
 	}
 	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(tick.GetHistoryName())

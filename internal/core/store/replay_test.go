@@ -31,7 +31,7 @@ func replayRandomLog(t *testing.T, seed uint64, rules uint32) (results, hashes u
 	digest := xxhash.New()
 	for step := range 3000 {
 		id := uint64(max(door, random.IntN(len(windows))))
-		batch := &wire.Batch{Boot: door}
+		batch := &wire.Batch{Incarnation: door}
 		for range random.IntN(16) {
 			if random.Uint64N(2*windows[id]) == 0 {
 				lowest[id] += random.Uint64N(windows[id] + 2)

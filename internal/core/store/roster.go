@@ -25,7 +25,7 @@ func (s *Store) applyChange(c *wire.Change, done func(b *wire.Batch, i int, r Re
 	s.decided = c
 	if commands := c.Batch.GetCommands(); len(commands) == 0 {
 		s.changeMembers()
-	} else if result := s.command(commands[0], commands[0].GetSession() == c.Batch.Boot); done != nil {
+	} else if result := s.command(commands[0], commands[0].GetSession() == c.Batch.Incarnation); done != nil {
 		done(c.Batch, 0, result)
 	}
 	s.decided = nil

@@ -21,7 +21,7 @@ func (u sender) send(s *Store, request *api.Command, session, sequence, born uin
 	c := &api.Command{Op: request.Op, Body: request.Body, Session: session, Sequence: sequence, Born: born}
 	c.Credential = api.Vouch(u.user)
 	before := s.Revision()
-	result := apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: u.door, Commands: []*api.Command{c}}}})
+	result := apply(s, &wire.Entry{Batches: []*wire.Batch{{Incarnation: u.door, Commands: []*api.Command{c}}}})
 	return result, s.Revision() > before
 }
 

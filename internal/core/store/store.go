@@ -219,7 +219,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 				prefetched = s.prefetchCommands(e.Batches[j:], i)
 			}
 			prefetched--
-			result := s.command(c, c.GetSession() == b.Boot)
+			result := s.command(c, c.GetSession() == b.Incarnation)
 			if done != nil {
 				done(b, i, result)
 			}

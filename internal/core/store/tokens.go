@@ -39,7 +39,7 @@ func (s sealing) begin(users *auth.State, e *wire.Entry) *auth.State {
 // of returns next, which follows previous, with the tokens of all other histories void. An older entry replays with the
 // tokens of its time, and users from that time keep theirs until a restore or an accepted risk.
 func (s sealing) of(previous, next *auth.State) *auth.State {
-	keepsOldTokens := previous != nil && previous.History() == 0 && lineage.Era(s.term) == 0
+	keepsOldTokens := previous != nil && previous.History() == 0 && lineage.Epoch(s.term) == 0
 	if s.rules < sealedHistoryRules || !s.history.Named() || keepsOldTokens {
 		return next
 	}

@@ -65,7 +65,7 @@ func TestTokensDieWithTheirHistory(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2 {
-		era := lineage.NextEra(original.term, random)
+		era := lineage.NextEpoch(original.term, random)
 		original.Apply(original.index+1, era, nil, nil)
 		lead(original, era, 0)
 		takesNoOldToken("after an accepted risk", original)
@@ -77,7 +77,7 @@ func TestOldEntriesReplayWithTheTokensOfTheirTime(t *testing.T) {
 	s := withRootsPassword(t)
 	token := rootsToken(s)
 	s.Apply(s.index+1, 1, &wire.Entry{Rules: 2, Tick: &wire.Tick{HistoryName: 1000}}, nil)
-	s.Apply(s.index+1, lineage.NextEra(1, rand.New(rand.NewPCG(1, 1))), &wire.Entry{Rules: 2}, nil)
+	s.Apply(s.index+1, lineage.NextEpoch(1, rand.New(rand.NewPCG(1, 1))), &wire.Entry{Rules: 2}, nil)
 	if _, err := transferred(t, s).Auth().Identify(token); err != nil {
 		t.Error(err)
 	}
@@ -94,7 +94,7 @@ func TestAnUpgradeVoidsNoToken(t *testing.T) {
 }
 
 func TestTheUsersAtTheEndOfTheLogTakeItsHistorysTokens(t *testing.T) {
-	s, era := withRootsPassword(t), lineage.NextEra(1, rand.New(rand.NewPCG(1, 1)))
+	s, era := withRootsPassword(t), lineage.NextEpoch(1, rand.New(rand.NewPCG(1, 1)))
 	lead(s, 1, 1000)
 	foreseen := s.AuthAfter([]*wire.Entry{{Rules: version.Rules}}, []uint64{era})
 	lead(s, era, 0)

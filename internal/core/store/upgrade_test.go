@@ -22,7 +22,7 @@ func TestEntriesFromBeforeSessionsWereDividedReplayAsTheyRan(t *testing.T) {
 	send := func(user string, session, sequence uint64) {
 		c := &api.Command{Op: failing.Op, Body: failing.Body, Session: session, Sequence: sequence, Born: s.index}
 		c.Credential = api.Vouch(user)
-		replay(&wire.Entry{Batches: []*wire.Batch{{Boot: door, Commands: []*api.Command{c}}}})
+		replay(&wire.Entry{Batches: []*wire.Batch{{Incarnation: door, Commands: []*api.Command{c}}}})
 	}
 	var hash uint64
 	step := func(do func()) {

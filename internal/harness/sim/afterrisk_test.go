@@ -220,9 +220,9 @@ func TestAHistoryThatStillWorksForgetsAWordOfALaterOne(t *testing.T) {
 	s[2].Kill()
 	mustPut(t, c, s[0], 1)
 	c.stopChecking()
-	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEra(0, c.rand))
+	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEpoch(0, c.rand))
 	for _, m := range s[:2] {
-		m.process.post(input{from: s[2].id, message: &wire.Message{Boot: 1, Report: new(wire.Report), Lineage: later.Encode()}})
+		m.process.post(input{from: s[2].id, message: &wire.Message{Incarnation: 1, Report: new(wire.Report), Lineage: later.Encode()}})
 	}
 	c.Run(time.Second)
 	s[1].Kill()
@@ -232,7 +232,7 @@ func TestAHistoryThatStillWorksForgetsAWordOfALaterOne(t *testing.T) {
 
 // wordOfALaterHistory has m hear that another member has gone on at a risk, by a greeting with that one's roster.
 func wordOfALaterHistory(m, from *Machine, members ...*wire.Member) {
-	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEra(0, m.c.rand))
+	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEpoch(0, m.c.rand))
 	m.c.stopChecking()
 	m.process.post(input{from: from.id, message: &wire.Message{Roster: &wire.Roster{Members: members, Lineage: later.Encode()}}})
 }

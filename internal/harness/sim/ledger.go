@@ -284,7 +284,7 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 		l.c.Reached["voter polled for a read"]++
 	case m.Durable != nil:
 		l.sentDurable(p, m.Durable)
-	case m.Copy != nil && m.Copy.Boot == m.Boot:
+	case m.Copy != nil && m.Copy.Incarnation == m.Incarnation:
 		l.c.Reached["batch copied to a follower"]++
 	case m.Copy != nil:
 		l.c.Reached["missing batch sent by the leader"]++

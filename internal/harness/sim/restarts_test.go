@@ -176,7 +176,7 @@ func TestAFloorAheadOfEveryTermDoesNotLast(t *testing.T) {
 			if err := record.UnmarshalVTUnsafe(m.record); err != nil {
 				t.Fatal(err)
 			}
-			record.Floors = &wire.Floors{List: []*wire.Floor{{At: &wire.Mark{Term: term}}}}
+			record.RejoinMarks = &wire.RejoinMarks{List: []*wire.RejoinMark{{At: &wire.Mark{Term: term}}}}
 			m.record, _ = record.MarshalVT()
 		}
 		requireRestartsToResume(t, c)

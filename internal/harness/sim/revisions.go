@@ -25,7 +25,7 @@ func (r *revisionCheck) stepped(p *process) {
 	if !p.status.Serving || p.c.tamper != nil {
 		return
 	}
-	era, revision := lineage.Era(p.status.Term), p.status.Revision
+	era, revision := lineage.Epoch(p.status.Term), p.status.Revision
 	if _, served := r.before[era]; !served {
 		r.before[era] = r.highest
 	}

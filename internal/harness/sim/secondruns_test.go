@@ -93,8 +93,8 @@ func TestAFloorAheadOfTheTermShutsNobodyOut(t *testing.T) {
 	for seat := range 3 {
 		c, _, _, member, _ := withSecondMachine(t)
 		s := seats(c)
-		floors := &wire.Floors{List: []*wire.Floor{{Member: member.id, At: &wire.Mark{Term: 1000, Run: 1}}}}
-		s[seat].process.post(input{from: s[(seat+1)%3].id, message: &wire.Message{Floors: floors}})
+		floors := &wire.RejoinMarks{List: []*wire.RejoinMark{{Member: member.id, At: &wire.Mark{Term: 1000, Incarnation: 1}}}}
+		s[seat].process.post(input{from: s[(seat+1)%3].id, message: &wire.Message{RejoinMarks: floors}})
 		c.Run(time.Second)
 		within(t, c, 5*time.Second, "a write", func() bool { return c.Whole() && c.Put(member, 0) != 0 })
 	}
@@ -160,8 +160,8 @@ func TestAFloorOfAFailedRiskErasesNoneOfThisEra(t *testing.T) {
 	second.Start()
 	within(t, c, 5*time.Second, "the move", serve(second))
 	c.Run(time.Second)
-	floors := &wire.Floors{List: []*wire.Floor{{Member: first.id, At: &wire.Mark{Term: lineage.NextEra(0, c.rand), Run: 1}}}}
-	witness.process.post(input{from: leader.id, message: &wire.Message{Floors: floors}})
+	floors := &wire.RejoinMarks{List: []*wire.RejoinMark{{Member: first.id, At: &wire.Mark{Term: lineage.NextEpoch(0, c.rand), Incarnation: 1}}}}
+	witness.process.post(input{from: leader.id, message: &wire.Message{RejoinMarks: floors}})
 	c.Run(time.Second)
 	requireOneMajority(t, c, witness, first)
 }

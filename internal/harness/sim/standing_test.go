@@ -74,8 +74,8 @@ func restartWithOldFloors(t *testing.T, m *Machine) {
 	if err := record.UnmarshalVTUnsafe(m.record); err != nil {
 		t.Fatal(err)
 	}
-	for _, floor := range record.Floors.List {
-		floor.At.Run = 0
+	for _, floor := range record.RejoinMarks.List {
+		floor.At.Incarnation = 0
 	}
 	m.record, _ = record.MarshalVT()
 	m.Start()
@@ -119,8 +119,8 @@ func TestAStoredMarkWithNoRunSparesTheRunThatItLetIn(t *testing.T) {
 	setApart(c, member)
 	mustPut(t, c, leader, 1)
 	c.Run(100 * ms)
-	floor := &wire.Floor{Member: member.id, At: &wire.Mark{Term: leader.Status().Term, Index: leader.Status().Applied}}
-	witness.process.post(input{from: leader.id, message: &wire.Message{Floors: &wire.Floors{List: []*wire.Floor{floor}}}})
+	floor := &wire.RejoinMark{Member: member.id, At: &wire.Mark{Term: leader.Status().Term, Index: leader.Status().Applied}}
+	witness.process.post(input{from: leader.id, message: &wire.Message{RejoinMarks: &wire.RejoinMarks{List: []*wire.RejoinMark{floor}}}})
 	leader.Kill()
 	leader.Start()
 	within(t, c, 5*time.Second, "the upgrade", serve(leader))

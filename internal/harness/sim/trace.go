@@ -60,7 +60,7 @@ func summary(m *wire.Message) string {
 	case m.Padding != nil:
 		return fmt.Sprintf("%d bytes of padding", len(m.Padding.Data))
 	case m.Copy != nil:
-		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Boot)
+		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Incarnation)
 	case m.Forward != nil:
 		return fmt.Sprintf("batch %d of %d", forwarded(m).GetNumber(), forwarded(m).Calls())
 	}

@@ -5,7 +5,7 @@
 // Invariants:
 //   - While a copy is under way the store belongs to it: no entry is applied, and no read is run.
 //   - Copied state is vouched for only once all of it has been checked, and is on the disk.
-//   - All the chunks of one copy are of one era.
+//   - All the chunks of one copy are of one epoch.
 //   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
 //     slow or gone costs it next to nothing.
 //   - No donor is asked for ever: one that gives nothing is left, and the leader is the last resort.
@@ -33,14 +33,14 @@ type Limits struct {
 
 // A Peer is another replica. The owner keeps one for each, and brings its exported fields up to date for each View.
 type Peer struct {
-	ID      uint64
-	Name    string
-	Boot    uint64       // its incarnation
-	Report  *wire.Report // its latest
-	Lineage lineage.Lineage
-	Present bool
-	Slow    bool
-	Path    *netpath.Estimate
+	ID          uint64
+	Name        string
+	Incarnation uint64       // its incarnation
+	Report      *wire.Report // its latest
+	Lineage     lineage.Lineage
+	Present     bool
+	Slow        bool
+	Path        *netpath.Estimate
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration
 
@@ -83,7 +83,7 @@ type Host interface {
 	Lineage() lineage.Lineage
 	// Install moves the log up to the copied state, whose donor was in the given term, and reports whether it could.
 	Install(donorTerm uint64) bool
-	// Outdated reports whether the leader has begun an era since a state of that lineage.
+	// Outdated reports whether the leader has begun an epoch since a state of that lineage.
 	Outdated(lineage.Lineage) bool
 	// Announce has the peers told at once of a change.
 	Announce()

@@ -73,8 +73,8 @@ func (f *Fetcher) ofUse(v *View, p *Peer) bool {
 		lacksMore := p.Report.LacksHistory && !v.Leader.Report.LacksHistory
 		return !f.host.Outdated(p.Lineage) && !lacksMore
 	}
-	// Nobody says which era is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
-	return !f.copy.ofAnotherEra(p) || v.Now-f.copy.importedAt > orphanedAfter
+	// Nobody says which epoch is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
+	return !f.copy.ofAnotherEpoch(p) || v.Now-f.copy.importedAt > orphanedAfter
 }
 
 // nextDonor goes round the peers, starting at a different one on each replica. It may return nil.

@@ -134,7 +134,7 @@ func (f *Fetcher) reviewCopy(v *View) {
 		f.restartFile(v)
 	}
 	if c.phase > AwaitingDisk && f.host.Outdated(c.lineage) {
-		f.log.Info("the leader is in another era; copying everything")
+		f.log.Info("the leader is in another epoch; copying everything")
 		f.restartCopy(v, true)
 	}
 	hopelessBytes := hopelessFactor*max(v.Summary.Footprint+v.historyBytes(), c.course.stateBytes) + f.limits.MaxLogBytes
@@ -218,7 +218,7 @@ func (f *Fetcher) startReceiving(v *View) {
 // takeChunk passes a piece of state to the store, if it can go on top of what that holds.
 func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 	c := &f.copy
-	if c.ofAnotherEra(donor) {
+	if c.ofAnotherEpoch(donor) {
 		f.restartCopy(v, true)
 		return
 	}
@@ -232,8 +232,8 @@ func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 	f.startJob(&state.Import{Data: piece.Chunk})
 }
 
-func (c *stateCopy) ofAnotherEra(p *Peer) bool {
-	return !c.lineage.Empty() && !lineage.SameEra(c.lineage, p.Lineage)
+func (c *stateCopy) ofAnotherEpoch(p *Peer) bool {
+	return !c.lineage.Empty() && !lineage.SameEpoch(c.lineage, p.Lineage)
 }
 
 // orphaned reports whether the copy has long been ahead of a donor that is level with the leader.

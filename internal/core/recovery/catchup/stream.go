@@ -22,13 +22,13 @@ const (
 
 // An inStream is the latest fetch.
 type inStream struct {
-	number        uint64
-	open          bool
-	openedAt      time.Duration
-	donorBoot     uint64
-	nextPiece     uint64
-	spent, credit int64
-	leaderApplied uint64 // when it was opened. A donor that ends short of this, with nothing, has made no progress.
+	number           uint64
+	open             bool
+	openedAt         time.Duration
+	donorIncarnation uint64
+	nextPiece        uint64
+	spent, credit    int64
+	leaderApplied    uint64 // when it was opened. A donor that ends short of this, with nothing, has made no progress.
 
 	heardAt    time.Duration // when any peer's bulk lane last brought bytes, or else the stream was opened
 	donorHeard bool          // those were the donor's
@@ -110,7 +110,7 @@ func (f *Fetcher) reviewDonor(v *View) {
 	// On a narrow link, the donor's reports wait behind its own pieces.
 	hidden := !f.donor.Present && s.donorHeard && v.Now-s.heardAt < f.donor.Path.Patience()
 	switch {
-	case silent && f.donor.Boot != s.donorBoot: // The stream ended with the donor's last process, and this one has had no trial.
+	case silent && f.donor.Incarnation != s.donorIncarnation: // The stream ended with the donor's last process, and this one has had no trial.
 		f.abandonStream(v)
 		f.donor = f.nextDonor(v)
 	case silent:
@@ -155,7 +155,7 @@ func (f *Fetcher) openStream(v *View) {
 	f.copy.course.fetches++
 	f.donor.Path.Resume(v.Now)
 	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
-	f.stream.donorBoot = f.donor.Boot
+	f.stream.donorIncarnation = f.donor.Incarnation
 	if v.Leader != nil {
 		f.stream.leaderApplied = v.Leader.Report.Applied
 	}

@@ -58,7 +58,7 @@ func (g *Guard) Lineage(v group.View) lineage.Lineage {
 	l := v.Store.Lineage
 	applied, term := v.Store.Index, v.Store.Term
 	last := v.Log.Last()
-	for i := applied + 1; i <= last.Index && lineage.Era(term) != lineage.Era(last.Term); i++ {
+	for i := applied + 1; i <= last.Index && lineage.Epoch(term) != lineage.Epoch(last.Term); i++ {
 		term = v.Log.At(i).GetTerm()
 		l, applied = l.Extend(i, term), i
 	}
@@ -114,7 +114,7 @@ func (g *Guard) Screen(v group.View, p *group.Peer, m *wire.Message) Verdict {
 	}
 	// Only an answer to a recent probe shows that a peer still has the other history. Any other message may be from a
 	// process that ended long ago, and the peer may since have joined this history, and hold writes that nobody else does.
-	if conflict != lineage.None && m.Echo != nil && m.ToBoot == v.Incarnation() && !m.Report.GetProbe() {
+	if conflict != lineage.None && m.Echo != nil && m.ToIncarnation == v.Incarnation() && !m.Report.GetProbe() {
 		g.peers.Of(p).provenUntil = time.Duration(m.Echo.SentAt) + health.Freshness
 	}
 	verdict.Accept = conflict == lineage.None && !opposesLeader(v, p, theirs, m.Report)
@@ -214,5 +214,5 @@ func (g *Guard) IsForeign(v group.View, roster *wire.Roster) bool {
 // Outdated reports whether a lineage is not of the epoch that the leader's is.
 func Outdated(v group.View, l lineage.Lineage) bool {
 	leader := v.ReportedLeader()
-	return leader != nil && !l.Empty() && !lineage.SameEra(l, leader.Lineage)
+	return leader != nil && !l.Empty() && !lineage.SameEpoch(l, leader.Lineage)
 }

@@ -23,7 +23,7 @@ func Tag(v group.View, index uint64) uint64 { return v.Incarnation() + 2*index }
 func (g *Guard) partedUncommitted(v group.View, theirs lineage.Lineage, report *wire.Report) bool {
 	mine, last := g.Lineage(v), v.Log.Last()
 	unsettled := !mine.Named() || !theirs.Named() || report.Importing || v.Copying
-	if unsettled || lineage.SameVoters(mine, theirs) || lineage.Era(last.Term) != lineage.Era(report.LastTerm) {
+	if unsettled || lineage.SameVoters(mine, theirs) || lineage.Epoch(last.Term) != lineage.Epoch(report.LastTerm) {
 		return false
 	}
 	return report.LastTerm > last.Term && report.LastIndex <= mine.Committed() ||

@@ -18,27 +18,27 @@ import (
 )
 
 const (
-	// termsAnEra is the number of terms in an era. Only an operator's acceptance of risk begins a new era.
-	termsAnEra = 1 << 40
-	// termsAFounding is the size of the blocks of the first era, in one of which a restored cluster begins.
+	// termsAnEpoch is the number of terms in an epoch. Only an operator's acceptance of risk begins a new epoch.
+	termsAnEpoch = 1 << 40
+	// termsAFounding is the size of the blocks of the first epoch, in one of which a restored cluster begins.
 	termsAFounding = 1 << 20
 	// maxTerm is the limit on the terms that replicas take from each other.
 	maxTerm = 1 << 62
-	// A new era uses up at most this fraction of those that are left.
-	eraShare = 1024
+	// A new epoch uses up at most this fraction of those that are left.
+	epochShare = 1024
 	// maxAncestors is how many restores back a client may have last heard of its cluster, and still follow it.
 	maxAncestors = 8
 )
 
-// Era returns the lowest term of the era that a term is in.
-func Era(term uint64) uint64 { return term - term%termsAnEra }
+// Epoch returns the lowest term of the epoch that a term is in.
+func Epoch(term uint64) uint64 { return term - term%termsAnEpoch }
 
-// NextEra returns a term in a later era. It is drawn from about 2^51, because members that are absent may
-// have begun eras of their own, and no term may have two leaders. Half of the era is left for later terms.
-func NextEra(term uint64, random *rand.Rand) uint64 {
-	erasLeft := (maxTerm - min(term, maxTerm)) / termsAnEra
-	skipped := random.Uint64N(erasLeft/eraShare + 1)
-	return Era(term) + (1+skipped)*termsAnEra + random.Uint64N(termsAnEra/2)
+// NextEpoch returns a term in a later epoch. It is drawn from about 2^51, because members that are absent may
+// have begun epochs of their own, and no term may have two leaders. Half of the epoch is left for later terms.
+func NextEpoch(term uint64, random *rand.Rand) uint64 {
+	epochsLeft := (maxTerm - min(term, maxTerm)) / termsAnEpoch
+	skipped := random.Uint64N(epochsLeft/epochShare + 1)
+	return Epoch(term) + (1+skipped)*termsAnEpoch + random.Uint64N(termsAnEpoch/2)
 }
 
 // FoundingTerm returns the term after which a restored cluster holds its first election, given the latest that its members
@@ -47,7 +47,7 @@ func FoundingTerm(term uint64, random *rand.Rand) uint64 {
 	if term >= termsAFounding {
 		return term
 	}
-	return (1 + random.Uint64N(termsAnEra/termsAFounding/2)) * termsAFounding
+	return (1 + random.Uint64N(termsAnEpoch/termsAFounding/2)) * termsAFounding
 }
 
 // SameFounding reports whether two terms come from one FoundingTerm.
@@ -62,7 +62,7 @@ type Lineage struct {
 	name        uint64       // a random number that the first leader logged, or zero before that
 	ownID       bool         // ClusterID is ID
 	ancestors   []uint64     // the Ancestry of the history that was restored
-	forks       []*wire.Fork // where each era after the first began, oldest first
+	forks       []*wire.Fork // where each epoch after the first began, oldest first
 	index, term uint64       // of the last entry
 	trail       trail
 }
@@ -89,9 +89,9 @@ func (l Lineage) Ancestry() []uint64 {
 }
 
 // Extend returns the lineage with one more entry. Entries may be skipped, except for the first of
-// an era and the one before it.
+// an epoch and the one before it.
 func (l Lineage) Extend(index, term uint64) Lineage {
-	if Era(term) != Era(l.term) {
+	if Epoch(term) != Epoch(l.term) {
 		l.forks = append(slices.Clip(l.forks), &wire.Fork{Term: term, LastIndex: l.index, LastTerm: l.term})
 	}
 	l.index, l.term = index, term
@@ -122,7 +122,7 @@ func (l Lineage) ID() uint64 {
 	return max(l.name^l.forks[len(l.forks)-1].GetTerm(), 1)
 }
 
-// WithOwnClusterID returns the lineage of a history whose ID is also the cluster's. So is that of each of its later eras.
+// WithOwnClusterID returns the lineage of a history whose ID is also the cluster's. So is that of each of its later epochs.
 func (l Lineage) WithOwnClusterID() Lineage {
 	l.ownID = true
 	return l
@@ -135,7 +135,7 @@ func (l Lineage) WithOwnClusterID() Lineage {
 // that they had, which comes from the founders' flags.
 func (l Lineage) ClusterID(fromFlags, term uint64) uint64 {
 	switch {
-	case !l.Named() || Era(term) != Era(l.term):
+	case !l.Named() || Epoch(term) != Epoch(l.term):
 		return 0
 	case l.ownID:
 		return l.ID()
@@ -211,7 +211,7 @@ func (l Lineage) Refounds(other Lineage) bool {
 	return l.origin == 0 && (conflict == Origins || conflict == Foundings)
 }
 
-// WentOnFrom reports whether an operator began l's era from other's, or from a later one that descends from it.
+// WentOnFrom reports whether an operator began l's epoch from other's, or from a later one that descends from it.
 func (l Lineage) WentOnFrom(other Lineage) bool {
 	return len(l.forks) > len(other.forks) && slices.EqualFunc(l.forks[:len(other.forks)], other.forks, sameFork)
 }
@@ -220,16 +220,16 @@ func sameFork(a, b *wire.Fork) bool {
 	return a.GetTerm() == b.GetTerm() && a.GetLastIndex() == b.GetLastIndex() && a.GetLastTerm() == b.GetLastTerm()
 }
 
-// passes reports whether l is a better log, by Raft's order, than the one that an era began with. Its
+// passes reports whether l is a better log, by Raft's order, than the one that an epoch began with. Its
 // holder would have refused its vote, had it been asked.
 func (l Lineage) passes(f *wire.Fork) bool {
 	return cmp.Or(cmp.Compare(l.term, f.GetLastTerm()), cmp.Compare(l.index, f.GetLastIndex())) > 0
 }
 
-// SameEra reports whether two lineages agree, and end in the same era. Only then is one's state sure to
+// SameEpoch reports whether two lineages agree, and end in the same epoch. Only then is one's state sure to
 // be an earlier state of the other, so that it can be brought up to date with the changes alone. Across
 // a fork, the absence of a conflict is not proof enough: an entry of an old term can be committed late.
-func SameEra(a, b Lineage) bool { return Compare(a, b) == None && len(a.forks) == len(b.forks) }
+func SameEpoch(a, b Lineage) bool { return Compare(a, b) == None && len(a.forks) == len(b.forks) }
 
 // Encode returns the form for messages and checkpoints, which must not be modified.
 func (l Lineage) Encode() *wire.Lineage {

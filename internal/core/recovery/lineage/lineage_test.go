@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-const era = termsAnEra
+const era = termsAnEpoch
 
 // history is a named history that runs from each index and term to the next.
 func history(name uint64, positions ...uint64) Lineage {
@@ -19,9 +19,9 @@ func history(name uint64, positions ...uint64) Lineage {
 func TestCompare(t *testing.T) {
 	forked := history(7, 10, 3, 11, era+5, 20, era+6)
 	for name, c := range map[string]struct {
-		a, b    Lineage
-		want    Conflict
-		sameEra bool
+		a, b      Lineage
+		want      Conflict
+		sameEpoch bool
 	}{
 		"one is empty":               {Lineage{}, Restored(1, 100, 1), None, true},
 		"one is behind":              {history(7, 5, 2), history(7, 10, 3), None, true},
@@ -33,15 +33,15 @@ func TestCompare(t *testing.T) {
 		"a longer, superseded log":   {history(7, 15, 2), forked, None, false},
 		"past the fork":              {history(7, 11, 3), forked, Forks, false},
 		"a shorter log, later term":  {history(7, 8, 4), forked, Forks, false},
-		"behind in the new era":      {history(7, 10, 3, 11, era+5), forked, None, true},
-		"the same era by chance":     {history(7, 10, 3, 11, era+6), forked, Forks, false},
+		"behind in the new epoch":    {history(7, 10, 3, 11, era+5), forked, None, true},
+		"the same epoch by chance":   {history(7, 10, 3, 11, era+6), forked, Forks, false},
 		"the same term from another": {history(7, 9, 3, 10, era+5), forked, Forks, false},
 		"before the second fork":     {forked, forked.Extend(21, 9*era), None, false},
 		"past the second fork":       {forked.Extend(21, era+6), forked.Extend(21, 9*era), Forks, false},
 	} {
 		a, b := Decode(c.a.Encode()), c.b
-		if Compare(a, b) != c.want || Compare(b, a) != c.want || SameEra(a, b) != c.sameEra {
-			t.Errorf("%s: %q, the other way %q, the same era %v", name, Compare(a, b), Compare(b, a), SameEra(a, b))
+		if Compare(a, b) != c.want || Compare(b, a) != c.want || SameEpoch(a, b) != c.sameEpoch {
+			t.Errorf("%s: %q, the other way %q, the same epoch %v", name, Compare(a, b), Compare(b, a), SameEpoch(a, b))
 		}
 	}
 }
@@ -56,8 +56,8 @@ func TestTheIDChangesOnlyWithTheEra(t *testing.T) {
 func TestErasRiseAndLeaveRoom(t *testing.T) {
 	random, term := rand.New(rand.NewPCG(1, 2)), uint64(3)
 	for range 10_000 {
-		next := NextEra(term, random)
-		if Era(next) <= term || Era(next+era/2-1) != Era(next) || next >= maxTerm {
+		next := NextEpoch(term, random)
+		if Epoch(next) <= term || Epoch(next+era/2-1) != Epoch(next) || next >= maxTerm {
 			t.Fatalf("term %d was followed by %d", term, next)
 		}
 		term = next

@@ -25,7 +25,7 @@ const (
 func (p *Process) Readmit(v group.View, peer *group.Peer, canCommit bool) Readmission {
 	mark := p.marks.of(peer.ID)
 	// That entry may confirm the process, which a higher mark would then supersede.
-	pending := mark.GetRun() == peer.Incarnation && mark.Index > electorsIndex && mark.Term >= peer.Report.Term
+	pending := mark.GetIncarnation() == peer.Incarnation && mark.Index > electorsIndex && mark.Term >= peer.Report.Term
 	switch {
 	case peer.Report.Resumed, p.marks.allow(peer.ID, peer.Report.Claim), pending && mark.Term == v.Term:
 		return ByEntry
@@ -39,7 +39,7 @@ func (p *Process) Readmit(v group.View, peer *group.Peer, canCommit bool) Readmi
 
 // MarkRejoin sets a peer's rejoin mark at the leader's next entry.
 func (p *Process) MarkRejoin(v group.View, peer *group.Peer) {
-	p.raiseMark(v, peer.ID, &wire.Mark{Term: v.Term, Index: v.Log.Last().Index + 1, Run: peer.Incarnation})
+	p.raiseMark(v, peer.ID, &wire.Mark{Term: v.Term, Index: v.Log.Last().Index + 1, Incarnation: peer.Incarnation})
 }
 
 // A Campaign describes a unanimous election that this replica is about to stand in.
@@ -54,11 +54,11 @@ type Campaign struct {
 
 // Newcomers returns the marks that a vote in a campaign sets. The acknowledgements of an unconfirmed process count as soon
 // as the election is won, so the others must know by then. Each process reaches its mark by being admitted.
-func (p *Process) Newcomers(v group.View, c Campaign) *wire.Floors {
+func (p *Process) Newcomers(v group.View, c Campaign) *wire.RejoinMarks {
 	var set marks
 	name := func(member, incarnation uint64, admitted bool) {
 		if v.Log.Last().Index > 0 && (!admitted || c.AtRisk) {
-			set.raise(member, &wire.Mark{Term: c.Term, Run: incarnation})
+			set.raise(member, &wire.Mark{Term: c.Term, Incarnation: incarnation})
 		}
 	}
 	name(v.ID(), v.Incarnation(), p.Admitted())
@@ -74,7 +74,7 @@ func (p *Process) Newcomers(v group.View, c Campaign) *wire.Floors {
 // MarkElector gives a process that has elected this leader unanimously a mark that any entry of the term reaches,
 // since a power cut may have taken the earlier marks.
 func (p *Process) MarkElector(v group.View, member, incarnation uint64) {
-	p.raiseMark(v, member, &wire.Mark{Term: v.Term, Index: electorsIndex, Run: incarnation})
+	p.raiseMark(v, member, &wire.Mark{Term: v.Term, Index: electorsIndex, Incarnation: incarnation})
 }
 
 // MayAdmitElector reports whether a peer's present process is among this leader's electors, and may yet be admitted

@@ -32,7 +32,7 @@ func ElectedTerm(m *wire.Message) uint64 {
 // Until their first entry is logged, their lineage does not show whether its history conflicts.
 func (p *Process) NoteTerm(v group.View, term uint64) Decision {
 	r := &p.record
-	laterStill := r.suspended != nil && lineage.Era(term) > r.suspendedIn
+	laterStill := r.suspended != nil && lineage.Epoch(term) > r.suspendedIn
 	if !v.InLaterEpoch(term) || !p.Admitted() && r.reached == nil && !laterStill {
 		return Decision{}
 	}
@@ -61,7 +61,7 @@ func (p *Process) NoteConflict(v group.View, conflict lineage.Conflict, m *wire.
 // so the old history stays ended.
 func (p *Process) MayRenewClaim(peer *group.Peer) bool {
 	r := &p.record
-	return r.suspended != nil && r.kept && peer.Report.Testimony != nil && peer.Report.LastTerm >= lineage.Era(r.suspendedIn)
+	return r.suspended != nil && r.kept && peer.Report.Attestation != nil && peer.Report.LastTerm >= lineage.Epoch(r.suspendedIn)
 }
 
 // RenewClaim lets the suspended record count again, unless a rejoin mark refutes it.
@@ -92,7 +92,7 @@ func OthersLeftForLaterEpoch(v group.View) bool {
 
 // AwaitsEpoch reports whether this replica has stood or voted in an epoch, and nothing has come of that yet.
 func (p *Process) AwaitsEpoch(v group.View) bool {
-	return !p.Admitted() && v.Epoch() > lineage.Era(v.Log.Last().Term)
+	return !p.Admitted() && v.Epoch() > lineage.Epoch(v.Log.Last().Term)
 }
 
 // AbandonEpoch gives up the epoch that this replica awaits, if a quorum is confirmed under a leader of an earlier one.
@@ -108,7 +108,7 @@ func (p *Process) AbandonEpoch(v group.View) *group.Peer {
 	for _, leader := range v.Peers() {
 		if leadsEarlierEpoch(v, leader) {
 			p.cfg.Log.Warn("an accepted risk came to nothing; rejoining those who went on without it")
-			p.record.kept, p.marks = false, marks{new(wire.Floors)}
+			p.record.kept, p.marks = false, marks{new(wire.RejoinMarks)}
 			p.supersededIn, p.leftIn = 0, leader.Report.Term
 			return leader
 		}

@@ -23,7 +23,7 @@ import (
 //
 // A mark that never took effect costs the member its record and its standing (superseded.go), but only until its log passes it.
 type marks struct {
-	known *wire.Floors // replaced and never modified, since messages share it
+	known *wire.RejoinMarks // replaced and never modified, since messages share it
 }
 
 func markOf(p wal.Position) *wire.Mark { return &wire.Mark{Term: p.Term, Index: p.Index} }
@@ -66,22 +66,22 @@ func (m *marks) allow(member uint64, claim *wire.Mark) bool {
 // A mark that names a process also supersedes the others, so a mark that names none does not stand in for it.
 func (m *marks) raise(member uint64, to *wire.Mark) bool {
 	own := m.own(member)
-	namesIt := own.GetRun() == 0 && to.GetRun() != 0 && !precedes(to, own)
-	if !precedes(own, to) && !namesIt || to.Run == 0 && !precedes(m.of(member), to) {
+	namesIt := own.GetIncarnation() == 0 && to.GetIncarnation() != 0 && !precedes(to, own)
+	if !precedes(own, to) && !namesIt || to.Incarnation == 0 && !precedes(m.of(member), to) {
 		return false
 	}
-	list := slices.DeleteFunc(slices.Clone(m.known.GetList()), func(old *wire.Floor) bool {
-		return old.Member == member || member == everyone && old.At.Run == 0 && !precedes(to, old.At)
+	list := slices.DeleteFunc(slices.Clone(m.known.GetList()), func(old *wire.RejoinMark) bool {
+		return old.Member == member || member == everyone && old.At.Incarnation == 0 && !precedes(to, old.At)
 	})
-	m.known = &wire.Floors{List: append(list, &wire.Floor{Member: member, At: to})}
+	m.known = &wire.RejoinMarks{List: append(list, &wire.RejoinMark{Member: member, At: to})}
 	return true
 }
 
 // admissionsAfter returns the marks beyond a position that name a process, or nil.
-func (m *marks) admissionsAfter(place *wire.Mark) *wire.Floors {
+func (m *marks) admissionsAfter(place *wire.Mark) *wire.RejoinMarks {
 	var later marks
 	for _, mark := range m.known.GetList() {
-		if mark.At.Run != 0 && precedes(place, mark.At) {
+		if mark.At.Incarnation != 0 && precedes(place, mark.At) {
 			later.raise(mark.Member, mark.At)
 		}
 	}
@@ -89,8 +89,8 @@ func (m *marks) admissionsAfter(place *wire.Mark) *wire.Floors {
 }
 
 // merge takes in another replica's marks, and reports whether any was news. Those of removed members are dropped.
-func (m *marks) merge(theirs *wire.Floors, removed []uint64) (raised bool) {
-	needless := func(mark *wire.Floor) bool { return slices.Contains(removed, mark.Member) }
+func (m *marks) merge(theirs *wire.RejoinMarks, removed []uint64) (raised bool) {
+	needless := func(mark *wire.RejoinMark) bool { return slices.Contains(removed, mark.Member) }
 	for _, mark := range theirs.GetList() {
 		if !needless(mark) && m.raise(mark.Member, mark.At) {
 			raised = true
@@ -103,7 +103,7 @@ func (m *marks) merge(theirs *wire.Floors, removed []uint64) (raised bool) {
 }
 
 // Marks returns every rejoin mark that this process knows of, to go with a vote, a rejoin entry or a roster.
-func (p *Process) Marks() *wire.Floors { return p.marks.known }
+func (p *Process) Marks() *wire.RejoinMarks { return p.marks.known }
 
 func (p *Process) raiseMark(v group.View, member uint64, to *wire.Mark) {
 	if p.marks.raise(member, to) {
@@ -112,16 +112,16 @@ func (p *Process) raiseMark(v group.View, member uint64, to *wire.Mark) {
 }
 
 // withinEpoch leaves out the marks of later epochs. This epoch may go on, and must not lose its own marks to them.
-func withinEpoch(v group.View, all *wire.Floors) *wire.Floors {
-	later := func(mark *wire.Floor) bool { return v.InLaterEpoch(mark.At.GetTerm()) }
+func withinEpoch(v group.View, all *wire.RejoinMarks) *wire.RejoinMarks {
+	later := func(mark *wire.RejoinMark) bool { return v.InLaterEpoch(mark.At.GetTerm()) }
 	if !slices.ContainsFunc(all.GetList(), later) {
 		return all
 	}
-	return &wire.Floors{List: slices.DeleteFunc(slices.Clone(all.List), later)}
+	return &wire.RejoinMarks{List: slices.DeleteFunc(slices.Clone(all.List), later)}
 }
 
 // LearnMarks takes in rejoin marks from another replica.
-func (p *Process) LearnMarks(v group.View, theirs *wire.Floors) Decision {
+func (p *Process) LearnMarks(v group.View, theirs *wire.RejoinMarks) Decision {
 	if !p.marks.merge(withinEpoch(v, theirs), v.Roster().Removed) {
 		return Decision{}
 	}
@@ -134,7 +134,7 @@ func (p *Process) LearnMessageMarks(v group.View, m *wire.Message) Decision {
 	if m.Report != nil && !p.record.kept && !p.Admitted() {
 		return Decision{}
 	}
-	return p.LearnMarks(v, cmp.Or(m.Floors, m.Report.GetTestimony()))
+	return p.LearnMarks(v, cmp.Or(m.RejoinMarks, m.Report.GetAttestation()))
 }
 
 // LearnEntryMarks takes in the marks of an entry. It must come before the entry is appended to the log.
@@ -142,7 +142,7 @@ func (p *Process) LearnEntryMarks(v group.View, e *raftpb.Entry) Decision {
 	if memlog.HoldsBatch(e) {
 		return Decision{}
 	}
-	return p.LearnMarks(v, memlog.Decode(e).GetFloors())
+	return p.LearnMarks(v, memlog.Decode(e).GetRejoinMarks())
 }
 
 // LearnRosterMarks takes in the marks of earlier voters, whose quorums need not meet the present ones.
@@ -151,7 +151,7 @@ func (p *Process) LearnRosterMarks(v group.View) Decision {
 	if !p.record.kept {
 		return Decision{}
 	}
-	p.marks.merge(v.Roster().Floors, v.Roster().Removed)
+	p.marks.merge(v.Roster().RejoinMarks, v.Roster().Removed)
 	return p.heedMarks(v)
 }
 

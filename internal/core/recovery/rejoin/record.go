@@ -50,7 +50,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	if n := len(from.Entries); n > 0 {
 		disk.Last = wal.PositionOf(from.Entries[n-1])
 	}
-	r, known := record{synced: disk, queued: disk}, marks{new(wire.Floors)}
+	r, known := record{synced: disk, queued: disk}, marks{new(wire.RejoinMarks)}
 
 	found := new(wire.RunRecord)
 	if len(encoded) == 0 || found.UnmarshalVTUnsafe(encoded) != nil {
@@ -80,7 +80,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	case !wentOn:
 		r.kept, r.reached = true, found.Reached
 		r.suspended, r.suspendedIn = found.Suspended, found.SuspendedIn
-		known.merge(found.Floors, nil)
+		known.merge(found.RejoinMarks, nil)
 	}
 	return r, known
 }
@@ -147,7 +147,7 @@ func (p *Process) saveRecord(v group.View) {
 	}
 	stored := wire.RunRecord{
 		Lineage: p.cfg.Forks.LastLineage().Encode(), RosterVersion: v.Roster().Version, HadPeers: len(v.Roster().Members) > 1,
-		Reached: r.reached, Floors: p.marks.known, Suspended: r.suspended, SuspendedIn: r.suspendedIn,
+		Reached: r.reached, RejoinMarks: p.marks.known, Suspended: r.suspended, SuspendedIn: r.suspendedIn,
 		Term: r.synced.Term, Vote: r.synced.Vote, Last: markOf(r.synced.Last),
 		QueuedTerm: max(r.queued.Term, r.copiedTerm), QueuedLastTerm: max(r.queued.Last.Term, r.synced.Last.Term, r.copiedTerm),
 	}

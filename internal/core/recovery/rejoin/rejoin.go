@@ -145,7 +145,7 @@ func (p *Process) Describe(v group.View, report *wire.Report, diskIsWhole bool) 
 	report.Whole = diskIsWhole && !p.lostEntries(v)
 	report.Claim = p.claim(v)
 	report.Doubt = p.Doubt(v)
-	report.Vouches = p.CanAttest(v)
+	report.CanAttest = p.CanAttest(v)
 }
 
 // NoteElectors admits this process if it is among those that elected the leader of term unanimously.

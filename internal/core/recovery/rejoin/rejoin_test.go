@@ -64,8 +64,8 @@ func confirmed(t *testing.T, record *[]byte) (*Process, group.View) {
 func TestALaterRejoinMarkSupersedesAProcess(t *testing.T) {
 	var record []byte
 	p, v := confirmed(t, &record)
-	markAt := func(member, index uint64) *wire.Floors {
-		return &wire.Floors{List: []*wire.Floor{{Member: member, At: &wire.Mark{Term: term, Index: index, Run: incarnation + 2}}}}
+	markAt := func(member, index uint64) *wire.RejoinMarks {
+		return &wire.RejoinMarks{List: []*wire.RejoinMark{{Member: member, At: &wire.Mark{Term: term, Index: index, Incarnation: incarnation + 2}}}}
 	}
 	if p.LearnMarks(v, markAt(1, 2)).Unconfirmed || p.LearnMarks(v, markAt(2, 9)).Unconfirmed {
 		t.Fatal("a mark that it has passed, or another member's, superseded it")

@@ -30,7 +30,7 @@ func (p *Process) CanAttest(v group.View) bool {
 }
 
 // Attestation returns the marks by which a peer may judge its claim, or nil if it has no claim, or these may be incomplete.
-func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.Floors {
+func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.RejoinMarks {
 	maybeSuspended := peer.Report.LastTerm < v.Epoch() || v.Epoch() > 0 && !peer.Admitted()
 	if peer.Report.Claim == nil && !maybeSuspended || !p.CanAttest(v) {
 		return nil
@@ -44,7 +44,7 @@ func (p *Process) mayResume(v group.View) bool {
 		return false
 	}
 	witnesses := 1 + v.CountVoters(func(peer *group.Peer) bool {
-		attests := peer.Report.Testimony != nil && peer.Report.RosterVersion == v.Roster().Version
+		attests := peer.Report.Attestation != nil && peer.Report.RosterVersion == v.Roster().Version
 		remembers := peer.Confirmed() || p.marks.allow(peer.ID, peer.Report.Claim)
 		return attests && remembers && !p.MissedAdmission(v, peer.ID, peer.Incarnation, peer.Progress)
 	})

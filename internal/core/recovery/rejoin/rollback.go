@@ -35,12 +35,12 @@ func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message)
 	}
 	known := p.furthest.Of(peer)
 	if shown := known.evidence(v, m); shown != nil && precedes(shown, known.mark) {
-		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Run: noProcess})
+		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: noProcess})
 	}
 	// An unconfirmed replica may be hearing another history, and a mark must not be ahead of the term.
-	counts := p.Admitted() && m.Report.GetStanding() == wire.Standing_STANDING_CONFIRMED && m.Footing.GetTerm() <= v.Term
-	if counts && m.Footing.GetIndex() > electorsIndex && precedes(known.mark, m.Footing) {
-		*known = furthest{m.Footing, m.Boot, v.Now}
+	counts := p.Admitted() && m.Report.GetStanding() == wire.Standing_STANDING_CONFIRMED && m.Progress.GetTerm() <= v.Term
+	if counts && m.Progress.GetIndex() > electorsIndex && precedes(known.mark, m.Progress) {
+		*known = furthest{m.Progress, m.Incarnation, v.Now}
 	}
 }
 
@@ -48,10 +48,10 @@ func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message)
 // as many are on a slow link. Votes are few, and must not count meanwhile, so they are always evidence.
 func (f *furthest) evidence(v group.View, m *wire.Message) *wire.Mark {
 	switch {
-	case m.Report != nil && m.Boot != f.incarnation:
+	case m.Report != nil && m.Incarnation != f.incarnation:
 		return m.Report.Claim
-	case m.Echo != nil && m.ToBoot == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
-		return m.Footing
+	case m.Echo != nil && m.ToIncarnation == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
+		return m.Progress
 	}
 	return nil
 }

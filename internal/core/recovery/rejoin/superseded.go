@@ -35,7 +35,7 @@ func (p *Process) Progress() *wire.Mark {
 // admission returns the mark at which a process was last admitted for a member, or nil. A mark of a later epoch
 // is left to epochs.go, since this history may go on and never reach it.
 func (p *Process) admission(v group.View, member uint64) *wire.Mark {
-	if mark := p.marks.own(member); mark.GetRun() != 0 && !v.InLaterEpoch(mark.Term) {
+	if mark := p.marks.own(member); mark.GetIncarnation() != 0 && !v.InLaterEpoch(mark.Term) {
 		return mark
 	}
 	return nil
@@ -51,7 +51,7 @@ func (p *Process) MissedAdmission(v group.View, member, incarnation uint64, prog
 }
 
 func namesElector(mark *wire.Mark, incarnation uint64) bool {
-	return mark.GetRun() == incarnation && mark.GetIndex() == electorsIndex
+	return mark.GetIncarnation() == incarnation && mark.GetIndex() == electorsIndex
 }
 
 // unknownIncarnation is no process's, since those are odd.
@@ -60,7 +60,7 @@ const unknownIncarnation = 2
 // nameOldMark is for a stored mark that names no process, as those of cae2f07e. It lets that supersede too, once a later term has been committed and a confirmed process has passed it.
 // Until then it could supersede the very process that it admitted, since its leader raised it with every entry that named that process.
 func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
-	if at.Run != 0 || at.Term >= v.Store.Term {
+	if at.Incarnation != 0 || at.Term >= v.Store.Term {
 		return
 	}
 	var reached *wire.Mark
@@ -70,7 +70,7 @@ func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
 		reached = p.record.reached
 	}
 	if reached != nil && !precedes(reached, at) {
-		p.raiseMark(v, member, &wire.Mark{Term: at.Term, Index: at.Index, Run: unknownIncarnation})
+		p.raiseMark(v, member, &wire.Mark{Term: at.Term, Index: at.Index, Incarnation: unknownIncarnation})
 	}
 }
 
@@ -79,18 +79,18 @@ func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
 //
 // A replica with neither standing nor claim accepts every process. It is in no quorum, and its marks may be from a
 // campaign that came to nothing.
-func (p *Process) IsSuperseded(v group.View, peer *group.Peer, m *wire.Message) (superseded bool, reply *wire.Floors) {
-	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Boot, m.Footing) {
+func (p *Process) IsSuperseded(v group.View, peer *group.Peer, m *wire.Message) (superseded bool, reply *wire.RejoinMarks) {
+	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Incarnation, m.Progress) {
 		return false, nil
 	}
 	if m.Report == nil {
 		return true, nil
 	}
-	return true, p.marks.admissionsAfter(m.Footing)
+	return true, p.marks.admissionsAfter(m.Progress)
 }
 
 // AdmissionsAheadOf returns the marks that go with a report to a peer, whose log has yet to pass them.
-func (p *Process) AdmissionsAheadOf(peer *group.Peer) *wire.Floors {
+func (p *Process) AdmissionsAheadOf(peer *group.Peer) *wire.RejoinMarks {
 	if !p.Admitted() {
 		return nil // they may be from a campaign that came to nothing
 	}
@@ -127,5 +127,5 @@ func (p *Process) settleTrust(v group.View) {
 // mayEnterAt reports whether a committed entry that names this process admits it.
 func (p *Process) mayEnterAt(v group.View, entry *wire.Mark) bool {
 	mark := p.admission(v, v.ID())
-	return !precedes(p.record.reached, mark) || mark.Run == v.Incarnation() && entry.Term == v.Term && !precedes(entry, mark)
+	return !precedes(p.record.reached, mark) || mark.Incarnation == v.Incarnation() && entry.Term == v.Term && !precedes(entry, mark)
 }

@@ -60,7 +60,7 @@ func (t *tally) Enter(term, roster uint64, voters []uint64) {
 	}
 }
 
-// Count takes a member's word.
+// Count takes a member's notice.
 func (t *tally) Count(from uint64, d *wire.Durable) {
 	i := slices.IndexFunc(t.voters, func(v voter) bool { return v.id == from })
 	if i < 0 || d.Term != t.term || d.RosterVersion != t.roster {

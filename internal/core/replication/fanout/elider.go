@@ -33,7 +33,7 @@ type copied struct {
 	omitted []uint32
 }
 
-// A route leads from one run of a frontend to one follower.
+// A route leads from one process's frontend to one follower.
 type route struct{ boot, follower uint64 }
 
 // A supply is how well copies travel a route.
@@ -60,12 +60,12 @@ func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
 	elided := 0
 	for at, batch := range wire.BatchesIn(e.Data) {
 		id := batch.ID()
-		if !l.useCopy(id, len(batch), follower) || !l.useRoute(route{id.Boot, follower}, now) {
+		if !l.useCopy(id, len(batch), follower) || !l.useRoute(route{id.Incarnation, follower}, now) {
 			continue
 		}
 		c, _ := l.batches.get(id)
 		e.Gaps = append(e.Gaps, &wire.Gap{
-			At: uint32(at - elided), Boot: id.Boot, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
+			At: uint32(at - elided), Incarnation: id.Incarnation, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
 		})
 		elided += len(batch)
 	}
@@ -136,8 +136,8 @@ func (l *Elider) Supply(entry []byte, missing []*wire.Gap, follower uint64, now 
 	for _, batch := range wire.BatchesIn(entry) {
 		id := batch.ID()
 		if slices.ContainsFunc(missing, func(g *wire.Gap) bool { return gapID(g) == id && int(g.Size) == len(batch) }) {
-			copies = append(copies, &wire.Copy{Boot: id.Boot, Number: id.Number, Data: batch})
-			l.noteMiss(route{id.Boot, follower}, now)
+			copies = append(copies, &wire.Copy{Incarnation: id.Incarnation, Number: id.Number, Data: batch})
+			l.noteMiss(route{id.Incarnation, follower}, now)
 		}
 	}
 	return copies

@@ -45,4 +45,6 @@ func MostBytes(carriedBytesASecond int64, followers int) int {
 // HasGaps reports whether batches have been left out of an entry.
 func HasGaps(e *wire.LogEntry) bool { return len(e.Gaps) > 0 }
 
-func gapID(g *wire.Gap) wire.BatchID { return wire.BatchID{Boot: g.Boot, Number: g.Number} }
+func gapID(g *wire.Gap) wire.BatchID {
+	return wire.BatchID{Incarnation: g.Incarnation, Number: g.Number}
+}

@@ -13,7 +13,7 @@ import (
 const follower = 2
 
 func batchOf(number uint64, commands int) *wire.Batch {
-	b := &wire.Batch{Boot: 7, Number: number}
+	b := &wire.Batch{Incarnation: 7, Number: number}
 	for range commands {
 		b.Commands = append(b.Commands, &api.Command{Op: api.Op_OP_PUT, Body: make([]byte, 1000)})
 	}
@@ -22,7 +22,7 @@ func batchOf(number uint64, commands int) *wire.Batch {
 
 func copyOf(b *wire.Batch) *wire.Copy {
 	data, _ := b.MarshalVT()
-	return &wire.Copy{Boot: b.Boot, Number: b.Number, Data: data}
+	return &wire.Copy{Incarnation: b.Incarnation, Number: b.Number, Data: data}
 }
 
 func entryOf(batches ...*wire.Batch) []byte {
@@ -31,7 +31,7 @@ func entryOf(batches ...*wire.Batch) []byte {
 }
 
 func note(l *Elider, b *wire.Batch) {
-	l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), nil, []uint64{follower})
+	l.Note(wire.BatchID{Incarnation: b.Incarnation, Number: b.Number}, b.SizeVT(), nil, []uint64{follower})
 }
 
 func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntry) {
@@ -43,7 +43,7 @@ func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntr
 func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 	whole, cut := batchOf(1, 2), batchOf(1, 1)
 	for _, entry := range [][]byte{entryOf(whole, cut), entryOf(cut, whole)} {
-		sent := NewElider().Supply(entry, []*wire.Gap{{Boot: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
+		sent := NewElider().Supply(entry, []*wire.Gap{{Incarnation: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
 		if len(sent) != 1 || !bytes.Equal(sent[0].Data, copyOf(whole).Data) {
 			t.Errorf("the leader sent %v", sent)
 		}
@@ -104,7 +104,7 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 	whole.Commands[1].Session = 9
 	for source, kept := range map[string]*wire.Batch{"frontend": whole, "leader": cut} {
 		l, f := NewElider(), NewFiller(1<<20)
-		l.Note(wire.BatchID{Boot: 7, Number: 1}, cut.SizeVT(), []uint32{2}, []uint64{follower})
+		l.Note(wire.BatchID{Incarnation: 7, Number: 1}, cut.SizeVT(), []uint32{2}, []uint64{follower})
 		a, e := appendOf(l, entryOf(cut), 0)
 		f.Keep(copyOf(kept))
 		f.Hold(a, 0)
@@ -122,7 +122,7 @@ func TestFollowersWithDifferentCopiesEachRebuildTheEntry(t *testing.T) {
 	holders := [][]uint64{{2, 3}, {4}, {2, 3, 4, 5}}
 	l, entry := NewElider(), entryOf(batches...)
 	for i, b := range batches {
-		l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), nil, slices.Clone(holders[i]))
+		l.Note(wire.BatchID{Incarnation: b.Incarnation, Number: b.Number}, b.SizeVT(), nil, slices.Clone(holders[i]))
 	}
 	for id := uint64(2); id <= 5; id++ {
 		f := NewFiller(1 << 20)

@@ -51,7 +51,7 @@ func NewFiller(bytes int) *Filler {
 
 // Keep takes a copy of a batch. When there are too many, the older half goes.
 func (f *Filler) Keep(c *wire.Copy) {
-	f.copies.put(wire.BatchID{Boot: c.Boot, Number: c.Number}, c.Data, len(c.Data))
+	f.copies.put(wire.BatchID{Incarnation: c.Incarnation, Number: c.Number}, c.Data, len(c.Data))
 }
 
 // Hold queues an append, or drops it if the queue is full.

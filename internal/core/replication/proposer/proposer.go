@@ -88,7 +88,7 @@ func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes [
 		case p.cfg.IsChange(c):
 			changes = append(changes, proto.CloneOf(c))
 			return false
-		case !p.duplicates.take(c, id.Boot, f.Applied, next):
+		case !p.duplicates.take(c, id.Incarnation, f.Applied, next):
 			return false
 		}
 		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes

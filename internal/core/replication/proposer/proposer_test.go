@@ -15,7 +15,7 @@ func TestAnEntryWaitsForTheLastOnesSyncButNotForLong(t *testing.T) {
 		t.Error("the first entry waits")
 	}
 	for number := range uint64(3) {
-		p.Take(Forwarded{Batch: (&wire.Batch{Boot: 1, Number: number + 1}).Encode()}, 1, 0)
+		p.Take(Forwarded{Batch: (&wire.Batch{Incarnation: 1, Number: number + 1}).Encode()}, 1, 0)
 	}
 	if batches := p.Pop(now); len(batches) != 3 || p.Waiting() {
 		t.Errorf("the entry has %d batches", len(batches))

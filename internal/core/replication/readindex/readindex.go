@@ -24,10 +24,10 @@ type Rounds struct {
 	released uint64
 }
 
-// A Request is for one of a frontend's rounds. Boot names that frontend's run.
+// A Request is for one of a frontend's rounds. Incarnation names that frontend's run.
 type Request struct {
-	From, Boot, Number uint64
-	At                 time.Duration // when it came, or the one that it replaces did
+	From, Incarnation, Number uint64
+	At                        time.Duration // when it came, or the one that it replaces did
 }
 
 type startedRound struct {
@@ -41,7 +41,7 @@ func (q *Rounds) Ask(request Request) {
 	switch i := slices.IndexFunc(q.waiting, func(w Request) bool { return w.From == request.From }); {
 	case i < 0:
 		q.waiting = append(q.waiting, request)
-	case q.waiting[i].Boot != request.Boot || q.waiting[i].Number < request.Number:
+	case q.waiting[i].Incarnation != request.Incarnation || q.waiting[i].Number < request.Number:
 		request.At = q.waiting[i].At
 		q.waiting[i] = request
 	}

@@ -33,7 +33,7 @@ type DiskState struct {
 // A Message is Raft's, with the incarnation of the recipient that it is meant for.
 type Message struct {
 	*raftpb.Message
-	ToBoot uint64
+	ToIncarnation uint64
 }
 
 // A Queue belongs to the consensus loop.
@@ -138,14 +138,14 @@ func (q *Queue) Hold(m Message) {
 }
 
 // Release passes on the messages whose records are durable, but for those that the next one supersedes.
-func (q *Queue) Release(send func(m *raftpb.Message, toBoot uint64)) {
+func (q *Queue) Release(send func(m *raftpb.Message, toIncarnation uint64)) {
 	n := 0
 	for n < len(q.held) && q.held[n].after <= q.synced {
 		n++
 	}
 	for i, m := range q.held[:n] {
 		if i+1 == n || !q.held[i+1].supersedes(m.Message) {
-			send(m.Message.Message, m.ToBoot)
+			send(m.Message.Message, m.ToIncarnation)
 		}
 	}
 	clear(q.held[:n])
