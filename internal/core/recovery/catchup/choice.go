@@ -99,7 +99,7 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 }
 
 // outranks compares two peers that are not suitable. Of those that have failed, it prefers one that is due for
-// another trial, and then the one that gave most. If they gave nothing, they take turns.
+// another trial, the leader first, and then the one that gave most. If they gave nothing, they take turns.
 func (p *Peer) outranks(other *Peer, now time.Duration) bool {
 	a, b := p.yield, other.yield
 	switch {
@@ -109,6 +109,8 @@ func (p *Peer) outranks(other *Peer, now time.Duration) bool {
 		return p.Report.Applied > other.Report.Applied
 	case a.stands(now) != b.stands(now):
 		return b.stands(now)
+	case !a.stands(now) && p.Report.Leading != other.Report.Leading:
+		return p.Report.Leading
 	case a.stands(now) && p.worth() != other.worth():
 		return p.worth() > other.worth()
 	}

@@ -191,10 +191,10 @@ func (f *Fetcher) grantCredit(v *View) {
 }
 
 // Arriving is told that bytes have come on a peer's bulk lane. Even those of an abandoned stream put off the
-// deadline: what is awaited may be queued behind them, and asking again would lengthen that queue.
+// deadline, until the first piece comes: that may be queued behind them, and asking again would lengthen the queue.
 func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 	s := &f.stream
-	if !s.open {
+	if !s.open || s.nextPiece > 0 && from != f.donor {
 		return
 	}
 	gap := min(now, f.deadline()) - s.heardAt // any longer, and this replica was itself held up

@@ -138,6 +138,9 @@ func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
 	if !p.yield.failed {
 		f.log.Info("a donor is passed over", "donor", p.Name, "fault", why)
 	}
+	if p.Report.Leading { // One lost message must not put the last resort out of reach for minutes.
+		wasted = min(wasted, trialLasts)
+	}
 	p.yield = yield{failed: true, at: v.Now, until: v.Now + trialStands*max(wasted, trialLasts/5)}
 }
 
