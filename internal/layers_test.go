@@ -37,7 +37,7 @@ var layers = []string{
 	"authority reconfig",
 	"rejoin",
 	"proposer",
-	"disklimit leaseclock forks handover gossip router fanout direct raftnode",
+	"standstill disklimit leaseclock forks handover gossip router fanout direct raftnode",
 	"group",
 	"frontend readindex catchup checkpointer walqueue",
 	"state timing replacement memlog",

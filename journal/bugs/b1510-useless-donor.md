@@ -23,9 +23,10 @@ Two smaller things follow. A donor whose read of its log has hung for 2 s answer
 | Leaving a failed donor after 2 s, whatever is on its way | Behind its own link of 2 kB/s, a replica abandoned each stream, whose bytes then delayed the next. It had applied 1 entry of 518 after 30 s. While any piece arrives it now waits up to 10 s, which gives the same progress as before. |
 | Taking any piece for a sign of that, even an empty one | In seed 5135 another donor's trickle hid a lost fetch, which was then awaited for 10 s and for 20 s. Only entries and state count. |
 | Doubling that wait at each change | Three trickling followers took 14.9 s to get past. It now doubles only once all have failed, or if the small state is lost: 6.9 s. Seed 5963 showed that it must not double for a donor of which no byte came. |
+| Letting the leader's failure stand as long as a follower's | In seeds 5947 and 6029 one lost message failed the leader, and the replica stayed with trickling followers. The leader is now tried again after 5 s, and first. |
 | Counting the silence of a donor that had restarted | The replica went to the leader for entries, where it used to copy, and a test with a full disk failed. That silence is not the new process's fault, and is not counted. |
 
-**Cost.** A replica whose own link or processor is the limit fails every donor. It then tries the leader for about a twentieth of the time, and keeps it only if it gives twice as much as a follower.
+**Cost.** A replica whose own link or processor is the limit fails every donor. It then tries the leader once in 5 s, and keeps it only if it gives twice as much as a follower.
 A donor that trickles costs 2.25 s, or about 10 s if whole pieces arrive, before the next is asked.
 
 **Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 6.9 s, with a trickle, and most take under 2.5 s.

@@ -81,6 +81,9 @@ func (r *Replica) stepLeader() {
 	r.noteLaggards()
 	r.reports.AnnounceIf(r.disks.Decide(r.view(), r.unfit()))
 	r.longWrite.Reached(r.raft.Commit(), r.now)
+	if r.standstill.Step(r.view(), o.readRounds.Oldest(), r.walQueue.Delay(r.now)) {
+		r.log.Warn("this leader has made no progress for seconds, though a quorum seems well; asking to be replaced")
+	}
 	if r.disks.MustResign(r.view(), r.rejoin.Admitted()) {
 		r.adoptTerm(r.raft.Term() + 1)
 		return

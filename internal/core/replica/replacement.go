@@ -54,5 +54,6 @@ func (r *Replica) stepReplacement() {
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
 	stateLoopStuck := r.handoff.delay(r.now) >= group.LeaderTimeout // as long as would cost a silent leader its place
-	return r.gate.Stopping() || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) || stateLoopStuck
+	return r.gate.Stopping() || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) ||
+		stateLoopStuck || r.standstill.BarsLeading(r.now)
 }

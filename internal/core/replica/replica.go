@@ -55,6 +55,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/replacement"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/router"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/standstill"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -104,6 +105,7 @@ type Replica struct {
 	routes      *detour.Table
 	router      *router.Router
 	replacement *replacement.Replacer
+	standstill  standstill.Watch
 
 	// Clients, and the state loop that serves them.
 	gate             *serving.Gate

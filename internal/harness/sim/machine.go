@@ -64,8 +64,8 @@ type Machine struct {
 
 	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
-	readsHungUntil time.Duration // of its log, while writes and syncs go on
-	withholds      withholding
+	readsHungUntil     time.Duration // of its log, while writes and syncs go on
+	withholds, ignores withholding   // of what it sends, and what it is sent
 
 	listenFirst time.Duration // as in replica.Config
 

@@ -2,25 +2,88 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // This file has the faults of a replica that looks healthy, since its reports arrive, and yet gives nothing.
 
-// A withholding is shown each message that its machine has sent, as that arrives. It may alter the message, and reports whether to lose it.
-type withholding func(to *Machine, m *wire.Message) (lost bool)
+// A withholding is shown a message as that arrives. It may alter the message, and reports whether to lose it.
+type withholding func(m *wire.Message) (lost bool)
 
-// withheld applies the withholding of a message's author, even if the message took a detour.
+// withheld applies the withholdings of a message's sender, its author and its recipient.
 func (c *Cluster) withheld(from, to *Machine, m *wire.Message) bool {
-	if d := m.Detour; d != nil {
-		if d.To != to.id {
-			return false
-		}
-		from, m = c.machine(d.From), d.Message
+	loses := func(from *Machine, m *wire.Message) bool {
+		return from != nil && from.withholds != nil && from.withholds(m) || to.ignores != nil && to.ignores(m)
 	}
-	return from != nil && from.withholds != nil && from.withholds(to, m)
+	if d := m.Detour; d != nil && d.To == to.id && d.Message != nil && loses(c.machine(d.From), d.Message) {
+		return true
+	}
+	return loses(from, m)
+}
+
+// A messageKind is one of the things that replicas send each other.
+type messageKind struct {
+	name string
+	is   withholding
+}
+
+func raftKind(name string, types ...raftpb.MessageType) messageKind {
+	return messageKind{name, func(m *wire.Message) bool {
+		return m.Raft != nil && slices.Contains(types, raftpb.MessageType(m.Raft.Type))
+	}}
+}
+
+var (
+	requestsForVotes = raftKind("requests for votes", raftpb.MsgVote, raftpb.MsgPreVote)
+	votes            = raftKind("votes", raftpb.MsgVoteResp, raftpb.MsgPreVoteResp)
+)
+
+// messageKinds has all but reports, without which a peer does not look healthy.
+var messageKinds = []messageKind{
+	raftKind("appends", raftpb.MsgApp),
+	raftKind("acknowledgements", raftpb.MsgAppResp),
+	raftKind("heartbeats", raftpb.MsgHeartbeat),
+	raftKind("answers to heartbeats", raftpb.MsgHeartbeatResp),
+	requestsForVotes,
+	votes,
+	{"forwarded batches", func(m *wire.Message) bool { return m.Forward != nil }},
+	{"requests for reads", func(m *wire.Message) bool { return m.ReadRequest != nil }},
+	{"replies for reads", func(m *wire.Message) bool { return m.ReadReply != nil }},
+	{"polls", func(m *wire.Message) bool { return m.Poll != nil }},
+	{"answers to polls", func(m *wire.Message) bool { return m.Durable != nil }},
+	{"echoes", func(m *wire.Message) bool { return m.Echo != nil || m.LinkEcho != nil }},
+	{"fetches", func(m *wire.Message) bool { return m.Fetch != nil }},
+	{"pieces", func(m *wire.Message) bool { return m.Piece != nil }},
+	{"invitations", func(m *wire.Message) bool { return m.Invitation != nil }},
+	{"copies of batches", func(m *wire.Message) bool { return m.Copy != nil }},
+	{"requests for copies", func(m *wire.Message) bool { return m.Want != nil }},
+	{"detours", func(m *wire.Message) bool { return m.Detour != nil }},
+	// The whole log lane, as when that one connection is stuck.
+	{"the log lane", func(m *wire.Message) bool {
+		isVote := requestsForVotes.is(m) || votes.is(m)
+		return !isVote && m.Piece == nil && m.Fetch == nil && (m.Report == nil || m.Report.Probe)
+	}},
+}
+
+// withhold loses every message of one kind that m sends, or that it is sent if it is deaf.
+func (c *Cluster) withhold(m *Machine, kind messageKind, deaf bool) {
+	c.trace("--", "%s loses %s, deaf: %v", m.name, kind.name, deaf)
+	if deaf {
+		m.ignores = kind.is
+	} else {
+		m.withholds = kind.is
+	}
+}
+
+func (c *Cluster) stopWithholding() {
+	for _, m := range c.Machines {
+		m.withholds, m.ignores = nil, nil
+	}
 }
 
 // A donorFault makes a machine useless to those that catch up, for good.
@@ -69,7 +132,7 @@ var donorFaults = []donorFault{
 // spoilPieces spares a machine while it leads, so that there is always one sound donor.
 func spoilPieces(spoil func(*wire.Piece) (lost bool)) func(*Machine) {
 	return func(m *Machine) {
-		m.withholds = func(_ *Machine, message *wire.Message) bool {
+		m.withholds = func(message *wire.Message) bool {
 			return message.Piece != nil && !m.leads() && spoil(message.Piece)
 		}
 	}

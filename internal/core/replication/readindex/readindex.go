@@ -56,6 +56,14 @@ func (q *Rounds) CanStart() bool { return len(q.waiting) > 0 && len(q.started) <
 // InProgress counts the rounds that have started and not finished.
 func (q *Rounds) InProgress() int { return len(q.started) }
 
+// Oldest numbers the first of those rounds, and is zero if there is none.
+func (q *Rounds) Oldest() uint64 {
+	if len(q.started) == 0 {
+		return 0
+	}
+	return q.started[0].number
+}
+
 // Start begins a round for the requests that wait, and returns its context for raft.
 func (q *Rounds) Start() []byte {
 	q.number++
