@@ -12,7 +12,7 @@ but only when a piece arrived; and silence or rejected data was not noted at all
 Silence, a refusal and rejected data only end a trial early. Followers that have failed come after the leader, and when all have failed they take turns, or the best is kept.
 A failure is forgiven only while the catch-up is going well. So a round of useless followers ends at the leader however long each one takes to fail.
 
-Two smaller things follow. A donor whose read of its log has hung for 2 s answers "too old", so that the state is copied even if every disk hangs. And a rejected copy fails every donor that gave to it, since a wrong hash at the end names none.
+Two smaller things follow. A donor whose read of its log has hung for 2 s answers "too old", so that the state is copied even if every disk hangs. And a rejected chunk fails its donor, but a wrong hash at the end fails all who gave to that copy.
 
 **What failed on the way.**
 

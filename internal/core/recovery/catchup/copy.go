@@ -47,7 +47,7 @@ type stateCopy struct {
 	afresh bool        // empty the store, and copy everything
 	rebase bool        // copy everything, for a new base file, but keep the store
 	final  store.Chunk // while sweeping; it is written once the state has been checked
-	donors []*Peer     // those that have given chunks to this attempt
+	donors []*Peer     // those that have given chunks to this attempt, the latest last
 
 	// Of the latest chunk.
 	lineage    lineage.Lineage
@@ -222,9 +222,7 @@ func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 		f.restartCopy(v, true)
 		return
 	}
-	if !slices.Contains(c.donors, donor) {
-		c.donors = append(c.donors, donor)
-	}
+	c.donors = append(slices.DeleteFunc(c.donors, func(p *Peer) bool { return p == donor }), donor)
 	c.lineage = donor.Lineage
 	c.donorTerm = piece.Term
 	c.importedAt = v.Now
@@ -271,7 +269,7 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 		f.host.Announce() // The first chunk tells which entries must be kept.
 	}
 	if job.Err != nil {
-		f.reject(v, job.Err)
+		f.reject(v, job.Err, c.donors[len(c.donors)-1:])
 		return
 	}
 	if !c.tied() {
@@ -305,8 +303,8 @@ func (f *Fetcher) askForLists(v *View) {
 func (f *Fetcher) takeSweep(v *View, job *state.Sweep) {
 	c := &f.copy
 	switch {
-	case job.Err != nil:
-		f.reject(v, job.Err)
+	case job.Err != nil: // A wrong hash at the end does not show whose chunk was wrong.
+		f.reject(v, job.Err, c.donors)
 	case job.Done:
 		if swept := v.Summary.Swept - c.course.sweptBefore; swept > 0 {
 			f.log.Info("removed keys whose deletions the donor had forgotten", "keys", swept)
@@ -317,10 +315,9 @@ func (f *Fetcher) takeSweep(v *View, job *state.Sweep) {
 	}
 }
 
-// reject fails all the attempt's donors, since a wrong hash at the end does not show whose chunk was wrong.
-func (f *Fetcher) reject(v *View, err error) {
+func (f *Fetcher) reject(v *View, err error, suspects []*Peer) {
 	f.log.Warn("copied state does not fit; starting again from nothing", "error", err)
-	for _, p := range f.copy.donors {
+	for _, p := range suspects {
 		f.fail(v, p, "its state was rejected", v.Now-f.copy.course.began)
 	}
 	f.restartCopy(v, true)

@@ -25,6 +25,7 @@ type inStream struct {
 	number           uint64
 	open             bool
 	openedAt         time.Duration
+	request          *wire.Fetch // that opened it
 	donorIncarnation uint64
 	nextPiece        uint64
 	spent, credit    int64
@@ -165,6 +166,7 @@ func (f *Fetcher) openStream(v *View) {
 		request.After = f.copy.leftAt
 		request.Cursor = f.copy.cursor
 	}
+	f.stream.request = request
 	f.send(request)
 }
 

@@ -1,6 +1,10 @@
 package catchup
 
-import "time"
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // This file judges a donor by what it gives. There is one rule: a donor makes progress, or the fetcher moves on.
 //
@@ -59,6 +63,9 @@ func (f *Fetcher) reviewTrial(v *View) {
 	}
 	if !f.host.Due(t.since + lasts) {
 		return
+	}
+	if s := &f.stream; s.open && s.nextPiece == 0 {
+		f.send(proto.CloneOf(s.request)) // It may have been lost, while another peer's bytes hide the silence. A donor ignores a repeat.
 	}
 	var next *Peer
 	switch y := f.scoreTrial(v); {
@@ -138,10 +145,10 @@ func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
 	if !p.yield.failed {
 		f.log.Info("a donor is passed over", "donor", p.Name, "fault", why)
 	}
-	if p.Report.Leading { // One lost message must not put the last resort out of reach for minutes.
-		wasted = min(wasted, trialLasts)
+	if p.Report.Leading || wasted < trialLasts { // One lost message must not put the last resort out of reach for minutes.
+		wasted = trialLasts
 	}
-	p.yield = yield{failed: true, at: v.Now, until: v.Now + trialStands*max(wasted, trialLasts/5)}
+	p.yield = yield{failed: true, at: v.Now, until: v.Now + trialStands*wasted}
 }
 
 // moveOn fails the donor without waiting for the end of its trial, and chooses another.
