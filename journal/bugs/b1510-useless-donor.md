@@ -30,4 +30,5 @@ Two smaller things follow. A donor whose read of its log has hung for 2 s answer
 A donor that trickles costs 2.25 s, or about 10 s if whole pieces arrive, before the next is asked.
 
 **Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 6.9 s, with a trickle, and most take under 2.5 s.
+Without the fix, 31 of the 36 cases with three replicas fail.
 `sim.TestSeedsWithUselessDonors` has such donors among the random faults, and never mends them.
