@@ -29,6 +29,6 @@ Two smaller things follow. A donor whose read of its log has hung for 2 s answer
 **Cost.** A replica whose own link or processor is the limit fails every donor. It then tries the leader once in 5 s, and keeps it only if it gives twice as much as a follower.
 A donor that trickles costs 2.25 s, or about 10 s if whole pieces arrive, before the next is asked.
 
-**Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 6.9 s, with a trickle, and most take under 2.5 s.
+**Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 10.4 s, with a trickle, and most take under 2.5 s.
 Without the fix, 31 of the 36 cases with three replicas fail.
 `sim.TestSeedsWithUselessDonors` has such donors among the random faults, and never mends them.
