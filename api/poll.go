@@ -11,9 +11,11 @@ import (
 
 // Once an endpoint has been heard serving, silent ones are awaited for pollPatience if they are the more. Otherwise they are
 // awaited for twice as long as that endpoint took, and at least leastPollPatience, which is well below a usual call's timeout.
+// If the cluster has judged as many members slow, that least is judgedPollPatience. It cannot be zero: the cluster may be a stranger.
 const (
-	pollPatience      = time.Second
-	leastPollPatience = pollPatience / 4
+	pollPatience       = time.Second
+	leastPollPatience  = pollPatience / 4
+	judgedPollPatience = pollPatience / 40
 )
 
 // ErrEndpointsDisagree ends the calls of a new client while its endpoints lead to two clusters that each have a leader.
@@ -39,6 +41,13 @@ func (p *Poll) Close() { *p = Poll{closed: true} }
 
 // Conflict returns ErrEndpointsDisagree, with the names of two endpoints, if that applied at the last Decide.
 func (p *Poll) Conflict() error { return p.conflict }
+
+// Pending reports whether a call that needs no chosen cluster should wait all the same: an endpoint serves or may yet
+// be heard to, and it is not known whether the others agree. A call for a member that does not serve is thus held only briefly.
+func (p *Poll) Pending(endpoints []string, now time.Time) bool {
+	mayServe := !p.began.IsZero() || len(p.heard) < len(endpoints) && now.Sub(p.opened) < pollPatience
+	return !p.closed && p.conflict == nil && mayServe
+}
 
 // Hear takes an endpoint's notice, or nil if its connection has failed. It fills in the members, if the notice leaves them out.
 func (p *Poll) Hear(endpoint string, n *Notice, now time.Time) {
@@ -84,22 +93,23 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 		return nil, time.Time{}
 	}
 	p.forgetDeparted(now)
-	waited, brief := now.Sub(p.began), min(max(2*p.began.Sub(p.opened), leastPollPatience), pollPatience)
+	waited, usual := now.Sub(p.began), min(2*p.began.Sub(p.opened), pollPatience)
+	briefest, brief := max(usual, judgedPollPatience), max(usual, leastPollPatience)
 	for _, endpoint := range endpoints {
 		n := p.heard[endpoint]
 		if !n.GetServing() || p.mayBeBettered(n, endpoints, waited) {
 			continue
 		}
 		ayes, noes, awaited := p.count(n, endpoints, waited)
-		// Members with a verdict explain as many silent endpoints, so a slow replica soon delays no new client.
-		mayGoOn := ayes >= awaited && (waited >= brief || awaited <= len(n.Slow))
+		// Members with a verdict explain as many silent endpoints, so a slow replica soon delays new clients little.
+		mayGoOn := ayes >= awaited && (waited >= brief || awaited == 0 || waited >= briefest && awaited <= len(n.Slow))
 		if p.aloneClaimsAll(n, endpoints) || noes == 0 && (ayes >= enough || mayGoOn) {
 			p.Close()
 			return n, time.Time{}
 		}
 	}
 	p.conflict = p.findConflict(endpoints)
-	for _, limit := range []time.Duration{brief, pollPatience, StrandedAfter} {
+	for _, limit := range []time.Duration{briefest, brief, pollPatience, StrandedAfter} {
 		if waited < limit {
 			return nil, p.began.Add(limit)
 		}

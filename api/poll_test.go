@@ -42,7 +42,7 @@ func TestAPollChoosesNoClusterWhileEndpointsDisagree(t *testing.T) {
 		"two that advertise all":          {three, 3, heard{"a": twin, "c": meant}, never, nil},
 		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
 		"two agree, and one is silent":    {three, 3, heard{"a": ours, "b": ours}, brief, ours},
-		"and it has a verdict":            {three, 3, heard{"a": troubled, "b": troubled}, 0, troubled},
+		"and it has a verdict":            {three, 3, heard{"a": troubled, "b": troubled}, judgedPollPatience, troubled},
 		"one that advertises another":     {three, 3, heard{"a": named}, brief, named},
 		"the others have failed":          {three, 3, heard{"a": ours, "b": nil, "c": nil}, 0, ours},
 		"an advertised one has failed":    {three, 3, heard{"a": named, "b": nil}, brief, named},
@@ -92,6 +92,44 @@ func TestAConflictOutlastsARestartButNotADeparture(t *testing.T) {
 			t.Fatalf("after %v it chose %v, and the conflict is %v", gone, chosen, p.Conflict())
 		case gone >= StrandedAfter+2*time.Second && (chosen != ours || p.Conflict() != nil):
 			t.Fatalf("after %v it chose %v, and the conflict is %v", gone, chosen, p.Conflict())
+		}
+	}
+}
+
+// B1701. A cluster that has given an address away has often lost a member too.
+func TestAStrangersVerdictDoesNotEndThePollAtOnce(t *testing.T) {
+	ours, stranger := &Notice{Serving: true, Leader: 1, ClusterId: 1}, &Notice{Serving: true, Leader: 1, ClusterId: 2, Slow: []uint64{7}}
+	endpoints, now := []string{"a", "b"}, time.Unix(1, 0)
+	var p Poll
+	for i, n := range []*Notice{stranger, ours} {
+		p.Hear(endpoints[i], n, now)
+		if chosen, _ := p.Decide(endpoints, 2, now); chosen != nil {
+			t.Fatalf("it chose %v", chosen)
+		}
+		now = now.Add(10 * time.Millisecond)
+	}
+}
+
+func TestAPollIsPendingOnlyWhileAnEndpointMayServe(t *testing.T) {
+	serving, starting := &Notice{Serving: true, Leader: 1, ClusterId: 1}, &Notice{ClusterId: 2}
+	type heard = map[string]*Notice
+	for name, test := range map[string]struct {
+		heard heard
+		after time.Duration
+		want  bool
+	}{
+		"none has answered yet":           {nil, 0, true},
+		"one stays silent":                {heard{"a": starting}, pollPatience, false},
+		"neither serves":                  {heard{"a": starting, "b": nil}, 0, false},
+		"only another cluster's one does": {heard{"a": starting, "b": serving}, pollPatience, true},
+	} {
+		var p Poll
+		endpoints, now := []string{"a", "b"}, time.Unix(1, 0)
+		for endpoint, n := range test.heard {
+			p.Hear(endpoint, n, now)
+		}
+		if p.Decide(endpoints, 2, now); p.Pending(endpoints, now.Add(test.after)) != test.want {
+			t.Errorf("%s: want %t", name, test.want)
 		}
 	}
 }

@@ -44,6 +44,10 @@ func (r *router) decidePoll(now time.Time) time.Time {
 	p := &r.pool
 	agreed := p.poll.Conflict() == nil
 	chosen, again := p.poll.Decide(p.names, polledEndpoints, now)
+	if p.pollWaiters != nil && !p.poll.Pending(p.names, now) {
+		close(p.pollWaiters)
+		p.pollWaiters = nil
+	}
 	if err := p.poll.Conflict(); agreed && err != nil {
 		p.cli.GetLogger().Warn("no cluster can be chosen", zap.Error(err))
 		p.changed = true
@@ -64,6 +68,27 @@ func (r *router) decidePoll(now time.Time) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// awaitPoll holds a gRPC call while the poll is pending, with r.mu released. Until then the call could name no cluster, and a stranger would run it.
+func (r *router) awaitPoll(ctx context.Context) error {
+	for p := &r.pool; !r.closed && p.poll.Pending(p.names, time.Now()); {
+		if err := ctx.Err(); err != nil {
+			return status.FromContextError(err).Err()
+		}
+		if p.pollWaiters == nil {
+			p.pollWaiters = make(chan struct{})
+		}
+		settled := p.pollWaiters
+		r.unlock()
+		select {
+		case <-settled:
+		case <-ctx.Done():
+		case <-r.ctx.Done():
+		}
+		r.mu.Lock()
+	}
+	return nil
 }
 
 // checkHistory takes a notice, and returns an error if its link must be closed. If the link shows that
@@ -165,6 +190,9 @@ func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) (context.
 	defer r.unlock()
 	if !slices.Equal(r.cli.Endpoints(), r.pool.names) {
 		r.reroute(time.Now())
+	}
+	if err := r.awaitPoll(ctx); err != nil {
+		return nil, err
 	}
 	for _, name := range r.pool.ancestry {
 		ctx = metadata.AppendToOutgoingContext(ctx, api.AncestryKey, strconv.FormatUint(name, 16))

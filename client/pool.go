@@ -54,11 +54,12 @@ type pool struct {
 	links       []*link
 	latestToken []byte // of any call or watch, for tunnels
 
-	poll     api.Poll
-	history  api.History  // zero until that has chosen one
-	ancestry api.Ancestry // of that
-	born     uint64       // the newest log index that the links have lately told of
-	bornAt   time.Time    // by the wall clock, which goes on while the machine sleeps
+	poll        api.Poll
+	pollWaiters chan struct{} // if not nil, it is closed once that is no longer pending
+	history     api.History   // zero until that has chosen one
+	ancestry    api.Ancestry  // of that
+	born        uint64        // the newest log index that the links have lately told of
+	bornAt      time.Time     // by the wall clock, which goes on while the machine sleeps
 
 	ledAt      time.Time // when a connected replica last knew a leader
 	leaderLost time.Time // since when no connected replica has known a leader

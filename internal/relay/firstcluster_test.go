@@ -24,11 +24,11 @@ func TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree(t *testing.T) {
 	for range 5 {
 		cli, err := client.New(clientv3.Config{Endpoints: endpoints})
 		must(t, err)
+		if _, err := cli.UserAdd(patient(t), "u", "p"); !errors.Is(err, api.ErrEndpointsDisagree) { // B1702: before the conflict is known
+			t.Errorf("a client's call over gRPC ended with %v", err)
+		}
 		if _, err := cli.Put(patient(t), "k", "lost"); !errors.Is(err, api.ErrEndpointsDisagree) {
 			t.Errorf("a client's put ended with %v", err)
-		}
-		if _, err := cli.UserAdd(patient(t), "u", "p"); !errors.Is(err, api.ErrEndpointsDisagree) {
-			t.Errorf("a client's call over gRPC ended with %v", err)
 		}
 		cli.SetEndpoints(ours.Endpoints()...)
 		if resp, err := cli.Get(patient(t), "k"); err != nil || string(resp.Kvs[0].Value) != "ours" {

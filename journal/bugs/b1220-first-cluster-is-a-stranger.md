@@ -50,3 +50,33 @@ that member is forgotten or cut off. Only something that the client is given can
 Two gaps are choices, and not proofs. A client with more than five endpoints goes on once five agree. And a call to etcd's Auth or Maintenance service is refused once a conflict is known, but does not wait for the poll, since it may be meant for a member that does not serve.
 
 **Tests.** `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` and `api.TestAPollChoosesNoClusterWhileEndpointsDisagree` replace the two above. `api.TestAConflictOutlastsARestartButNotADeparture` has the 10 s.
+
+## An independent attempt to break it
+
+New clients were given one endpoint of their own cluster, and one or two of a stranger's. All were real processes, and all answered promptly.
+
+| Bug | What happened | Before | After |
+|---|---|--:|--:|
+| B1701 | The stranger had a dead member. Its verdict excused an endpoint that had not answered *yet*, so the first notice decided, and a put succeeded. | 45 of 80 | 0 of 80 |
+| B1702 | A client's first call was `RoleAdd`. It went over gRPC before the conflict was known, and succeeded. This had been left as a narrow gap. | 159 of 160 | 0 of 160 |
+
+**B1701.** A cluster that has given an address away has often lost a member too, so this is the usual case. A verdict now only shortens the wait, to 25 ms or twice what the first endpoint took.
+To ignore verdicts would cost every new client 250 ms beside a frozen replica. To match a verdict with its endpoint needs the members' URLs, which are withheld until a login.
+
+**B1702.** A gRPC call now waits for the poll while any endpoint serves. If none does, it goes on once all have been tried, or after a second, since it may be meant for a member that does not serve.
+
+**A new client's first call,** as the median and the worst of 30, with five replicas on a busy machine. It had a token, so no login is counted.
+
+| | Advertised endpoints, no users | With authentication on |
+|---|--:|--:|
+| Healthy | 20, 89 ms | 9, 35 ms |
+| One replica frozen for 4 s | 19, 75 ms | 29, 134 ms |
+| Two frozen | 10, 85 ms | 30, 253 ms |
+| Three relays as endpoints, one frozen | 308, 356 ms | 256, 300 ms |
+
+So the wait for a silent endpoint is bounded, but it is a cost that `dd9a6d4a` did not have. It lasts as long as a relay stays frozen, since no notice judges relays. The slowest calls had first dialled a frozen replica, which lengthens the wait that follows.
+
+**A crowd** of 1,000 new clients made 5,416 to 5,802 connections with authentication on, and 2,039 to 3,575 without, in three alternate runs with no TLS. The replicas used 1.9 to 3.0 s of CPU, against 1.0 to 2.7.
+So a client of more than five endpoints still asks only five. To ask all of a fleet's relays would multiply that cost, and it is misled only if all five that it draws are a stranger's.
+
+**Tests.** `api.TestAStrangersVerdictDoesNotEndThePollAtOnce` and `TestAPollIsPendingOnlyWhileAnEndpointMayServe`. In `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` the gRPC call now comes first.
