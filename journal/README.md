@@ -613,6 +613,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B954](bugs/b954-blind-tests.md): tests that never ran, were eased, or did not test what users run.
 - [B1050](bugs/b1050-watch-before-own-write.md): a watch from now showed its client's earlier write.
 - [B1400 to B1402](bugs/b1400-relays-floor.md): at a relay, a watch from now began too early or too late.
+- [B1700](bugs/b1700-watch-misses-the-next-write.md): a watch at a relay missed the write that followed it.
+- [B1701, B1702](bugs/b1220-first-cluster-is-a-stranger.md#an-independent-attempt-to-break-it): a stranger with a dead member was chosen at once, and gRPC calls did not wait for the choice.
 - [B1500](bugs/b1500-short-page.md): a range with a limit came back short.
 - [B1502](bugs/b1502-damaged-frames.md): damage that TCP did not see was committed everywhere.
 - [B1403](bugs/b1403-notice-amid-resent-fragments.md): a progress notice overtook events on a stream that had moved amid fragments.

@@ -146,6 +146,8 @@ type Answer struct {
 	Full bool
 	// Index is the replica's applied index: a source for api.Command.Born.
 	Index uint64
+	// ReadIndex, for a linearizable read, is the index that a quorum confirmed. The read may have seen later entries too.
+	ReadIndex uint64
 	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
 	Congested bool
 	// NotRun is as in api.Answer.

@@ -161,7 +161,7 @@ func (f *Frontend) startConfirmed(c *call, round *readRound) {
 		f.again()
 		return
 	}
-	c.clockCeiling = round.clockCeiling
+	c.clockCeiling, c.readIndex = round.clockCeiling, round.index
 	f.startRead(c, round.index)
 }
 
@@ -208,7 +208,7 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 	case c.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil:
 		f.answer(c, service.Answer{Body: members.ListResponse(f.view.Roster)})
 	default:
-		f.answer(c, service.Answer{Body: result.Body, Err: result.Err})
+		f.answer(c, service.Answer{Body: result.Body, Err: result.Err, ReadIndex: c.readIndex})
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *Replica) passBarrier(b state.Barrier) {
 	call := &service.Call{
 		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Tenant: b.Holder.Tenant, Client: b.Holder.Client,
 		Done: func(a service.Answer) {
-			b.Passed = a.Err == nil
+			b.Passed, b.Index = a.Err == nil, a.ReadIndex
 			r.handoff.control(b)
 		},
 	}

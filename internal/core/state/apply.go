@@ -47,6 +47,20 @@ type applier struct {
 
 	queue        []*Apply // the first is the one being applied
 	sparedMillis int64    // the store.ExpiryLag of the last tick
+	// recent has the revisions of the latest entries, by their indexes modulo its length. That only has to cover
+	// the entries that are applied while a Barrier goes to the consensus loop and back.
+	recent [256]struct {
+		index    uint64
+		revision int64
+	}
+}
+
+// revisionAt returns the store's revision just after an applied entry, or the present one if that is forgotten.
+func (a *applier) revisionAt(index uint64) int64 {
+	if e := a.recent[index%uint64(len(a.recent))]; e.index == index && e.revision > 0 {
+		return e.revision
+	}
+	return a.store.Revision()
 }
 
 func (a *applier) canApply() bool { return len(a.queue) > 0 && !a.outbox.full() }
@@ -86,6 +100,8 @@ func (a *applier) applyNext() *Apply {
 	}
 	e.Written = a.store.Written() - written
 	e.After = summarize(a.store, a.sparedMillis)
+	slot := &a.recent[e.Index%uint64(len(a.recent))]
+	slot.index, slot.revision = e.Index, e.After.Revision
 	e.Took = a.stopwatch() - began
 
 	a.queue[0] = nil

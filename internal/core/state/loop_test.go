@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -140,5 +141,50 @@ func TestACrowdOfLinearizableWatchesSharesABarrier(t *testing.T) {
 	d.barriers[0].Passed = true
 	if d.post(Requests{Controls: []Control{d.barriers[0]}}); created != crowd {
 		t.Errorf("%d watches were created", created)
+	}
+}
+
+type recordingSink struct{ responses []*pb.WatchResponse }
+
+func (s *recordingSink) Send(head, events []byte) bool {
+	r := new(pb.WatchResponse)
+	if err := proto.Unmarshal(slices.Concat(head, events), r); err != nil {
+		panic(err)
+	}
+	s.responses = append(s.responses, r)
+	return true
+}
+
+func (*recordingSink) End(error) {}
+
+// B1700. A client that does not await a creation may write at once, and that is often applied before the barrier returns.
+func TestALinearizableWatchBeginsAtItsReadsIndex(t *testing.T) {
+	d, sink := newDriver(t), new(recordingSink)
+	stream := d.loop.watches.Open(sink)
+	for i := range uint64(2) { // The second must not wait for the first's barrier before it asks for its own.
+		create := &pb.WatchCreateRequest{Key: []byte("k"), WatchId: int64(i + 1)}
+		api.MarkLinearizable(create)
+		stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+		d.post(Requests{Entries: []*Apply{put(i+1, 1)}}) // It was acknowledged elsewhere before that request.
+	}
+	if len(d.barriers) != 2 {
+		t.Fatalf("%d barriers were asked for", len(d.barriers))
+	}
+	d.post(Requests{Entries: []*Apply{put(3, 1)}})
+	for i, barrier := range d.barriers {
+		barrier.Passed, barrier.Index = true, uint64(i+1)
+		d.post(Requests{Controls: []Control{barrier}})
+	}
+	shown := map[int64][]int64{} // the creation's revision, and then those of the events
+	for _, r := range sink.responses {
+		if r.Created {
+			shown[r.WatchId] = append(shown[r.WatchId], r.Header.Revision)
+		}
+		for _, e := range r.Events {
+			shown[r.WatchId] = append(shown[r.WatchId], e.Kv.ModRevision)
+		}
+	}
+	if !slices.Equal(shown[1], []int64{2, 3, 4}) || !slices.Equal(shown[2], []int64{3, 4}) {
+		t.Errorf("the watches showed %v", shown)
 	}
 }

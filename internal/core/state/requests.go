@@ -62,19 +62,24 @@ func (t Task) obey(l *Loop)      { t(l) }
 // was committed before. The consensus loop makes a linearizable read, and sends the Barrier back as a Control.
 type Barrier struct {
 	Holder share.Holder
-	Passed bool // that read succeeded
+	Passed bool   // that read succeeded
+	Index  uint64 // and had to wait for the log up to here
 
-	waiters []func(passed bool)
+	waiters []func(revision int64)
 }
 
-func (b Barrier) obey(*Loop) {
+func (b Barrier) obey(l *Loop) {
+	var revision int64
+	if b.Passed {
+		revision = l.applier.revisionAt(b.Index)
+	}
 	for _, done := range b.waiters {
-		done(b.Passed)
+		done(revision)
 	}
 }
 
 // addBarrier lets a holder's streams share a barrier that has yet to be sent, so that a relay's crowd of new watches costs few reads.
-func (o *outbox) addBarrier(holder share.Holder, done func(passed bool)) {
+func (o *outbox) addBarrier(holder share.Holder, done func(revision int64)) {
 	if n := len(o.next.Barriers); n == 0 || o.next.Barriers[n-1].Holder != holder {
 		o.next.Barriers = append(o.next.Barriers, Barrier{Holder: holder})
 	}

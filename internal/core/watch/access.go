@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
@@ -24,7 +25,7 @@ type request struct {
 
 // RequestAs is Request for one of the many clients that share a relay's stream; see service.SharedStream.
 func (st *Stream) RequestAs(credential []byte, r *pb.WatchRequest) {
-	st.request(request{r, credential, true}, st.hub.CatchUp == nil)
+	st.request(request{r, credential, true})
 }
 
 // isGuard reports whether a watcher can never be sent anything, so that only its permission matters.
@@ -93,34 +94,39 @@ func (st *Stream) postpone(r request) {
 	}
 	h.waitingBytes.Force(st.holder, doubtedBytes(r))
 	st.doubted = append(st.doubted, r)
-	st.catchUp()
+	if st.postponed++; st.catchingUp == 0 || api.IsLinearizable(r.GetCreateRequest()) { // whose "now" must not wait for an earlier round
+		st.catchUp()
+	}
 }
 
-// catchUp begins a round for the postponed requests, unless one is under way.
+// catchUp begins a round for the requests that have been postponed so far. Later ones may rest on later writes.
 func (st *Stream) catchUp() {
-	covered := len(st.doubted) // later requests may rest on later writes
-	if covered == 0 || st.catchingUp {
-		return
-	}
-	st.catchingUp = true
-	st.hub.CatchUp(st.holder, func(current bool) {
-		if !current && st.inStreams != nil {
+	covered := st.postponed
+	st.catchingUp++
+	st.hub.CatchUp(st.holder, func(current int64) {
+		if st.catchingUp--; current == 0 && st.inStreams != nil {
 			st.end(api.ErrNotServing)
 		}
-		for i, r := range st.takeDoubted() {
-			st.request(r, i < covered)
+		for len(st.doubted) > 0 && st.takesRequests() {
+			if st.postponed-len(st.doubted) >= covered {
+				current = 0
+			}
+			if !st.handle(st.doubted[0], current) {
+				break
+			}
+			st.dropDoubted(1)
 		}
-		st.catchingUp = false
-		st.catchUp()
+		if len(st.doubted) > 0 && st.catchingUp == 0 {
+			st.catchUp()
+		}
 	})
 }
 
-func (st *Stream) takeDoubted() (requests []request) {
-	requests, st.doubted = st.doubted, nil
-	for _, r := range requests {
-		st.hub.waitingBytes.Release(st.holder, doubtedBytes(r))
+// dropDoubted forgets up to n of the oldest.
+func (st *Stream) dropDoubted(n int) {
+	for ; n > 0 && len(st.doubted) > 0; n-- {
+		st.hub.waitingBytes.Release(st.holder, doubtedBytes(queue.TakeFirst(&st.doubted)))
 	}
-	return requests
 }
 
 func doubtedBytes(r request) int64 {

@@ -32,8 +32,9 @@ type Hub struct {
 	// ProgressEvery is the interval between notices to idle watchers that asked for them.
 	// Set it before opening streams.
 	ProgressEvery time.Duration
-	// CatchUp, unless nil, calls done once the store has all that was committed before, or that has failed.
-	CatchUp func(_ share.Holder, done func(current bool))
+	// CatchUp, unless nil, calls done once the store has all that was committed before. It gives a revision that includes
+	// all of that, and as little else as it can, or zero if it has failed.
+	CatchUp func(_ share.Holder, done func(current int64))
 
 	store  *store.Store
 	header func() (clusterID, memberID, term uint64)

@@ -61,7 +61,8 @@ type Stream struct {
 	revoked    bool
 	shared     bool      // a watcher has had a credential of its own
 	doubted    []request // a creation that waits for the store to catch up, and all that came behind it
-	catchingUp bool
+	postponed  int       // how many have ever been added to those
+	catchingUp int       // rounds that are under way
 
 	ending  bool // by EndAll
 	full    bool
@@ -109,38 +110,46 @@ type watcher struct {
 
 // Request handles a client's request. Unknown ones are ignored, as in etcd.
 func (st *Stream) Request(r *pb.WatchRequest) {
-	st.request(request{r, st.credential, false}, st.hub.CatchUp == nil)
+	st.request(request{r, st.credential, false})
 }
 
-func (st *Stream) request(r request, storeIsCurrent bool) {
-	h := st.hub
-	switch {
+func (st *Stream) request(r request) {
+	var current int64
+	if st.hub.CatchUp == nil {
+		current = st.hub.store.Revision()
+	}
+	if st.takesRequests() && (len(st.doubted) > 0 || !st.handle(r, current)) {
+		st.postpone(r)
+	}
+}
+
+// takesRequests ends the stream if it cannot.
+func (st *Stream) takesRequests() bool {
+	switch h := st.hub; {
 	case st.inStreams == nil:
-		return
 	case !h.store.Whole():
 		st.end(api.ErrNotServing)
-		return
 	case len(st.waiting) >= maxWaiting, len(st.waiting) > freeWaiting && !h.waitingBytes.Admits(st.holder, 1):
 		st.end(errNotReading)
-		return
-	case len(st.doubted) > 0:
-		st.postpone(r)
-		return
 	}
+	return st.inStreams != nil
+}
+
+// handle is given the revision of a CatchUp that began after the request came, or zero. Its result is that of create.
+func (st *Stream) handle(r request, current int64) (answered bool) {
 	switch {
 	case r.GetCreateRequest() != nil:
-		if !st.create(r, storeIsCurrent) {
-			st.postpone(r)
-		}
+		return st.create(r, current)
 	case r.GetCancelRequest() != nil:
 		st.cancel(r.GetCancelRequest().GetWatchId())
 	case r.GetProgressRequest() != nil:
-		st.askedAt = h.store.Revision()
+		st.askedAt = st.hub.store.Revision()
 		st.answerProgress()
 		if st.isLeaving() && (st.notifyEach() || st.notifyBehind()) {
 			st.end(api.ErrNotServing)
 		}
 	}
+	return true
 }
 
 // Resume says that the sink has room again. Lagging watchers go on at the next Pump.
@@ -206,7 +215,7 @@ func (st *Stream) Close() {
 	for len(st.waiting) > 0 {
 		st.takeWaiting()
 	}
-	st.takeDoubted()
+	st.dropDoubted(len(st.doubted))
 	st.releaseUnread()
 	h.leave(st)
 }
@@ -252,8 +261,9 @@ func (w *watcher) send(b *batch, fragment bool) {
 
 // create reports false, and does nothing, if the store must first catch up: the request is
 // linearizable, or only users that may be old are in the way.
-func (st *Stream) create(r request, storeIsCurrent bool) (answered bool) {
-	if !storeIsCurrent && api.IsLinearizable(r.GetCreateRequest()) {
+func (st *Stream) create(r request, current int64) (answered bool) {
+	linearizable := api.IsLinearizable(r.GetCreateRequest())
+	if current == 0 && linearizable {
 		return false
 	}
 	h := st.hub
@@ -261,7 +271,7 @@ func (st *Stream) create(r request, storeIsCurrent bool) (answered bool) {
 	w.credential, w.ownCredential = r.credential, r.own
 	st.shared = st.shared || r.own
 	if reason := st.refusal(w); reason != "" {
-		if !storeIsCurrent && reason == st.accessRefusal(w) {
+		if current == 0 && reason == st.accessRefusal(w) {
 			return false
 		}
 		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
@@ -269,6 +279,12 @@ func (st *Stream) create(r request, storeIsCurrent bool) (answered bool) {
 	}
 	if floor := api.FloorOf(r.GetCreateRequest()); floor > revision && !w.isGuard() {
 		w.start, w.next, w.resumed = floor+1, floor+1, true
+	}
+	// "Now" is the read's revision, and not the store's: a client may have written since it asked, without awaiting the creation.
+	began := revision
+	if linearizable && w.start == 0 && current < revision {
+		began = max(current, h.store.Compacted())
+		w.start, w.next = began+1, began+1
 	}
 	h.join(st)
 	for taken := w.id == 0; taken; st.nextID++ {
@@ -285,7 +301,7 @@ func (st *Stream) create(r request, storeIsCurrent bool) (answered bool) {
 	if sink, ok := st.sink.(service.TrackingSink); ok {
 		sink.Track(&w.place)
 	}
-	st.reply(head{rev: revision, id: w.id, created: true})
+	st.reply(head{rev: began, id: w.id, created: true})
 	if w.isGuard() {
 		return true
 	}

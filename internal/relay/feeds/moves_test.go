@@ -62,14 +62,16 @@ func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
 
 // lag has the replicas lack a write that has been answered, until a linearizable read brings it. It returns a function that ends the waiting reads.
 func (b *bench) lag() (endReads func(succeed bool)) {
-	var reads []func(bool)
-	b.hub.CatchUp = func(_ share.Holder, done func(bool)) { reads = append(reads, done) }
+	var reads []func(int64)
+	b.hub.CatchUp = func(_ share.Holder, done func(int64)) { reads = append(reads, done) }
 	return func(succeed bool) {
+		var revision int64
 		if succeed {
 			b.put("k")
+			revision = b.store.Revision()
 		}
 		for len(reads) > 0 {
-			queue.TakeFirst(&reads)(succeed)
+			queue.TakeFirst(&reads)(revision)
 		}
 		b.settle()
 	}
