@@ -42,3 +42,17 @@ A stored mark that names no run is still read, since records and rosters of `cae
 - `steadyhand.TestAnUnfinalizedClusterRollsOnlyOnceItIsFinalized` runs the real `dd9a6d4a` on recorded folders of version 2, and meets both refusals.
 - `steadyhand.TestAnUnfinalizedClusterThatIsStoppedWaitsForEveryMemberAndMovesOn` failed before step 3: two of three served.
 - `steadyhand.TestWhatAnOlderProgramStoredOpensWhole` takes the folders of all five releases through the full stop.
+
+## An independent attempt to break it
+
+The real `cae2f07e` founded clusters of three, which took writes. Nothing was lost, and no case was left stuck.
+
+| Tried | Result |
+|---|---|
+| This program beside two of `cae2f07e`, or one of those and one of `dd9a6d4a` | It refuses, and the old program starts again on its folder. |
+| The same while both peers are frozen | It waits. Its `status` then says only that they "cannot be reached". |
+| A full stop that is given up with two of three started | `cae2f07e` serves again. |
+| A full stop, and then back | `cae2f07e` is refused, and `dd9a6d4a` serves. |
+| A full stop with one folder emptied; with one member away, and `accept-risk` or `--trust-disk` | It reaches version 3, and the third member joins later. |
+| A learner that is left running | One of `cae2f07e` is shut out. One of `dd9a6d4a` makes every new replica exit, naming it. A stopped learner is not awaited. |
+| A kill of all three at their election, or at random in their first second, eight times | Six went on, two of them wholly on `dd9a6d4a`. In the other two, one member was put back to `dd9a6d4a` while still at version 2, and the others refused it, as they should. |

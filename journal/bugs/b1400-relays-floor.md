@@ -64,3 +64,13 @@ A replica of `dd9a6d4a` ignores the mark, so beside a new relay it can begin a w
 
 **Tests.** `feeds.TestAWatchFromNowBeginsAfterEveryAnsweredWrite` fails without the mark. It replaces the floor's tests, and those of replicas that ignore a floor, which are older than `dd9a6d4a`.
 `feeds.TestAWatchThatNamesItsStartOrItsFloorNeedsNoQuorum` and `state.TestACrowdOfLinearizableWatchesSharesABarrier` guard the costs.
+
+## An independent attempt to break it
+
+Real processes ran with one relay and with a chain of two, and each of 200 watches followed an acknowledged put.
+
+- **With this program throughout, no watch began early.** But two in five missed a put that followed the creation at once, which is [B1700](b1700-watch-misses-the-next-write.md).
+- **A new relay before replicas of `dd9a6d4a` is worse than an old relay.** 12 to 18 watches of 200 showed the earlier put, against none. The upgrade guide had said that relays may go first. It now has them go last, and come back first.
+- **With two replicas of three frozen for 15 s,** creations at both relays waited, and were answered as the replicas resumed. None failed, and an older watch was not ended. At a replica, and at an old relay, a creation needs no quorum.
+  So a client that gives a creation a deadline fails where it would not on etcd, and promise 8 now says so. Creating it at once would be B1402 again, since a relay cannot tell a lost quorum from one that it does not reach.
+- A replica's own forwarder was only read. It names its floor, which forwarded answers raise, so it never needed the relay's.

@@ -17,7 +17,7 @@ Later pages were marked already, so the streams of relays and clients of `dd9a6d
 | Cut no page of a stream either | After many small values, a stream asks for tens of thousands of keys. If those are large, it would borrow the heap for no reason. |
 
 **Cost.** Pages of over a sixteenth of the budget now wait for each other. One of over about a quarter is refused, where a client that goes by `more` used to get through.
-Kubernetes' 500 keys of 1.5 MiB each, the worst case, need a budget of about 4 GiB, and so does holding them.
+That includes Kubernetes: see below.
 
 A relay sends reads of over 16 keys down a second link, where a large answer waits for memory. It judged each range of a transaction alone, so 16 ranges of 16 keys took the main link,
 and only the cutting bounded them. It now adds them up.
@@ -33,3 +33,17 @@ and only the cutting bounded them. It now adds them up.
 | An answer at a relay, or on a connection with no room | An error takes the place of all of it. |
 
 **Tests.** `store.TestARangeWithALimitIsWholeOrRefused` replaces a test that expected the short page. `steadyhand.TestALargeReadIsServed` asks over gRPC, JSON, the native protocol and a relay, and in a transaction.
+
+## An independent attempt to break it
+
+The same calls went to a real etcd, and to a replica of 512 MiB over gRPC, the native protocol, a relay and a relay of `dd9a6d4a`. **No answer was short.**
+
+| Call | Beside etcd |
+|---|---|
+| 600 keys of 64 KB with a limit: plain, descending, sorted or filtered by revision, at a past revision, serializable, and as two ranges of a transaction | The same count |
+| A lease's 15,000 keys of 2 KB; 5,000 leases; 1,000 users; 1,000 roles | The same count |
+| 300 such keys in a transaction that writes or nests; a delete of 700 with `prev_kv` | Refused by cost |
+| A watch with `prev_kv` of that delete | It ended as compacted |
+
+**Kubernetes never lowers its limit,** as the source of `k8s.io/apiserver` v0.37.2 shows. Its caches list 10,000 objects at a time, and not 500, as this page first said. So without RangeStream, a kind whose 10,000 objects exceed the largest response
+cannot be listed, though the replica can hold them, and `dd9a6d4a` served them in short pages. At 2 GiB that takes objects of about 45 KB. It fails with an error that names the budget. This was read and not run, and is now in the guide to Kubernetes.

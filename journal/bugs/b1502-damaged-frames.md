@@ -42,3 +42,9 @@ A put of 1 KB thus costs its replica about 0.15 µs more for its request and its
 
 **Tests.** `api.TestNoDamagedFrameIsUsed`, `peer.TestNoDamagedFrameIsDelivered`, `peer.TestNoDamagedGreetingIsAccepted` and `native.TestADamagedRequestIsNotRun`.
 On real processes, the damaged packet now costs one connection in either direction. Replicas, relays and commands of `dd9a6d4a` and of this program were also mixed in one cluster, with relays chained both ways, and agreed on values of up to 1.2 MB.
+
+## An independent attempt to break it
+
+Nothing was found. The readers of `dd9a6d4a` were read for a message that is reused, in which the checks would pile up as unknown fields, or is passed on with them. Each is cleared or built afresh.
+The roll in CI mixes both programs' relays and replicas, but only with small frames. `steadyhand.TestFramesOfEverySizePassBetweenThisProgramAndTheLastRelease` now sends values around the size at which the layout changes,
+and up to 1.2 MB, through a relay of each program to a replica of the other. It also runs each program's Go client against the other's replica. TLS and tunnels were not mixed.
