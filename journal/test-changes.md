@@ -507,3 +507,4 @@ All were read apart from the work that made them. No script or planted bug was c
 | The three changes for B1500, B1402 and B1220, checked independently (model-labelled) | As judged above. But the poll's case "and it has a verdict" held B1701, and now waits 25 ms. The gRPC call came only after the conflict was known, which hid B1702. No test had a write follow a creation (B1700). |
 | Seven simulator tests of a running `cae2f07e` are gone (B1347 to B1349; checked independently, model-labelled) | Right for five, whose subject can no longer join. **Narrower** for the two with a stored mark for everyone: no test now has a process that a move left running return after a full stop. The tests of stored marks with no run are as strict. |
 | etcdapi's test of renewals amid a roll, and two of a relay beside a voter that names no amount (likewise) | Right: the code is gone, and `dd9a6d4a` passes logins on and names the amount. The changed relay test has the same assertions. |
+| Three tests of recorded clusters with users await a member's ID, where they awaited its name | They had failed since B1523 withheld names from strangers. They require the same members. No separate review yet. |

@@ -15,6 +15,9 @@ import (
 
 const rollsOnlyFromThird = "older program at cluster version 2, and an upgrade rolls only from version 3"
 
+// The recorded cluster has users, so a caller who has not logged in is told its members' IDs, and not their names.
+const recordedR2, recordedR3 = "61bd530b24959d85", "490d60fd75c24e4d"
+
 // startUnfinalized runs the last release on folders that are still at cluster version 2.
 func startUnfinalized(t *testing.T) (c *local.Cluster, requireContents func()) {
 	const archive = "cae2f07e-of-3"
@@ -39,7 +42,7 @@ func TestAnUnfinalizedClusterRollsOnlyOnceItIsFinalized(t *testing.T) {
 	// Its peers may be out of reach while it starts.
 	must(t, errors.Join(c.Pause(1), c.Pause(2)))
 	must(t, c.Restart(0))
-	awaitWaiting(t, c, 0, "r2, r3 cannot be reached")
+	awaitWaiting(t, c, 0, recordedR2+", "+recordedR3+" cannot be reached")
 	must(t, errors.Join(c.Resume(1), c.Resume(2)))
 	eventually(t, func() error {
 		if err := c.Crashed(); err == nil || !strings.Contains(err.Error(), rollsOnlyFromThird) {
@@ -66,7 +69,7 @@ func TestAnUnfinalizedClusterThatIsStoppedWaitsForEveryMemberAndMovesOn(t *testi
 		c.Install(i, localtest.Binary(t))
 	}
 	must(t, errors.Join(c.Restart(0), c.Restart(1)))
-	awaitWaiting(t, c, 0, "waiting for r3")
+	awaitWaiting(t, c, 0, "waiting for "+recordedR3)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	if c.WaitServing(ctx, 0) == nil {

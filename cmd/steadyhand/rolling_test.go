@@ -298,7 +298,7 @@ func TestACanaryThatCannotJoinLeavesAnOlderFolderAsItWas(t *testing.T) {
 	must(t, os.Mkdir(filepath.Join(dir, "r3", "member"), 0o700))
 	c := startOnOldFolders(t, archive, dir, 3)
 	for i := range waiting {
-		awaitWaiting(t, c, i, "waiting for r3")
+		awaitWaiting(t, c, i, "waiting for 757babe7908152ab") // r3, whose name only users are told
 	}
 	time.Sleep(time.Second)
 	c.Kill(0)
