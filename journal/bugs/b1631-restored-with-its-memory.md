@@ -18,6 +18,7 @@ And beside a healthy leader, a restored follower that ran on had not caught up a
 
 A mark at a position that the member really reached cannot supersede its true process, so a false alarm is safe. It is not free, since it drops that process's older messages.
 On a slow link with a detour, reports arrive out of order all the time. So a lower position counts only in a vote, in another process's claim, or in the answer to a probe that was sent after the position was heard.
+The scenarios with lossy replicas and bad links then raised ten false alarms in all, and passed. Their cause was not traced: an overtaken vote is the likely one.
 
 ## What no rule can do
 
