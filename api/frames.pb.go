@@ -216,10 +216,12 @@ type Request struct {
 	ResultBytes uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// Unless zero, a larger answer may first be offered, so that only one copy's need cross a narrow link.
 	OfferBytes uint32 `protobuf:"varint,332,opt,name=offer_bytes,json=offerBytes,proto3" json:"offer_bytes,omitempty"`
-	// These three only explain slow calls. The age is how long ago the caller began the call, in microseconds.
+	// These four only explain slow calls. The age is how long ago the caller began the call, in microseconds.
 	AgeUs uint32 `protobuf:"varint,153,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
-	// From a relay: the age is its time, and it wants the stages with the answer.
+	// From a relay: the age is its time, and a slow call's answer is to have the stages.
 	Relayed bool `protobuf:"varint,154,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// With relayed: the answer is to have them in any case.
+	WantStages bool `protobuf:"varint,156,opt,name=want_stages,json=wantStages,proto3" json:"want_stages,omitempty"`
 	// The caller's span, as in the W3C's traceparent header.
 	TraceParent   string `protobuf:"bytes,155,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -399,6 +401,13 @@ func (x *Request) GetAgeUs() uint32 {
 func (x *Request) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
+	}
+	return false
+}
+
+func (x *Request) GetWantStages() bool {
+	if x != nil {
+		return x.WantStages
 	}
 	return false
 }
@@ -1454,7 +1463,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xcb\x05\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xed\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1480,7 +1489,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\voffer_bytes\x18\xcc\x02 \x01(\rR\n" +
 	"offerBytes\x12\x16\n" +
 	"\x06age_us\x18\x99\x01 \x01(\rR\x05ageUs\x12\x19\n" +
-	"\arelayed\x18\x9a\x01 \x01(\bR\arelayed\x12\"\n" +
+	"\arelayed\x18\x9a\x01 \x01(\bR\arelayed\x12 \n" +
+	"\vwant_stages\x18\x9c\x01 \x01(\bR\n" +
+	"wantStages\x12\"\n" +
 	"\ftrace_parent\x18\x9b\x01 \x01(\tR\vtraceParent\"\xfa\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

@@ -119,6 +119,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
+	if m.WantStages {
+		i--
+		if m.WantStages {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.TraceParent) > 0 {
 		i -= len(m.TraceParent)
 		copy(dAtA[i:], m.TraceParent)
@@ -1285,6 +1297,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WantStages {
+		n += 3
+	}
 	if m.ResultBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultBytes))
 	}
@@ -2039,6 +2054,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TraceParent = stringValue
 			iNdEx = postIndex
+		case 156:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantStages", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantStages = bool(v != 0)
 		case 161:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResultBytes", wireType)

@@ -329,7 +329,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	further := r.request.Repeat
 	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
 	r.request.RelayedFor = c.From.AppendClient(r.sender[:0])
-	r.request.AgeUs, r.request.Relayed, r.request.TraceParent = service.Microseconds(c.age(r.now)), true, c.TraceParent
+	c.describeForTracing(&r.request, r.now)
 	if c.firstAsked == 0 {
 		c.firstAsked, c.firstSentAt = out.notice.GetMemberId(), r.now
 	}
@@ -483,7 +483,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.MayRun
-	if a.Timing == (service.Timing{}) {
+	if a.Timing == nil && (c.set != nil || c.Tracing.WantsTiming(r.now.Sub(c.takenAt), len(a.Body))) {
 		a.Timing = r.unexplained(c)
 	}
 	r.tally.count(a, r.now.Sub(c.takenAt))

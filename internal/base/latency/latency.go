@@ -34,9 +34,12 @@ type Histogram struct {
 }
 
 // Add counts one duration.
-func (h *Histogram) Add(d time.Duration) {
-	h.Counts[BucketOf(d)]++
-	h.Seconds += float64(d) * 1e-9
+func (h *Histogram) Add(d time.Duration) { h.AddMany(d, 1) }
+
+// AddMany counts a duration n times.
+func (h *Histogram) AddMany(d time.Duration, n uint64) {
+	h.Counts[BucketOf(d)] += n
+	h.Seconds += float64(d) * 1e-9 * float64(int64(n))
 }
 
 // BucketOf returns the index in Counts for a duration.

@@ -78,11 +78,7 @@ type Call struct {
 	Timeout time.Duration
 	// RelayWait is how long a renewal waited in a relay before it was sent here.
 	RelayWait time.Duration
-	// Age is how long ago the client began the call, when it is submitted. Relayed says that a relay sent it.
-	// TraceParent names the client's span, if it has one. All three are the sender's word, and only explain slow calls.
-	Age         time.Duration
-	Relayed     bool
-	TraceParent string
+	Tracing   Tracing
 	// Queued is how long the call waited for the loop that takes it.
 	Queued time.Duration
 	// Origin is as in api.Request, whoever sent it. It is not to be trusted.
@@ -156,8 +152,8 @@ type Answer struct {
 	Unconfirmed bool
 	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.
 	ResultBytes int
-	// Timing has the stages that the backend knows of, which may be none.
-	Timing Timing
+	// Timing has the stages that the backend knows of, if Tracing.WantsTiming. It is shared, and must not be modified.
+	Timing *Timing
 }
 
 // An Outcome classifies an answer by what the client should do next.

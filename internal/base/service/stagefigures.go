@@ -42,6 +42,7 @@ func IsRead(op api.Op) bool {
 }
 
 // StageFigures count clients' calls, whatever their outcomes, from their beginning until their answers were written.
+// In a busy process they are estimates, from a sample of the calls and from all the slowest.
 type StageFigures struct {
 	Kinds [CallKinds]StageTimes
 	// Slow calls took 100 ms or more.
@@ -64,12 +65,12 @@ type StageTimes struct {
 	stages [Stages]latency.Histogram // without the calls that skipped a stage, as most skip most
 }
 
-// Add counts one call.
-func (s *StageTimes) Add(t *Timing) {
-	s.Calls.Add(t.Total())
+// Add counts n calls with one timing.
+func (s *StageTimes) Add(t *Timing, n uint64) {
+	s.Calls.AddMany(t.Total(), n)
 	for stage, took := range &t.Stages {
 		if took > 0 {
-			s.stages[stage].Add(took)
+			s.stages[stage].AddMany(took, n)
 		}
 	}
 }

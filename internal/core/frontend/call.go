@@ -63,7 +63,9 @@ func (f *Frontend) answer(c *call, a service.Answer) {
 func (f *Frontend) answerCopy(c *call, a service.Answer) {
 	a.Index = f.view.Applied
 	a.Congested = c.write && f.admission.Congested(f.view.Now-c.takenAt)
-	a.Timing = f.explain(c, a.Outcome)
+	if c.Tracing.WantsTiming(c.Queued+f.view.Now-c.takenAt, len(a.Body)) {
+		a.Timing = new(f.explain(c, a.Outcome))
+	}
 	request := c.Call
 	c.Call = nil
 	if a.Outcome == service.Final {
@@ -81,7 +83,7 @@ func (c *call) markSent(now time.Duration) { c.sentAt = min(c.sentAt, now) }
 
 // explain returns the stages of a call that ends now.
 func (f *Frontend) explain(c *call, outcome service.Outcome) service.Timing {
-	stamps := timing.Stamps{Age: c.Age, Queued: c.takenAt - c.Queued, Taken: c.takenAt, Sent: c.sentAt}
+	stamps := timing.Stamps{Age: c.Tracing.Age(), Queued: c.takenAt - c.Queued, Taken: c.takenAt, Sent: c.sentAt}
 	switch t, now := f.cfg.Timing, f.view.Now; {
 	case c.write && outcome == service.Final:
 		return t.AppliedWrite(stamps, now)

@@ -48,14 +48,6 @@ func unconfirmed(round readRound) bool { return round.confirmation == nil }
 
 func awaitsClock(round readRound) bool { return round.needsClock && unconfirmed(round) }
 
-// confirm gives the round its index.
-func (round *readRound) confirm(index uint64, how timing.Confirmation) {
-	round.index, round.confirmation = index, &how
-	for _, c := range round.calls {
-		c.confirmation = round.confirmation
-	}
-}
-
 func needsClock(c *call) bool { return c.Command.Op == api.Op_OP_LEASE_TIME_TO_LIVE }
 
 func (f *Frontend) takeRead(c *call, kind store.Kind) {
@@ -122,7 +114,7 @@ func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64, how ti
 			break
 		}
 		if unconfirmed(*round) {
-			round.confirm(index, how)
+			round.index, round.confirmation = index, new(how)
 			round.clockCeiling = clockCeiling
 		}
 	}
@@ -134,7 +126,7 @@ func (f *Frontend) ConfirmPolledReads(number, index uint64, how timing.Confirmat
 	for i := range f.reads.rounds {
 		round := &f.reads.rounds[i]
 		if round.number <= number && unconfirmed(*round) && !round.needsClock {
-			round.confirm(index, how)
+			round.index, round.confirmation = index, new(how)
 		}
 	}
 }
@@ -161,7 +153,7 @@ func (f *Frontend) startConfirmed(c *call, round *readRound) {
 		f.again()
 		return
 	}
-	c.clockCeiling, c.readIndex = round.clockCeiling, round.index
+	c.clockCeiling, c.readIndex, c.confirmation = round.clockCeiling, round.index, round.confirmation
 	f.startRead(c, round.index)
 }
 
@@ -232,7 +224,11 @@ func (f *Frontend) dropReads(err error, unwanted func(*call) bool) {
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, drop)
 	for i := range q.rounds {
-		q.rounds[i].calls = slices.DeleteFunc(q.rounds[i].calls, drop)
+		round := &q.rounds[i]
+		round.calls = slices.DeleteFunc(round.calls, func(c *call) bool {
+			c.confirmation = round.confirmation
+			return drop(c)
+		})
 	}
 	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool { return len(round.calls) == 0 })
 	f.costly.Sweep(f.view.Now, func(c *call) bool { return !c.write && drop(c) })

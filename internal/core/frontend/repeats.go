@@ -36,6 +36,9 @@ func (f *Frontend) TakeLookup(v View, lookup state.Lookup) {
 		return
 	}
 	f.tally.Duplicates++
-	took := f.cfg.Timing.LocalRead(timing.Stamps{Queued: asked.cameAt - asked.call.Queued, Taken: asked.cameAt}, f.view.Now)
-	asked.call.Done(service.Answer{Body: lookup.Result.Body, Err: lookup.Result.Err, Index: f.view.Applied, Timing: took})
+	a := service.Answer{Body: lookup.Result.Body, Err: lookup.Result.Err, Index: f.view.Applied}
+	if queuedAt := asked.cameAt - asked.call.Queued; asked.call.Tracing.WantsTiming(f.view.Now-queuedAt, len(a.Body)) {
+		a.Timing = new(f.cfg.Timing.LocalRead(timing.Stamps{Queued: queuedAt, Taken: asked.cameAt}, f.view.Now))
+	}
+	asked.call.Done(a)
 }

@@ -37,6 +37,7 @@ func (s scene) pause(lasts time.Duration, machines ...*Machine) []*Machine {
 func (s scene) requireStage(t *testing.T, call service.Call, fault func(scene) (awaited []*Machine), want service.Stage) {
 	t.Helper()
 	began := s.Now()
+	call.Tracing.Wanted = true
 	answer := offer(s.Cluster, s.called, call)
 	var wantAwaited, awaited []string
 	for _, m := range fault(s) {

@@ -80,7 +80,7 @@ func (r *Recorder) Record(c *service.Call, e service.Expense) {
 
 func (r *Recorder) fill(s *sample, c *service.Call, e service.Expense, work int64) {
 	s.Expense, s.at, s.work, s.calls = e, r.now, work, 1
-	SetSubject(&s.Subject, c)
+	SetSubject(&s.Subject, c, c.Command.Op, c.Command.Body)
 }
 
 // Advance is told the time, many times a second.

@@ -3,6 +3,7 @@ package activity
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
@@ -15,10 +16,10 @@ const (
 	NotableFor = 5 * time.Minute
 )
 
-// SetSubject describes a call.
-func SetSubject(s *service.Subject, c *service.Call) {
-	key, ranged := request.Subject(c.Command.Op, c.Command.Body)
-	s.Set(c, key, ranged)
+// SetSubject describes a call whose command has that operation and body.
+func SetSubject(s *service.Subject, c *service.Call, op api.Op, body []byte) {
+	key, ranged := request.Subject(op, body)
+	s.Set(c, op, len(body), key, ranged)
 }
 
 // A Worst holds the calls that are highest by some measure. It has one for each client, so that none can hide the others.

@@ -1,12 +1,13 @@
 // Package explain says where the time of clients' calls goes, in a replica or a relay. docs/on-call.md says how to read it.
 //
 // A server begins a trace when it has read a request, and ends it when it has written the answer. The backend's stages
-// come with that answer. This package adds those before and after, and counts each call in histograms. Once a
+// come with that answer. This package adds those before and after, and counts the call in histograms. Once a
 // second it logs the slowest calls, keeps them for `steadyhand top`, and keeps that second's figures for `steadyhand status`.
 //
 // Invariants:
 //   - A call's stages add up to its time. What no other stage claims is the frontend's, or in a relay the relay's.
-//   - No call costs an allocation, or waits for the log or a collector.
+//   - A call that is not traced costs a clock reading, a counter and a random number. sample.go says which are.
+//   - No call waits for the log or a collector.
 //   - Memory, and the lines logged in a second, are fixed however many calls are slow.
 package explain
 
@@ -15,12 +16,12 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/observe/activity"
 	"github.com/quarrystone/steadyhand/internal/observe/spans"
 )
 
@@ -51,10 +52,11 @@ type Config struct {
 
 // An Observer is a service.Tracer. Its methods are safe for concurrent use.
 type Observer struct {
-	cfg     Config
-	own     service.Stage // that has the time which no other claims
-	traces  sync.Pool
-	stripes [stripes]stripe
+	cfg       Config
+	own       service.Stage // that has the time which no other claims
+	slowAfter atomic.Int64  // as in service.Tracing
+	traces    sync.Pool
+	stripes   [stripes]stripe
 
 	mu      sync.Mutex // is taken before a stripe's
 	totals  service.StageFigures
@@ -65,6 +67,9 @@ type Observer struct {
 }
 
 type stripe struct {
+	begun atomic.Uint32 // calls in this second
+	_     [60]byte      // the rest of a cache line
+
 	mu sync.Mutex
 	tally
 }
@@ -74,23 +79,11 @@ func New(cfg Config) *Observer {
 	cfg.WarnAfter = cmp.Or(cfg.WarnAfter, DefaultWarnAfter)
 	o := &Observer{cfg: cfg, own: service.StageFrontend, began: arrival.Now()}
 	o.traces.New = func() any { return new(service.Trace) }
+	o.resample(&o.current)
 	if cfg.Relay {
 		o.own = service.StageRelay
 	}
 	return o
-}
-
-// Begin implements service.Tracer. It ignores the process's own calls.
-func (o *Observer) Begin(c *service.Call, arrivedAt time.Duration) *service.Trace {
-	if !c.From.IsClient() {
-		return nil
-	}
-	t, now := o.traces.Get().(*service.Trace), arrival.Now()
-	arrivedAt = min(cmp.Or(arrivedAt, now), now)
-	*t = service.Trace{Began: arrivedAt - c.Age, Client: c.Age, Socket: now - arrivedAt, Parent: c.TraceParent, Relayed: c.Relayed}
-	activity.SetSubject(&t.Subject, c)
-	c.Age += t.Socket
-	return t
 }
 
 // Answered implements service.Tracer. The trace then has every stage but the last.
@@ -98,8 +91,14 @@ func (o *Observer) Answered(t *service.Trace, a service.Answer) {
 	if t == nil {
 		return
 	}
-	t.Timing, t.AnsweredAt = a.Timing, arrival.Now()
+	t.Timing, t.AnsweredAt = service.Timing{}, arrival.Now()
+	if a.Timing != nil {
+		t.Timing = *a.Timing
+	}
 	t.ResponseBytes, t.Err, t.Outcome = len(a.Body), a.Err, a.Outcome
+	if t.Outstanding(t.AnsweredAt-t.Began, len(a.Body)) {
+		t.Weight = 1
+	}
 	o.complete(t, t.AnsweredAt)
 }
 
@@ -138,10 +137,11 @@ func (o *Observer) End(t *service.Trace) {
 	if !service.Matters(t.AnsweredAt-t.Began, now-t.Began) {
 		t.Awaited = 0 // The answer was ready long before.
 	}
-	s := &o.stripes[t.Holder.Client%stripes]
-	s.mu.Lock()
-	s.add(t, now-t.Began, o.cfg.WarnAfter)
-	s.mu.Unlock()
+	if s := &o.stripes[t.Holder.Client%stripes]; t.Weight > 0 {
+		s.mu.Lock()
+		s.add(t, now-t.Began, o.cfg.WarnAfter)
+		s.mu.Unlock()
+	}
 	o.cfg.Spans.Offer(t)
 	o.traces.Put(t)
 }

@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ func putFrom(port int, key string) *service.Call {
 
 // serve has a call take at least so long.
 func (o *Observer) serve(c *service.Call, took time.Duration) {
-	c.Age = took
+	c.Tracing = service.Tracing{Client: took}
 	t := o.Begin(c, 0)
 	o.Answered(t, service.Answer{})
 	o.End(t)
@@ -49,9 +50,9 @@ func TestStagesAddUpWhateverTheBackendClaims(t *testing.T) {
 		duration := func(name string) time.Duration { return time.Duration(rapid.Int64Range(0, 1e9).Draw(t, name)) }
 		o, _ := newObserver(rapid.Bool().Draw(t, "relay"))
 		call := putFrom(1, "k")
-		call.Age, call.Relayed = duration("age"), rapid.Bool().Draw(t, "relayed")
+		call.Tracing.Client, call.Tracing.Relayed = duration("age"), rapid.Bool().Draw(t, "relayed")
 		trace := o.Begin(call, arrival.Now()-duration("unread"))
-		o.Answered(trace, service.Answer{Timing: service.ParseTiming(rapid.SliceOf(rapid.Byte()).Draw(t, "stages"))})
+		o.Answered(trace, service.Answer{Timing: new(service.ParseTiming(rapid.SliceOf(rapid.Byte()).Draw(t, "stages")))})
 		if trace.Total() != trace.AnsweredAt-trace.Began || slices.Min(trace.Stages[:]) < 0 {
 			t.Fatalf("a call of %v has the stages %v", trace.AnsweredAt-trace.Began, trace.Stages)
 		}
@@ -102,18 +103,73 @@ func TestSecondsAreForgottenAndLateOnesWithheld(t *testing.T) {
 	}
 }
 
-func BenchmarkTrace(b *testing.B) {
+func TestABusySecondTracesFewCallsButEverySlowOne(t *testing.T) {
+	const calls, slowEvery = 1_200_000, 10_000
 	o, _ := newObserver(false)
-	call, answer := putFrom(1, "/registry/pods/default/web-0"), service.Answer{}
-	for _, stage := range []service.Stage{service.StageLeader, service.StageSync, service.StageQuorum, service.StageApply} {
-		answer.Timing.Stages[stage] = 200 * time.Microsecond
+	o.slowAfter.Store(int64(time.Hour)) // so that no pause of this test makes a call slow
+	call, traced := putFrom(1, "k"), 0
+	for i := range calls {
+		call.Client, call.Tracing = uint64(i), service.Tracing{}
+		trace := o.Begin(call, 0)
+		if i%slowEvery == 0 { // It proves slow only in the backend.
+			call.Tracing.Began -= 2 * time.Hour
+			trace = o.Reconsider(call, api.Op_OP_LEASE_RENEW, nil, 0)
+		}
+		if trace != nil {
+			traced++
+		}
+		o.Answered(trace, service.Answer{})
+		o.End(trace)
 	}
-	b.ReportAllocs()
-	for b.Loop() {
-		call.Age = 0
-		t := o.Begin(call, 0)
-		t.Began -= time.Millisecond
-		o.Answered(t, answer)
-		o.End(t)
+	kinds := &o.Figures().Kinds
+	quick, slow := kinds[service.WriteCall].Calls.Count(), kinds[service.RenewalCall].Calls.Count()
+	if math.Abs(float64(quick)/calls-1) > 0.25 || slow != calls/slowEvery || traced > calls/100 {
+		t.Errorf("%d traces count %d quick calls, and %d slow ones", traced, quick, slow)
+	}
+}
+
+func TestInAnOverloadOnlyTheSlowestAreAllTraced(t *testing.T) {
+	const calls = 100_000
+	o, log := newObserver(false)
+	call := putFrom(1, "k")
+	overload := func() (traced int) {
+		log.Reset()
+		for i := range calls {
+			call.Tracing = service.Tracing{Client: time.Second + time.Duration(i)*time.Second/calls}
+			if trace := o.Begin(call, 0); trace != nil {
+				traced++
+				o.End(trace)
+			}
+		}
+		o.endSecond(arrival.Now())
+		return traced
+	}
+	overload()
+	if traced := overload(); traced > 4*slowCallsASecond || !strings.Contains(log.String(), "took=\"2.0 s\"") {
+		t.Errorf("%d calls were traced, and the log has: %s", traced, log)
+	}
+	o.endSecond(arrival.Now())
+	if after := time.Duration(o.slowAfter.Load()); after != slowTime {
+		t.Errorf("after a quiet second, calls are traced from %v", after)
+	}
+}
+
+func BenchmarkTrace(b *testing.B) {
+	for name, wanted := range map[string]bool{"traced": true, "sampled": false} {
+		b.Run(name, func(b *testing.B) {
+			o, _ := newObserver(false)
+			call, answer := putFrom(1, "/registry/pods/default/web-0"), service.Answer{Timing: new(service.Timing)}
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if i%30_000 == 0 || wanted {
+					o.stripes[1].begun.Store(0)
+				}
+				call.Tracing = service.Tracing{}
+				if t := o.Begin(call, 0); t != nil {
+					o.Answered(t, answer)
+					o.End(t)
+				}
+			}
+		})
 	}
 }

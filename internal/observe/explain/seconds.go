@@ -51,6 +51,7 @@ func (o *Observer) endSecond(now time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.collect()
+	o.resample(&o.current)
 	o.slow = slices.DeleteFunc(o.slow, func(s slowSecond) bool { return now-s.ended >= activity.NotableFor })
 	o.minute = slices.DeleteFunc(o.minute, func(s second) bool { return now-s.ended >= time.Minute })
 	began := o.began
@@ -124,10 +125,7 @@ func (o *Observer) explanation(t *service.Timing) *api.Explanation {
 
 // summarize needs o.mu.
 func (o *Observer) summarize(lasted time.Duration) *api.Second {
-	var all service.StageTimes
-	for i := range o.current.Kinds {
-		all.Merge(&o.current.Kinds[i])
-	}
+	all := o.current.allKinds()
 	longest := o.current.longest
 	s := &api.Second{
 		Lasted: int64(lasted), Calls: o.current.calls, Failed: o.current.failed,

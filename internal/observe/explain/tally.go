@@ -18,19 +18,20 @@ type tally struct {
 }
 
 func (t *tally) add(call *service.Trace, took, warnAfter time.Duration) {
-	t.calls++
-	t.Kinds[service.KindOf(call.Op)].Add(&call.Timing)
+	n := uint64(call.Weight)
+	t.calls += n
+	t.Kinds[service.KindOf(call.Op)].Add(&call.Timing, n)
 	if call.Failed() {
-		t.failed++
+		t.failed += n
 	}
 	if took > t.longest {
 		t.longest, t.slowest = took, call.Timing
 	}
 	if took >= slowTime {
-		t.Slow++
+		t.Slow += n
 	}
 	if took >= warnAfter {
-		t.warnings++
+		t.warnings += n
 	}
 	if took >= min(slowTime, warnAfter) {
 		t.offer(call)
@@ -41,6 +42,14 @@ func (t *tally) offer(call *service.Trace) {
 	if place := t.slow.Offer(call.Holder, int64(call.Total())); place != nil {
 		*place = *call
 	}
+}
+
+func (t *tally) allKinds() *service.StageTimes {
+	all := new(service.StageTimes)
+	for i := range t.Kinds {
+		all.Merge(&t.Kinds[i])
+	}
+	return all
 }
 
 // take adds another tally's calls, and empties it.

@@ -12,7 +12,7 @@ func (s scrape) stages(prefix string, f *service.StageFigures) {
 		s.histogram(prefix+"call_seconds", "Clients' calls, whatever their outcomes, from their beginning until their answers were written.",
 			times.Calls, "kind", kind.String())
 		for stage := range service.Stages {
-			s.histogram(prefix+"call_stage_seconds", "The parts of that time. Every call counts in every stage.",
+			s.histogram(prefix+"call_stage_seconds", "The parts of that time. A call counts in every stage.",
 				times.Stage(stage), "kind", kind.String(), "stage", stage.String())
 		}
 	}

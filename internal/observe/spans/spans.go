@@ -75,7 +75,7 @@ func New(cfg Config, log *slog.Logger) (*Exporter, error) {
 	provider := sdk.NewTracerProvider(
 		sdk.WithBatcher(collector, sdk.WithMaxQueueSize(queuedCalls*int(1+service.Stages)), sdk.WithBatchTimeout(time.Second)),
 		sdk.WithResource(resource.NewSchemaless(identity...)),
-		sdk.WithSampler(sdk.AlwaysSample()), // Offer has chosen.
+		sdk.WithSampler(sdk.AlwaysSample()), // Samples has chosen.
 	)
 	return &Exporter{perMillion: cfg.PerMillion, provider: provider, queue: make(chan service.Trace, queuedCalls)}, nil
 }
@@ -85,9 +85,9 @@ func parentOf(header string) context.Context {
 	return propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{service.TraceParentKey: header})
 }
 
-// Offer is shown each call that has ended, and copies those that are sampled. It does not block.
+// Offer is shown each trace that has ended, and copies those that are to be exported. It does not block.
 func (e *Exporter) Offer(t *service.Trace) {
-	if e == nil || !e.samples(t.Parent) {
+	if !t.Exported {
 		return
 	}
 	select {
@@ -97,7 +97,11 @@ func (e *Exporter) Offer(t *service.Trace) {
 	}
 }
 
-func (e *Exporter) samples(header string) bool {
+// Samples decides whether to export a call with that traceparent, which may be empty.
+func (e *Exporter) Samples(header string) bool {
+	if e == nil {
+		return false
+	}
 	if header != "" {
 		if parent := trace.SpanContextFromContext(parentOf(header)); parent.IsValid() {
 			return parent.IsSampled()

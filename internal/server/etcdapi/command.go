@@ -41,12 +41,12 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 	command.Credential = s.credentialOf(ctx)
 	nameHolder(ctx, command)
 	call := &service.Call{
-		Command:     command,
-		Tenant:      service.PartyOf(s.backend, command, AddressOf(ctx)),
-		Client:      clientOf(ctx),
-		From:        senderOf(ctx),
-		TraceParent: traceParentOf(ctx),
-		Lasting:     locks.NeedsOutcome(ctx),
+		Command: command,
+		Tenant:  service.PartyOf(s.backend, command, AddressOf(ctx)),
+		Client:  clientOf(ctx),
+		From:    senderOf(ctx),
+		Tracing: service.Tracing{Parent: traceParentOf(ctx)},
+		Lasting: locks.NeedsOutcome(ctx),
 	}
 	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
 	call.Room, _ = ctx.Value(reservationKey{}).(service.ResultRoom)
@@ -56,9 +56,13 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 	if command.Op == api.Op_OP_AUTHENTICATE {
 		call.Unwanted = func() bool { return ctx.Err() != nil }
 	}
-	trace := s.tracer.Begin(call, arrivedAt)
+	early, op, body := s.tracer.Begin(call, arrivedAt), command.Op, command.Body
 	call.Done = func(a service.Answer) {
 		a = s.expiredInstead(command, a)
+		trace := early
+		if trace == nil {
+			trace = s.tracer.Reconsider(call, op, body, len(a.Body))
+		}
 		s.answered(ctx, trace, a)
 		done(a)
 	}

@@ -157,6 +157,9 @@ type remoteCommand struct {
 type remoteRequest struct {
 	op          api.Op
 	body        []byte
+	arrivedAt   time.Duration
+	tracing     *service.Tracing // of the first attempt
+	traced      bool             // its stream has a trace
 	resubmitted bool
 	refuseAt    time.Time // when it stops waiting for room; zero until it has begun, or if it never will
 }
@@ -174,7 +177,7 @@ func (g *generation) startCommand(op api.Op, s *h2.Stream) {
 	} else if g.passesLoginOn(s) {
 		return
 	}
-	g.submitRequest(remoteRequest{op: op, body: body}, s)
+	g.submitRequest(remoteRequest{op: op, body: body, arrivedAt: s.ArrivedAt()}, s)
 }
 
 // submitRequest makes one attempt at a command. It does not block.
@@ -185,12 +188,11 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	c.command = api.Command{Op: op, Body: body, Credential: g.credentialOf(ctx)}
 	c.write = !service.IsRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Tenant: s.Caller().Tenant, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
-	c.TraceParent = traceParentOf(ctx)
-	s.Trace(g.tracer, &c.Call)
 	c.Repeat = request.resubmitted                                         // so that it does not count as new demand
 	if op == api.Op_OP_AUTHENTICATE || c.Tenant == share.Unauthenticated { // who may have been recognized since
 		c.Tenant = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
 	}
+	c.beginTrace(ctx)
 	var err error
 	if c.write {
 		err = identify(ctx, &c.command)
@@ -290,7 +292,7 @@ func (c *remoteCommand) submit(err error) {
 // done runs on the replica's loop.
 func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
-	c.stream.Answered(a)
+	c.traceAnswer(&a)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close(len(a.Body))
 	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) || c.bouncesLoginLater(a) {

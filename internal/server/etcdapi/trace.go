@@ -19,6 +19,33 @@ func traceParentOf(ctx context.Context) string {
 	return ""
 }
 
+// beginTrace makes all the attempts at a command one call.
+func (c *remoteCommand) beginTrace(ctx context.Context) {
+	if first := c.request.tracing; first != nil {
+		c.Tracing = *first
+		return
+	}
+	c.request.tracing, c.Tracing.Parent = &c.Tracing, traceParentOf(ctx)
+	c.follow(c.generation.tracer.Begin(&c.Call, c.request.arrivedAt))
+}
+
+func (c *remoteCommand) follow(trace *service.Trace) {
+	if c.request.traced = trace != nil; trace != nil {
+		c.stream.Follow(trace)
+	}
+}
+
+// traceAnswer runs on the replica's loop.
+func (c *remoteCommand) traceAnswer(a *service.Answer) {
+	tracer := c.generation.tracer
+	if c.request.traced {
+		c.stream.Answered(*a)
+	} else if trace := tracer.Reconsider(&c.Call, c.request.op, c.request.body, len(a.Body)); trace != nil {
+		tracer.Answered(trace, *a)
+		c.follow(trace)
+	}
+}
+
 // takeArrival returns when the request that a handler serves came. Only the handler's first command is dated so.
 func takeArrival(ctx context.Context) (at time.Duration) {
 	switch room := roomOf(ctx).(type) {
@@ -38,6 +65,9 @@ func (m *Meter) Arrived(at time.Duration, forKeys bool) { m.arrivedAt, m.keepsTr
 
 // answered ends the trace of a handler's command, or leaves that to its meter. It does not block.
 func (s *Server) answered(ctx context.Context, trace *service.Trace, a service.Answer) {
+	if trace == nil {
+		return
+	}
 	s.tracer.Answered(trace, a)
 	if m, ok := roomOf(ctx).(*Meter); ok && m.keepsTrace {
 		m.mu.Lock()

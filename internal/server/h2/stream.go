@@ -54,7 +54,6 @@ type Stream struct {
 	onEnd             func(unavailable bool)
 	stats             callstats.Call
 	arrivedAt         time.Duration
-	tracer            service.Tracer
 	trace             *service.Trace
 	account
 

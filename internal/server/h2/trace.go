@@ -10,29 +10,27 @@ import (
 // brought any of it, so that a long upload is part of the call. It needs the connection's mutex.
 func (s *Stream) noteArrival() {
 	if c := s.conn; s.arrivedAt == 0 || s.arrivedAt >= c.input.From || s.method.Streaming {
-		s.arrivedAt = c.frameAt
+		s.arrivedAt = c.accepted.Backdate(c.frameAt)
 	}
 }
 
-// TakeArrival returns when the latest request came, as package arrival has that, or zero if it has been asked already.
-func (s *Stream) TakeArrival() time.Duration {
+// ArrivedAt returns when the request came, as package arrival has that. Only Method.Start itself may call it, and it takes no lock.
+func (s *Stream) ArrivedAt() time.Duration { return s.arrivedAt }
+
+// TakeArrival returns when the latest request came, or zero if it has been asked already.
+func (s *Stream) TakeArrival() (at time.Duration) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return s.takeArrival()
-}
-
-func (s *Stream) takeArrival() (at time.Duration) {
-	at, s.arrivedAt = s.conn.accepted.Backdate(s.arrivedAt), 0
+	at, s.arrivedAt = s.arrivedAt, 0
 	return at
 }
 
-// Trace has a tracer follow the stream's one call, until its last frame has been sent or the client has left.
-// It must come before the stream is finished. If the call is submitted again, that is part of the same trace.
-func (s *Stream) Trace(tracer service.Tracer, call *service.Call) {
+// Follow takes over the trace of the stream's one call, and ends it once the last frame has been sent or the client has left.
+func (s *Stream) Follow(trace *service.Trace) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if s.tracer == nil {
-		s.tracer, s.trace = tracer, tracer.Begin(call, s.takeArrival())
+	if s.trace = trace; s.cost == 0 {
+		s.endTrace()
 	}
 }
 
@@ -41,7 +39,7 @@ func (s *Stream) Answered(a service.Answer) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	if s.trace != nil {
-		s.tracer.Answered(s.trace, a)
+		s.trace.Tracer.Answered(s.trace, a)
 	}
 }
 
@@ -49,7 +47,7 @@ func (s *Stream) Answered(a service.Answer) {
 func (s *Stream) endTrace() {
 	if s.trace != nil {
 		s.trace.Code = s.code()
-		s.tracer.End(s.trace)
+		s.trace.Tracer.End(s.trace)
 		s.trace = nil
 	}
 }

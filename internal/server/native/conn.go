@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -237,8 +236,10 @@ func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 		if wait {
 			return data, nil
 		}
+		c.arrivedAt = c.input.Take(len(data) - len(rest))
 		switch err := c.handle(kind, bytes.Clone(message), mustNotWait); {
 		case errors.Is(err, errMustWait):
+			c.input.Take(len(rest) - len(data)) // It will be taken again.
 			return data, nil
 		case err != nil:
 			return nil, err
@@ -283,7 +284,6 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 			err = status.Error(codes.Internal, "steadyhand: a call's handler panicked")
 		}
 	}()
-	c.dateFrame(len(message), w)
 	switch kind {
 	case api.Kind_KIND_REQUEST:
 		err = c.submit(message, w)
@@ -353,18 +353,16 @@ func (c *conn) submit(message []byte, w waiting) error {
 	}
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
-		Command:     &call.command,
-		Tenant:      party,
-		Client:      c.clientFor(c.request.Origin),
-		From:        service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
-		Repeat:      c.request.Repeat,
-		Timeout:     time.Duration(c.request.TimeoutMs) * time.Millisecond,
-		HeldBack:    c.request.HeldBack,
-		Origin:      c.request.Origin,
-		Age:         time.Duration(c.request.AgeUs) * time.Microsecond,
-		Relayed:     c.request.Relayed,
-		TraceParent: strings.Clone(service.TraceParent(c.request.TraceParent)),
-		Done:        call.done,
+		Command:  &call.command,
+		Tenant:   party,
+		Client:   c.clientFor(c.request.Origin),
+		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
+		Repeat:   c.request.Repeat,
+		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
+		HeldBack: c.request.HeldBack,
+		Origin:   c.request.Origin,
+		Tracing:  tracingOf(&c.request),
+		Done:     call.done,
 	}
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
@@ -463,7 +461,7 @@ func (call *call) done(a service.Answer) {
 			a.Body, a.Err = body, nil
 		}
 	}
-	c.server.tracer.Answered(call.trace, a)
+	call.traceAnswer(&a)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calls -= call.places

@@ -198,6 +198,7 @@ func (c *conn) readFrame(frames *api.FrameReader) (open bool, violation error) {
 	if err != nil {
 		return false, readFailure(err)
 	}
+	c.dateFrame(size)
 	violation = c.handle(kind, frames.Keep(message), mayWait)
 	return violation == nil, violation
 }

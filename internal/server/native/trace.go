@@ -1,6 +1,8 @@
 package native
 
 import (
+	"strings"
+	"time"
 	"unsafe"
 
 	"google.golang.org/grpc/codes"
@@ -12,11 +14,28 @@ import (
 // traceBytes is what an unsent answer's trace holds.
 const traceBytes = int(unsafe.Sizeof(service.Trace{}))
 
-// dateFrame notes when the frame in hand came. That is unknown, and counts as now, if the poller read none of it.
-func (c *conn) dateFrame(messageBytes int, w waiting) {
-	const headBytes = 5
-	if c.arrivedAt = 0; w == mustNotWait || !c.input.AllTaken() {
-		c.arrivedAt = c.input.Take(headBytes + messageBytes)
+// dateFrame notes when a frame came that the poller has left. That is unknown, and counts as now, if the poller read none of it.
+func (c *conn) dateFrame(bytes int) {
+	if c.arrivedAt = 0; !c.input.AllTaken() {
+		c.arrivedAt = c.input.Take(bytes)
+	}
+}
+
+func tracingOf(r *api.Request) service.Tracing {
+	return service.Tracing{
+		Client: time.Duration(r.AgeUs) * time.Microsecond, Parent: strings.Clone(service.TraceParent(r.TraceParent)),
+		Relayed: r.Relayed, Wanted: r.WantStages,
+	}
+}
+
+// traceAnswer runs on the replica's loop. A backend explains every slow call, so the others need no look at the clock.
+func (call *call) traceAnswer(a *service.Answer) {
+	tracer := call.conn.server.tracer
+	if call.trace == nil && a.Timing != nil {
+		call.trace = tracer.Reconsider(&call.Call, call.command.Op, call.command.Body, len(a.Body))
+	}
+	if call.trace != nil {
+		tracer.Answered(call.trace, *a)
 	}
 }
 
@@ -28,7 +47,10 @@ func (c *conn) endTraces(frames []outgoing, written bool) {
 }
 
 func (c *conn) endTrace(t *service.Trace, written bool) {
-	if t != nil && !written {
+	if t == nil {
+		return
+	}
+	if !written {
 		t.Code = codes.Canceled
 	}
 	c.server.tracer.End(t)

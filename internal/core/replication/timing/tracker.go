@@ -13,7 +13,7 @@
 // Invariants:
 //   - The stages add up to the call's time exactly, and none is negative, whatever peers say.
 //   - Time for which the loop was paused, or knew no leader, is taken out of the stage in which it fell.
-//   - Nothing is decided on any of this, and no call costs an allocation.
+//   - Nothing is decided on any of this.
 //
 // The package does no I/O and reads no clock.
 package timing
