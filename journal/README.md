@@ -153,6 +153,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
 - [on-call](on-call.md): a fixed sample of calls, half by work and half by number, names who causes load.
+- [stages-of-a-call](stages-of-a-call.md): where a slow call's time went, from durations that replicas pass on. Tracing every call cost a sixth of the reads, so quick ones are sampled.
 - [export-to-etcd](export-to-etcd.md): writing a backup as a snapshot of etcd.
 - [tokens-in-use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
 - [jwt](jwt.md): who checks what, and why the log holds a claim.
