@@ -52,3 +52,16 @@ Its watch still ends at once when the server sends its clients away, so only a c
 `TestWaitersAtAFrozenRelayOutlastARestartOfEveryReplica` stages the fourth on real processes: 177 of its 600 calls failed before, and none after, in one run each. `store.TestTheStoreTellsAWithdrawalFromAClientsDelete` and `TestWithdrawalsHaveTheirOwnLimit` check the rule.
 
 **Not a bug.** An evicted waiter also gets `Aborted` if a retry creates its key again and then gives up. The key had reached the head, so [the manual](../../docs/etcd.md#locks-and-elections) allows that. That of `cae2f07e` also lets a call fail if a later one gives up.
+
+## An independent attempt to break it
+
+No Unlock was undone, and no two held a lock. The one find was a wrong error, [B1720](b1720-unrecorded-withdrawals.md).
+
+- `steadyhand.TestLinesOutlastARollFromTheLastReleaseAndBackAndTheFinalize` rolls three replicas from the real `dd9a6d4a`, back and forward, and finalizes. Impatient callers contend throughout, at them and at a relay of each program.
+  One call at each relay waits from the start to the end. Pairs of calls with one lease, one at each program, meet a withdrawal and an Unlock before and after the finalize.
+- `TestAWithdrawalAndAnUnlockAfterItOutlastKillsAndCopies` kills every replica between a withdrawal and the put-back, and then empties the call's own. Its Unlock is in a nested transaction.
+- By reading, both paths of a range's deletion and the one path of a lease's end cancel a record. A restore was not staged.
+- A delete in a branch that is not taken cancels nothing. So a Resign that finds no key leaves a waiting Campaign to put it back, as after an eviction.
+
+**Can `Aborted` be avoided before the finalize?** Not at a fair price. The only record that version 3 lets an Unlock cancel is an eviction's. So the failed call would have to leave a rewritten key in its line, to be claimed by the other call or evicted.
+It cannot know whether there is another, so each retry that gave up would stop its line for 3 s. That would not help a Campaign, nor a call whose key an older replica withdraws. It was not built. On etcd that call fails too.

@@ -35,7 +35,7 @@ func (s *Store) riseTo(cluster uint32) {
 		s.auth = s.auth.WithoutEmptyKeys()
 	}
 	if before < version.Fourth && s.runs(version.Fourth) {
-		s.locks.DigestTickets(s.lockRules())
+		s.locks.BeginFourth(s.lockRules(), s.rev)
 	}
 }
 

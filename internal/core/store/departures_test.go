@@ -86,12 +86,19 @@ func TestWithdrawalsHaveTheirOwnLimit(t *testing.T) {
 	if _, _, kept := s.locks.Len(); kept != 14 {
 		t.Errorf("%d withdrawals are recorded, want 14", kept)
 	}
-	question := &pb.TxnRequest{Compare: []*pb.Compare{lockComparison(key, api.MayBeWithdrawn, s.Revision())}}
+	created := s.Revision() - 2
+	question := &pb.TxnRequest{Compare: []*pb.Compare{lockComparison(key, api.MayBeWithdrawn, created)}}
 	if !must[*pb.TxnResponse](t, s, question).Succeeded {
 		t.Error("a withdrawal that found no room passes for a client's delete")
 	}
 	must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
 	if n := leadFor(s, 60, 100); n != 1 {
 		t.Errorf("%d keys were evicted, want 1", n)
+	}
+	must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("m"), RangeEnd: key[:len(key)-len("5/1")]}) // the first record
+	copied := newStore(t)
+	transfer(t, s, copied, nil, 1<<20)
+	if _, _, kept := copied.locks.Len(); kept != 13 || !must[*pb.TxnResponse](t, copied, question).Succeeded {
+		t.Errorf("with %d records left, that withdrawal passes for a client's delete", kept)
 	}
 }

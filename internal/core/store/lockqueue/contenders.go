@@ -144,8 +144,10 @@ func (r Rules) keptTicket(ticket int64) int64 {
 	return int64(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// DigestTickets is for the entry at which version.Fourth begins.
-func (q *Queues) DigestTickets(rules Rules) {
+// BeginFourth is for the entry at which version.Fourth begins, when the store is at the given revision.
+// It replaces the tickets by their digests, and notes that no withdrawal has been recorded so far.
+func (q *Queues) BeginFourth(rules Rules, revision int64) {
+	q.departures.unrecorded = revision
 	for _, c := range q.withdrawable.keys.Items() {
 		c.ticket = rules.keptTicket(c.ticket)
 		q.withdrawable.add(c)

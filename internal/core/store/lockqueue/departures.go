@@ -16,21 +16,25 @@ type departures struct {
 	// evicted keys missed their turns. Withdrawn keys were given up by one call, while another may have been waiting.
 	// Each set has its own limit, so that withdrawals cannot stop evictions.
 	evicted, withdrawn evictions
+	// A key that was created at or before the revision unrecorded may have been withdrawn without a record:
+	// before version.Fourth, or while that set was full. So for such a key the lack of a record proves nothing.
+	unrecorded int64
 }
 
 // noteWithdrawal is told of a key that a failed call is about to delete. Rewritten says that it has been written more than
 // once, and afterPutBack is api.AfterPutBack. The usual withdrawal, of a key that only one call has had, leaves no record.
 func (d *departures) noteWithdrawal(key eviction, rewritten, afterPutBack bool) {
-	earlier, wasEvicted := d.evicted.byName.Get(key.name)
-	if wasEvicted && afterPutBack {
+	record, wasEvicted := d.evicted.byName.Get(key.name)
+	if wasEvicted && afterPutBack || !wasEvicted && !rewritten {
 		return
 	}
-	if wasEvicted {
-		key = earlier
-		d.evicted.cancel(key.name)
+	if d.evicted.cancel(key.name); !wasEvicted {
+		record = key
 	}
-	if (rewritten || wasEvicted) && !d.withdrawn.full() {
-		d.withdrawn.add(key)
+	if d.withdrawn.full() {
+		d.unrecorded = max(d.unrecorded, key.created)
+	} else {
+		d.withdrawn.add(record)
 	}
 }
 
@@ -40,7 +44,7 @@ func (d *departures) mayUndo(c *request.Comparison) bool {
 }
 
 // hash changes when a record moves from one set to the other.
-func (d *departures) hash() uint64 { return d.evicted.hash - d.withdrawn.hash }
+func (d *departures) hash() uint64 { return d.evicted.hash - d.withdrawn.hash + uint64(d.unrecorded) }
 
 // withdrawalIn returns the comparison that makes a decided transaction a withdrawal, or nil. See api.Withdrawable.
 func withdrawalIn(t *request.Txn) *request.Comparison {

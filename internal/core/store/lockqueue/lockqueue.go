@@ -86,7 +86,7 @@ func (q *Queues) Holds(c *request.Comparison, rules Rules) (holds, known bool) {
 		_, exists := q.keys.Find(c.Key)
 		return !q.departures.mayUndo(c) || exists == (c.Result == api.NotEvicted), true
 	case c.Result == api.MayBeWithdrawn && rules.recordsWithdrawals():
-		return q.departures.withdrawn.has(c.Key, c.Number) || q.departures.withdrawn.full(), true
+		return q.departures.withdrawn.has(c.Key, c.Number) || c.Number <= q.departures.unrecorded, true
 	}
 	return false, false
 }
@@ -216,7 +216,7 @@ func (q *Queues) AppendRecords(b []byte, rules Rules) []byte {
 		b = q.departures.evicted.export(b)
 	}
 	if rules.recordsWithdrawals() {
-		b = q.departures.withdrawn.export(b)
+		b = codec.AppendNumbers(q.departures.withdrawn.export(b), q.departures.unrecorded)
 	}
 	return b
 }
@@ -228,6 +228,6 @@ func (q *Queues) ImportRecords(d *codec.Decoder, format uint8) {
 		q.departures.evicted = restoreEvictions(d)
 	}
 	if format >= version.FourthState {
-		q.departures.withdrawn = restoreEvictions(d)
+		q.departures.withdrawn, q.departures.unrecorded = restoreEvictions(d), d.Int()
 	}
 }
