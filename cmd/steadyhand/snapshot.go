@@ -35,9 +35,15 @@ func init() {
 	root.AddCommand(cmd)
 }
 
+// standardOutput is the FILE that has `snapshot save` write to a pipe.
+const standardOutput = "-"
+
 // localFiles checks the arguments of a command, which are all backups.
-func localFiles(_ *cobra.Command, paths []string) error {
+func localFiles(cmd *cobra.Command, paths []string) error {
 	for _, path := range paths {
+		if path == standardOutput && cmd.Name() != "save" {
+			return errors.New("only snapshot save takes - as a file; for a file of that name, write ./-")
+		}
 		if err := snapshot.CheckPath(path); err != nil {
 			return err
 		}
@@ -76,16 +82,23 @@ func saveCommand() *cobra.Command {
 		Long: `Save the cluster's state at one revision, with every write acknowledged before this began.
 
 It comes from a healthy follower if the endpoints have one, at a pace that leaves clients
-undisturbed. If that replica fails, the next is asked. FILE appears only once it is whole.`,
+undisturbed. If that replica fails, the next is asked. FILE appears only once it is whole.
+
+If FILE is -, the backup goes to standard output, and its description to standard error. No other
+replica is asked once that has begun, and it is whole only if the exit status is 0.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := s.target.check(); err != nil {
 				return err
 			}
-			s.stderr = cmd.ErrOrStderr()
+			s.stdout, s.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
 			saved, err := s.save(cmd.Context(), args[0])
 			if err != nil {
 				return err
+			}
+			if args[0] == standardOutput {
+				cmd.SetOut(s.stderr)
+				return saved.print(cmd, asJSON, "Saved to standard output")
 			}
 			return saved.print(cmd, asJSON, "Saved "+args[0])
 		},
@@ -99,6 +112,7 @@ undisturbed. If that replica fails, the next is asked. FILE appears only once it
 type saver struct {
 	target     clusterFlags
 	allowStale bool
+	stdout     io.Writer
 	stderr     io.Writer
 }
 
@@ -108,18 +122,35 @@ func (s *saver) save(ctx context.Context, path string) (saved backup, err error)
 		if i > 0 {
 			fmt.Fprintf(s.stderr, "%v; trying %s\n", err, endpoint)
 		}
-		err = snapshot.WriteFile(path, func(file io.Writer) (err error) {
+		write := func(file io.Writer) (err error) {
 			if saved, err = s.fetch(ctx, endpoint, file); err != nil {
 				err = fmt.Errorf("saving from %s: %w", endpoint, err)
 			}
 			return err
-		})
-		// No other replica can help with this machine's own files.
-		if err == nil || ctx.Err() != nil || errors.As(err, new(*os.PathError)) || errors.As(err, new(*os.LinkError)) {
+		}
+		piped := pipe{out: s.stdout}
+		if path == standardOutput {
+			err = write(&piped)
+		} else {
+			err = snapshot.WriteFile(path, write)
+		}
+		// No other replica can help with this machine's own files, or with a pipe that has part of a backup.
+		if err == nil || piped.begun || ctx.Err() != nil || errors.As(err, new(*os.PathError)) || errors.As(err, new(*os.LinkError)) {
 			break
 		}
 	}
 	return saved, err
+}
+
+// A pipe is an output whose bytes cannot be taken back.
+type pipe struct {
+	out   io.Writer
+	begun bool
+}
+
+func (p *pipe) Write(b []byte) (int, error) {
+	p.begun = p.begun || len(b) > 0
+	return p.out.Write(b)
 }
 
 // sources returns the endpoints that serve: healthy followers, the leader, the slow, and then

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
@@ -116,4 +118,57 @@ func TestAReplicaWithoutAQuorumGivesABackupOnlyToACallerThatAcceptsAStaleOne(t *
 			}
 		})
 	}
+}
+
+// requireRevision fails unless a file is a whole backup that has the write at a revision.
+func requireRevision(t *testing.T, file []byte, revision int64) {
+	t.Helper()
+	in, err := snapshot.NewReader(bytes.NewReader(file))
+	must(t, err)
+	summary, err := in.Check()
+	if must(t, err); summary.Revision < revision || in.Origin.Stale {
+		t.Errorf("the backup ends at revision %d, and %d was acknowledged; it says stale: %t", summary.Revision, revision, in.Origin.Stale)
+	}
+}
+
+func TestAReplicaThatLagsGivesABackupOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	var narrow [3]atomic.Bool
+	c := localtest.StartWith(t, behindStraits(t, &narrow))
+	leader, err := c.Leader(patient(t))
+	must(t, err)
+	follower, cli := (leader+1)%3, connect(t, c.Endpoints()[leader])
+	narrow[follower].Store(true)
+	var revision int64
+	for range 64 { // which takes the follower over 16 s
+		written, err := cli.Put(patient(t), "k", strings.Repeat("v", 64<<10))
+		must(t, err)
+		revision = written.Header.Revision
+	}
+	widen := time.AfterFunc(5*time.Second, func() { narrow[follower].Store(false) }) // after one check has timed out
+	defer widen.Stop()
+	file, err := backupByGRPC(t, c.Endpoints()[follower])
+	must(t, err)
+	requireRevision(t, file, revision)
+}
+
+func TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite(t *testing.T) {
+	t.Parallel()
+	c, cutOff := startWithValves(t)
+	leader, err := c.Leader(patient(t))
+	must(t, err)
+	heal := cutOff(leader)
+	written, err := connect(t, c.Endpoints()[(leader+1)%3], c.Endpoints()[(leader+2)%3]).Put(patient(t), "k", "")
+	must(t, err)
+	if _, err := backupByGRPC(t, c.Endpoints()[leader]); !errors.Is(err, api.ErrStaleBackup) {
+		t.Errorf("the call ended with %v", err)
+	}
+	heal()
+	eventually(t, func() error {
+		file, err := backupByGRPC(t, c.Endpoints()[leader])
+		if err == nil {
+			requireRevision(t, file, written.Header.Revision)
+		}
+		return err
+	})
 }

@@ -18,3 +18,16 @@
 **Cost.** This is a call that fails where etcd's would succeed, so promise 8 names it. `--allow-stale` of `dd9a6d4a` does not send the metadata, so it is refused by a newer replica.
 
 **Test.** `steadyhand.TestAReplicaWithoutAQuorumGivesABackupOnlyToACallerThatAcceptsAStaleOne` tries gRPC, etcd's client and JSON, with users and without, and fails without the fix.
+
+## An independent attempt to break it
+
+It found nothing. The test above had not been run without the fix when that was written. With the refusal taken out, it fails in all six cases. These were on real processes, one run each:
+
+| The replica that is asked | Result |
+|---|---|
+| A leader, a follower or a learner, paused during 50 writes and asked as it wakes | All 12 backups had the last write. |
+| A leader that is cut off, and whose successor has written | Refused, and whole after the heal (`steadyhand.TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite`). |
+| A follower that stays behind for longer than one check | It waits, and gives a whole one (`TestAReplicaThatLagsGivesABackupOnceItHasCaughtUp`). |
+| A learner whose voters are all dead | Refused. |
+| An emptied replica amid a copy | `Unavailable`, even to a caller that accepts a stale one. |
+| One that saves each second, and is paused five times under writes | Each of 5 files had every write from before the time in its name. |
