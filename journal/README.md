@@ -724,3 +724,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1650](bugs/b1650-tickets-in-backups.md): a backup held the secrets by which locks' keys are deleted without a credential.
 - [B1630](bugs/b1630-calls-after-a-reboot.md): a sole voter's old disk stopped listening before its members called.
 - [B1631](bugs/b1631-restored-with-its-memory.md): a machine that was restored with its memory voted, against what its peers had heard.
+- [B1720](bugs/b1720-unrecorded-withdrawals.md): a withdrawal that had no record passed for the end of a session.
+- [B1721](bugs/b1721-no-backup-ever.md): restarts could hide for ever that a replica had no backup.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -77,6 +78,21 @@ func TestAReplicaMakesUpTheBackupThatItMissed(t *testing.T) {
 	}
 	must(t, c.RestartWith(0, "--backup-interval=8760h"))
 	awaitNewBackup(old)
+}
+
+// Otherwise a replica that is down at each turn, or dies in each backup, would have none and look healthy for ever.
+func TestARestartedReplicaThatHasNoBackupSavesOneAtOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=8760h")
+	c.Kill(0)
+	must(t, c.Restart(0))
+	eventually(t, func() error {
+		if files, _ := filepath.Glob(filepath.Join(dir, "*.snapshot")); len(files) == 0 {
+			return errors.New("there is no backup")
+		}
+		return nil
+	})
 }
 
 func TestAURLIsRefusedWhereverABackupsPathIsExpected(t *testing.T) {

@@ -101,6 +101,7 @@ type node struct {
 	shelfPrepared <-chan error     // how the first try of the folder of backups ended
 	backupFolder  *snapshot.Folder // that try's, and then runBackups's
 	backupHealth  snapshot.Health
+	firstRun      bool // on this data folder, so no earlier run has had a turn to save a backup
 
 	readiness    *readiness
 	endorsements endorsements
@@ -203,7 +204,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 	}
 	n.publishIdle(Starting + readingFolder)
 	owner, _ := datadir.Owner(folder) // Opening the folder reports any error.
-	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
+	if err := n.prepareBackups(owner.MemberID == 0, len(c.roster.GetMembers()) == 1); err != nil {
 		return err
 	}
 	var stopObserver func()

@@ -45,10 +45,11 @@ func (b BackupSchedule) check() error {
 
 // prepareBackups fails at the founding of a cluster of one, rather than at the first backup, if that could not work.
 // Otherwise others may be waiting for the replica, even one whose disk is empty, so it starts without the folder.
-func (n *node) prepareBackups(foundsAlone bool) error {
+func (n *node) prepareBackups(firstRun, alone bool) error {
 	if n.cfg.Backups.Dir == "" {
 		return nil
 	}
+	n.firstRun = firstRun
 	var err error
 	if n.backupFolder, err = snapshot.NewFolder(n.cfg.Backups.Dir, n.cfg.DataDir); err != nil {
 		return fmt.Errorf("--backup-dir: %w", err)
@@ -57,7 +58,7 @@ func (n *node) prepareBackups(foundsAlone bool) error {
 	go func() { prepared <- n.prepareShelf() }()
 	select {
 	case err := <-prepared:
-		if err != nil && foundsAlone {
+		if err != nil && firstRun && alone {
 			return fmt.Errorf("--backup-dir: %w", err)
 		}
 		prepared <- err
@@ -143,14 +144,14 @@ func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Tim
 	return now.Add(-offset).Truncate(every).Add(offset + every)
 }
 
-// missedTurn reports whether the newest backup that an earlier run saved is from before the latest turn.
-// The failures of that run are forgotten, so otherwise a restart would hide them for a whole interval.
+// missedTurn reports whether the earlier runs have left no backup, or none since the latest turn.
+// Their failures are forgotten, so otherwise a restart would hide them for a whole interval, and regular restarts for ever.
 func (n *node) missedTurn() bool {
 	n.backupHealth.Progress(time.Now())
 	newest, err := n.shelf().Newest()
 	n.backupHealth.End(newest, err)
 	if newest.IsZero() {
-		return err != nil
+		return err != nil || !n.firstRun
 	}
 	st, _ := n.Status()
 	turn := nextBackup(newest.Add(time.Second), n.cfg.Backups.Every, st) // A file's name lacks the fraction of its second.

@@ -21,10 +21,17 @@ A URL is refused by `serve` before it touches the data folder, and by every `sna
 | Not built | Why |
 |---|---|
 | Only a timestamp, and a rule on its age | The rule needs each replica's interval, and with daily backups would fire a day late. The timestamp is there too. |
-| A backup at every first start | After a restore every replica would save at once, while the clients reconnect. So a replica that has never saved one waits for its turn, and a restart forgets its failures until then. |
+| A backup at every first start | After a restore every replica would save at once, while the clients reconnect. So a first run waits for its turn. At first a restarted replica with no backup did too, which was [B1721](b1721-no-backup-ever.md). |
 | Uploads to object stores | That is an archiver's job. |
 
 **Cost.** `status` fails while backups do, and so holds up an upgrade that waits for it. After an outage that cost a backup, that lasts up to a minute.
 
 **Tests.** `steadyhand.TestStatusAndMetricsSayThatScheduledBackupsFail`, `TestAReplicaMakesUpTheBackupThatItMissed`, `TestAURLIsRefusedWhereverABackupsPathIsExpected` and `node.TestAHungBackupIsReported` fail without the fix.
 `snapshot.TestHealthNamesEachWayInWhichBackupsGoMissing` checks the limits, and `monitoring/alerts_test.yml` the rule.
+
+## An independent attempt to break it
+
+The four tests had not been run without the fix when that was written. They have been since, on a build with the verdict, the making up and the check for URLs taken out. All four failed, each for its own reason.
+
+On three real replicas, `status` with only another replica's endpoint reported the one whose folder had become a file. The one find was [B1721](b1721-no-backup-ever.md).
+`snapshot save -` had the fault of a URL, and made a local file of that name. It now writes to standard output (`steadyhand.TestABackupNamedByADashGoesToStandardOutput`).
