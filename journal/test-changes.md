@@ -501,9 +501,9 @@ All were read apart from the work that made them. No script or planted bug was c
 | A range with a limit must be whole or refused, where two tests expected or allowed a short page (B1500) | Stricter. The old ones held the bug. |
 | The tests of a relay's floor became one of a linearizable creation (B1402) | Stricter in the cases that were expected to fail. Those of a cluster that was put back are gone with the floor, since nothing is left that could hide an event. So are two of replicas that ignore a floor. |
 | One stranger among three endpoints must be refused, where it had to be outvoted (B1220) | Stricter about wrong answers: the stranger now has two of the three. **Looser** about service: the cases that were outvoted now choose nothing, and three wait 250 ms that did not. |
-| B1365's four expected failures became assertions | Stricter. The first also requires etcd's error of both calls, and the fourth refuses each step in turn. No separate review yet. |
-| The expected failure that wanted a killed candidate's key gone now requires it to stay (B140) | **The opposite outcome,** with the same fault and wait. [The proof](bugs/b140-unanswered-join.md#why-no-rule-can-remove-a-candidate) shows that both cannot hold. No separate review yet. |
-| Three of the store's tests of evictions and tickets read no private field of `lockqueue` | They ask by comparisons, further ticks or the exported bytes. The check that no record leaks moved to that package. No separate review yet. |
+| B1365's four expected failures became assertions | Stricter. The first also requires etcd's error of both calls, and the fourth refuses each step in turn. A separate, model-labelled review read the new tests, and agrees. |
+| The expected failure that wanted a killed candidate's key gone now requires it to stay (B140) | **The opposite outcome,** with the same fault and wait. [The proof](bugs/b140-unanswered-join.md#why-no-rule-can-remove-a-candidate) shows that both cannot hold. A separate, model-labelled review agrees: the Lock's case keeps its limit of 6 s, and the new one also requires a rival to wait until the Resign. |
+| Three of the store's tests of evictions and tickets read no private field of `lockqueue` | They ask by comparisons, further ticks or the exported bytes. The check that no record leaks moved to that package. A separate, model-labelled review of the diff finds them as strict. |
 | The three changes for B1500, B1402 and B1220, checked independently (model-labelled) | As judged above. But the poll's case "and it has a verdict" held B1701, and now waits 25 ms. The gRPC call came only after the conflict was known, which hid B1702. No test had a write follow a creation (B1700). |
 | Seven simulator tests of a running `cae2f07e` are gone (B1347 to B1349; checked independently, model-labelled) | Right for five, whose subject can no longer join. **Narrower** for the two with a stored mark for everyone: no test now has a process that a move left running return after a full stop. The tests of stored marks with no run are as strict. |
 | etcdapi's test of renewals amid a roll, and two of a relay beside a voter that names no amount (likewise) | Right: the code is gone, and `dd9a6d4a` passes logins on and names the amount. The changed relay test has the same assertions. |

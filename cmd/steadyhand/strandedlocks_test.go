@@ -83,6 +83,31 @@ func TestACandidateWhoseReplicaIsKilledCanLeadByARead(t *testing.T) {
 	must(t, lockSoon(t, cli))
 }
 
+// A server that lives gives up a failed Campaign's place, however late. So to lead by a read is safe only after a write.
+func TestAProclaimKeepsTheKeyOfACampaignThatHasFailed(t *testing.T) {
+	t.Parallel()
+	for proclaims, keysLeft := range map[bool]int64{false: 0, true: 1} {
+		c := localtest.Start(t, 1)
+		ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+		must(t, failure(cli.Put(ctx, "l/holder", "")))
+		req := lockRequest(t, cli)
+		waiting, giveUp := context.WithCancel(echoing(ctx))
+		server := locks.New(&heldUpCall{conn, 2, func() {
+			giveUp()
+			must(t, failure(cli.Delete(ctx, "l/holder")))
+			head, err := v3electionpb.NewElectionClient(conn).Leader(ctx, &v3electionpb.LeaderRequest{Name: req.Name})
+			if must(t, err); proclaims {
+				leader := &v3electionpb.LeaderKey{Key: head.Kv.Key, Rev: head.Kv.CreateRevision, Lease: req.Lease}
+				must(t, failure(v3electionpb.NewElectionClient(conn).Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: leader})))
+			}
+		}})
+		if _, err := server.Campaign(waiting, &v3electionpb.CampaignRequest{Name: req.Name, Lease: req.Lease}); status.Code(err) != codes.Canceled {
+			t.Fatalf("the call ended with %v", err)
+		}
+		awaitContenders(t, cli, keysLeft)
+	}
+}
+
 // killWaiter kills the replica of a waiting call, and then frees its line. It returns a client of the others, and the call's lease.
 func killWaiter(t *testing.T, wait func(*grpc.ClientConn, *v3lockpb.LockRequest) error) (_ *clientv3.Client, lease int64) {
 	c := localtest.Start(t, 3)

@@ -40,3 +40,5 @@ None of these was built, since each fails one of the runs:
 | Withdraw if the cancellation comes after the answer | The stream has ended by then, so a proxy has nothing to pass it on to. |
 | Wait for the lease's next renewal, as an echo from end to end | It may come by another connection, or another process, and so shows nothing about X. |
 | A header with the request's age or identity | No client of etcd sends one. A client that can be changed can as well revoke the lease, after which X fails with "requested lease not found". |
+
+**An independent check of this proof** (model-labelled, by reading) finds it sound for a proxy that ends HTTP/2 and adds nothing to a request. One that only passes bytes on is no such case, since the client itself answers the PING.

@@ -130,3 +130,7 @@ The key must stay in the second, so it stays in the first, as on etcd. That is a
 | Keep a waiting candidate out of the keys | Not built. The `concurrency` package could no longer stand in the same line. |
 
 The caller's remedy is the same as after any unknown outcome: ask again with the same lease, or revoke it.
+
+**An independent check of this proof** (model-labelled) finds it sound: no rule is right in both runs. But it does not show that to lead by a read is safe, and the manual suggested that.
+If C's server is only slow or cut off, it withdraws the key of the failed call, however late, and C's read does not stop that. To keep such a key would leave every abandoned candidate leading, as in [B10](b10-abandoned-campaign.md).
+So C must first proclaim, or ask again. Promise 2 now says so, and `steadyhand.TestAProclaimKeepsTheKeyOfACampaignThatHasFailed` shows both outcomes.
