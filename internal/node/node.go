@@ -101,7 +101,7 @@ type node struct {
 	shelfPrepared <-chan error     // how the first try of the folder of backups ended
 	backupFolder  *snapshot.Folder // that try's, and then runBackups's
 	backupHealth  snapshot.Health
-	firstRun      bool // on this data folder, so no earlier run has had a turn to save a backup
+	firstRun      bool // the data folder was empty, so no earlier run has had a turn to save a backup
 
 	readiness    *readiness
 	endorsements endorsements

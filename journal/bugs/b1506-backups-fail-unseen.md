@@ -21,7 +21,7 @@ A URL is refused by `serve` before it touches the data folder, and by every `sna
 | Not built | Why |
 |---|---|
 | Only a timestamp, and a rule on its age | The rule needs each replica's interval, and with daily backups would fire a day late. The timestamp is there too. |
-| A backup at every first start | After a restore every replica would save at once, while the clients reconnect. So a first run waits for its turn. At first a restarted replica with no backup did too, which was [B1721](b1721-no-backup-ever.md). |
+| A backup at every first start | After a restore every replica would save at once, while the clients reconnect. So at first a replica with no backup waited for its turn, which was [B1721](b1721-no-backup-ever.md). Now only one with an empty data folder does. |
 | Uploads to object stores | That is an archiver's job. |
 
 **Cost.** `status` fails while backups do, and so holds up an upgrade that waits for it. After an outage that cost a backup, that lasts up to a minute.
