@@ -172,9 +172,15 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.tokenUses = n.newTokenUses()
 	n.readiness = newReadiness(n.log)
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
+	var stopObserver func()
+	if n.observer, stopObserver, err = cfg.startObserver(n.explaining()); err != nil {
+		n.logins.Close()
+		return nil, nil, err
+	}
 	closeAll = func() {
 		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
 		n.logins.Close()
+		stopObserver()
 	}
 	if n.clientListeners, err = ports.ListenForClients(cfg.ListenClientURLs, n.keys.clients); err == nil {
 		n.peerListeners, err = ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
@@ -207,11 +213,6 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 	if err := n.prepareBackups(owner.MemberID == 0, len(c.roster.GetMembers()) == 1); err != nil {
 		return err
 	}
-	var stopObserver func()
-	if n.observer, stopObserver, err = n.cfg.startObserver(n.explaining()); err != nil {
-		return err
-	}
-	defer stopObserver()
 	stopConsole, err := n.serveConsole()
 	if err != nil {
 		return err
