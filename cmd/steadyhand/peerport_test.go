@@ -66,6 +66,16 @@ func TestUsersAndAnOpenPeerPortAreRefusedTogether(t *testing.T) {
 	must(t, c.WaitServing(ctx))
 }
 
+// The log does not yet say that its last entry is committed, so a start does not apply that.
+func TestAnOpenPeerPortIsAllowedRightAfterAuthDisable(t *testing.T) {
+	t.Parallel()
+	c, root := withPasswords(t, local.Config{Replicas: 1})
+	must(t, failure(root.AuthDisable(patient(t))))
+	c.Kill(0)
+	must(t, c.RestartWith(0, onAllAddresses))
+	must(t, c.WaitServing(patient(t)))
+}
+
 func TestAClusterWithATrustedPeerNetworkRollsFromTheLastReleaseAndBack(t *testing.T) {
 	t.Parallel()
 	older, ctx := localtest.ReleasedBinary(t), patient(t)

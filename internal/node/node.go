@@ -391,7 +391,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		if err == nil && n.flagsWereCorrected(recovered) {
 			return nil, recovered, errors.Join(errFlagsCorrected, files.Close())
 		}
-		if refusal := n.checkPeerPort(st.Auth().Enabled()); err == nil && refusal != nil {
+		if refusal := n.checkPeerPortAtStart(st, recovered); err == nil && refusal != nil {
 			return nil, recovered, errors.Join(refusal, files.Close())
 		}
 		if !errors.Is(err, vfs.ErrFull) {

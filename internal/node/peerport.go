@@ -11,7 +11,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // A peer is trusted completely, so whoever reaches a peer port without TLS can read and change everything, whatever the users may do.
@@ -52,6 +55,28 @@ func (n *node) checkPeerPort(authEnabled bool) error {
 		return fmt.Errorf("authentication is on, and %w", openPortError(n.openPeerPort))
 	}
 	return nil
+}
+
+// checkPeerPortAtStart lets a replica go on if the end of its log, which it has yet to apply, turns authentication off.
+// That may have been answered just before it stopped. If it is never committed, the replica exits before it serves.
+func (n *node) checkPeerPortAtStart(st *store.Store, recovered datadir.Recovered) error {
+	refusal := n.checkPeerPort(st.Auth().Enabled())
+	if refusal == nil {
+		return nil
+	}
+	applied, _ := st.Applied()
+	var entries []*wire.Entry
+	var terms []uint64
+	for _, logged := range recovered.Entries {
+		if logged.GetIndex() > applied {
+			e := new(wire.Entry)
+			if e.UnmarshalVTUnsafe(logged.GetData()) != nil {
+				return refusal
+			}
+			entries, terms = append(entries, e), append(terms, logged.GetTerm())
+		}
+	}
+	return n.checkPeerPort(st.AuthAfter(entries, terms).Enabled())
 }
 
 // publishStatus runs on the loop. Before the replica first serves it checks the peer port again, since it may have learnt of the users only by catching up.

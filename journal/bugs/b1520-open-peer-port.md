@@ -21,3 +21,14 @@ A shared secret in place of TLS would be a second, weaker protocol: it could not
 The chart sets the variable for the same reason, and only if asked, since a pod's port is open to the whole cluster by default.
 
 **Tests.** `steadyhand.TestUsersAndAnOpenPeerPortAreRefusedTogether` and `steadyhand.TestAClusterWithATrustedPeerNetworkRollsFromTheLastReleaseAndBack`.
+
+## An independent attempt to break it
+
+A real replica that listened on every address was started on a folder with users, on a restored backup with users, and on an import of etcd 3.7.4's snapshot with users. Each exited with the reason, and the restored one served once the variable was set.
+Additions and updates of members were left to the test above. No way was found by which the refusal stops a replica that is serving.
+
+**B1712: the refusal outlasted `auth disable`.** A replica that was stopped right after that command exited with "authentication is on", at every start.
+A log says that an entry is committed only with the next one, so a start had not applied it. That hit the very operator who had followed the refusal by turning authentication off.
+The check at a start now also asks what the end of the log would make of the users (`Store.AuthAfter`), and the check before serving catches an entry that is never committed.
+Dropping the first check would have been simpler, but a replica without a quorum would then keep its port open for good.
+`steadyhand.TestAnOpenPeerPortIsAllowedRightAfterAuthDisable` fails without the fix. A replica that was down during `auth disable` still needs the variable for one start.
