@@ -124,3 +124,25 @@ func TestAClientAndARelayFindTheOtherMembersByAUsersCredential(t *testing.T) {
 		must(t, failure(cli.Get(ctx, "k", clientv3.WithSerializable())))
 	}
 }
+
+func TestARelaysLastMinuteNamesMembersOnlyToAUser(t *testing.T) {
+	t.Parallel()
+	c, _ := withPasswords(t, local.Config{Replicas: 3})
+	relay, err := c.StartRelay("relay")
+	must(t, err)
+	t.Cleanup(relay.Close)
+	ctx := patient(t)
+	must(t, relay.WaitServing(ctx))
+	cli, err := client.New(clientv3.Config{Endpoints: []string{relay.Endpoint()}, Username: "root", Password: "secret", Logger: zap.NewNop()})
+	must(t, err)
+	defer cli.Close()
+	args := []string{"status", "--last-minute", "--timeout=1m", "--endpoints=" + relay.Endpoint()}
+	eventually(t, func() error {
+		must(t, failure(cli.Put(ctx, "k", "v")))
+		stdout, _, _ := steadyhand(t, append(args, "--user=root:secret")...)
+		return holds(stdout, "waited for r")
+	})
+	if stdout, _, code := steadyhand(t, args...); code != 0 || !strings.Contains(stdout, "ITS STAGES") || strings.Contains(stdout, "waited for") {
+		t.Errorf("a stranger got exit code %d, and: %s", code, stdout)
+	}
+}

@@ -26,3 +26,14 @@ A user whose hash has another cost than root's can be told by the time. A client
 
 **Tests.** `steadyhand.TestOnlyAUserIsToldTheMembers`, `steadyhand.TestAClientAndARelayFindTheOtherMembersByAUsersCredential`, `login.TestALoginOfNoUserTakesTheSameStepsAsAWrongPassword`
 and `service.TestAStrangerIsToldWhyAReplicaWaitsButNotTheNames`. `differential.TestAuth` now reads etcd's error for a user without a password as the usual one.
+
+## An independent attempt to break it
+
+A real cluster and a relay were given unusual names and keys. The metrics, probes, console, `status`, `status --last-minute` and `top` of a replica and of the relay were searched for them, as a stranger, with and without a quorum.
+A user without roles was shown no key by the console or those commands.
+
+**B1710: a relay's `status --last-minute` named the members to anyone,** as those that a call had waited for. The seconds were withheld only together with a list of members, and a relay's status has none.
+A stranger now gets them without the names, and the command logs in for those if it has a user. Refusing the stranger, as a replica does, would also have refused a user with a certificate that the relay had yet to see accepted.
+`steadyhand.TestARelaysLastMinuteNamesMembersOnlyToAUser` fails without the fix.
+
+Two costs were found by reading, and are now upgrade steps. A relay with one endpoint knows no other until a user has called. And during a roll, a stranger's scrapes have each member under both its name and its ID, so the alerts count it twice.

@@ -54,7 +54,7 @@ func AskLastMinute(ctx context.Context, endpoints []string, access survey.Access
 	for i, endpoint := range endpoints {
 		asking.Go(func() {
 			status, err := client.LastMinute(ctx, endpoint, access.TLS, access.User, access.Password)
-			if status.GetMembersWithheld() {
+			if status.GetMembersWithheld() && len(status.LastMinute) == 0 {
 				err = survey.ErrNotAUser
 			}
 			report.Endpoints[i] = minuteOf(endpoint, status, err, time.Now())

@@ -572,6 +572,9 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 			described.Relays = c.server.Relays()
 			described.LastMinute = c.server.lastMinuteFor(request.Command)
 		}
+		if party == share.Unauthenticated {
+			withholdNames(described)
+		}
 		answer.body, answer.err = described.MarshalVT()
 	} else {
 		wait := acceptRiskWait

@@ -64,3 +64,12 @@ func (s *Server) lastMinuteFor(command *api.Command) []*api.Second {
 	}
 	return s.tracer.LastMinute()
 }
+
+// withholdNames takes the members out of the seconds that a relay tells a stranger. The rest is no more than its metrics say,
+// and stays, since a relay cannot tell a user without the replicas, which may be the trouble.
+func withholdNames(status *api.Status) {
+	for _, second := range status.LastMinute {
+		status.MembersWithheld = true
+		second.Leader, second.SlowMembers, second.Slowest.WaitedFor = "", nil, nil
+	}
+}
