@@ -96,6 +96,7 @@ type Cluster struct {
 	clients   clients
 	operator  operator
 	upgrades  upgrades
+	secrets   uint64 // how many leaders have offered
 }
 
 // New starts a cluster on empty disks. Close frees it.

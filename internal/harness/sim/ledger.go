@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -33,9 +34,10 @@ type entry struct {
 	wal.Position
 	data      []byte
 	previous  *entry
-	total     int    // bytes in the log up to here
-	durableOn uint   // a bit for each machine that has ever synced it
-	hash      uint64 // of the state after it, once committed
+	total     int        // bytes in the log up to here
+	durableOn uint       // a bit for each machine that has ever synced it
+	hash      uint64     // of the state after it, once committed
+	tokens    tokenCheck // likewise
 }
 
 // A witness is what the ledger knows of one process.
@@ -181,6 +183,9 @@ func (l *ledger) stepped(p *process) {
 		if p.store.Hash() != e.hash && !p.tainted {
 			l.c.fail("equal states", "%s has the wrong state at %v", p.name, e.Position)
 		}
+		if tokenCheckOf(p.store) != e.tokens && !p.tainted {
+			l.c.fail("equal states", "%s seals its tokens with the wrong secret at %v", p.name, e.Position)
+		}
 	}
 	p.noteDeleting("step ends")
 	l.checkRoster(p)
@@ -242,7 +247,10 @@ func (l *ledger) commit(last *entry) {
 				l.c.Reached["command deferred"]++
 			}
 		})
-		e.hash, l.committed = l.store.Hash(), append(l.committed, e)
+		e.hash, e.tokens, l.committed = l.store.Hash(), tokenCheckOf(l.store), append(l.committed, e)
+		if l.store.ClusterVersion() >= version.Fourth && !e.tokens.hasSecret {
+			l.c.fail("access", "tokens have no secret at %v, so a backup is enough to make one", e.Position)
+		}
 		l.noteRoster()
 		for l.store.Deleting() {
 			l.store.CollectGarbage(math.MaxInt32) // which frees nothing meanwhile
