@@ -722,6 +722,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
 - [B1520](bugs/b1520-open-peer-port.md): with authentication on, whoever reached a plain peer port could read and change everything.
 - [B1650](bugs/b1650-tickets-in-backups.md): a backup held the secrets by which locks' keys are deleted without a credential.
+- [B1710](bugs/b1523-strangers-get-members.md#an-independent-attempt-to-break-it): a relay's last minute named the members to anyone.
+- [B1711](bugs/b1711-standby-panics.md): every call panicked at a replica that was waiting to be called.
+- [B1712](bugs/b1520-open-peer-port.md#an-independent-attempt-to-break-it): the refusal of an open peer port outlasted `auth disable`.
+- [B1713](bugs/b1521-tokens-from-backups.md#an-independent-attempt-to-break-it): the changelog promised that Python's `etcd3` outlives the finalize, which it does not.
 - [B1630](bugs/b1630-calls-after-a-reboot.md): a sole voter's old disk stopped listening before its members called.
 - [B1631](bugs/b1631-restored-with-its-memory.md): a machine that was restored with its memory voted, against what its peers had heard.
 - [B1720](bugs/b1720-unrecorded-withdrawals.md): a withdrawal that had no record passed for the end of a session.

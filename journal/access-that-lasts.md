@@ -51,3 +51,8 @@ at a moment that one wrong clock can bring forward.
 
 A revocation is the operator's word that the holder is not honest, which is the fact that an expiry lacks. It closes open connections within about a second,
 and it does so after the expiry too (`secure.TestARevocationEndsTheConnectionOfAnExpiredCertificate`). Some authorities drop expired certificates from their lists, and then a rolling restart is the way.
+
+## A second reading
+
+This is a model's verdict, from reading alone. The first two proofs hold. The first covers a replica that is cut off: one that merely lags could ask before each serializable read, but would then wait where etcd does not.
+The third rests on promise 8 rather than on two runs that look alike, since a replica can see that a certificate has expired. It holds for as long as the promise covers a call that etcd serves with such a certificate.

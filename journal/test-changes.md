@@ -508,3 +508,6 @@ All were read apart from the work that made them. No script or planted bug was c
 | Seven simulator tests of a running `cae2f07e` are gone (B1347 to B1349; checked independently, model-labelled) | Right for five, whose subject can no longer join. **Narrower** for the two with a stored mark for everyone: no test now has a process that a move left running return after a full stop. The tests of stored marks with no run are as strict. |
 | etcdapi's test of renewals amid a roll, and two of a relay beside a voter that names no amount (likewise) | Right: the code is gone, and `dd9a6d4a` passes logins on and names the amount. The changed relay test has the same assertions. |
 | Three tests of recorded clusters with users await a member's ID, where they awaited its name | They had failed since B1523 withheld names from strangers. They require the same members. No separate review yet. |
+| A new watch with an expired JWT must be refused, where it had to be granted (B1522) | The old assertion was the bug, and etcd 3.7.4 refuses too. Resuming is held by a new test, and a simple token must still be granted. Model-labelled. |
+| `differential.TestAuth` reads etcd's error for a user without a password as the usual one (B1523) | **Looser** by that one error, on both sides, so it would no longer notice if this program gave it again. Model-labelled. |
+| The test of who sees callers fetches the console as a user (B1523) | As strict for users. Strangers now get the refusal or the same withheld panel. Model-labelled. |

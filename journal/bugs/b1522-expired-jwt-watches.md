@@ -30,3 +30,17 @@ But a server cannot tell such a client from one with a fixed token, which could 
 
 **Tests.** `relay.TestAnExpiredJWTResumesItsWatchesAndBeginsNoOther`, `relay.TestAJSONStreamBeginsNoWatchOnceItsJWTHasExpired` and `native.TestAnExpiredJWTWatchesOnlyTheRangeOfItsReceipt`.
 `relay.TestTheLeaseOfThisModulesClientOutlivesAFixedJWT` used to require that a new watch is granted after the expiry, which is this bug. It now requires the refusal.
+
+## An independent attempt to break it
+
+Clients with a password and JWTs of 2 s opened a new watch ten times a second, beside one that stayed open.
+
+| Client | Server | New watches refused |
+|---|---|---|
+| etcd's Go client | etcd 3.7.4 | 116 of 144 |
+| etcd's Go client | `dd9a6d4a` | 0 of 152 |
+| etcd's Go client | this program | 100 of 150, with etcd's error |
+| Steadyhand's, new or of `dd9a6d4a` | this program, directly or through a relay | 0 of 10,590 |
+
+So etcd's Go client fares as on etcd, and worse than before. The changelog listed that as a fix, and now gives it as a step to take before the roll.
+Watches that moved after their JWT's expiry lost nothing in [the run across a finalize](b1521-tokens-from-backups.md#an-independent-attempt-to-break-it), whose clients had passwords.

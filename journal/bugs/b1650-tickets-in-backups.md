@@ -11,3 +11,7 @@ Telling old tickets from digests by a bit would have spared that pass, but ticke
 **What remains.** A backup from before the finalize still has the tickets of the locks that have been held ever since.
 
 **Test.** `store.TestWhatABackupHoldsOfATicketUndoesNothing`.
+
+## An independent attempt to break it
+
+The change was only read, and nothing was found.
