@@ -26,6 +26,7 @@ JWTs do survive, since their signature is not in the backup: the token inside on
 
 **Tests.** `steadyhand.TestNoTokenCanBeMadeFromABackup`, `steadyhand.TestTheFinalizeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed` and `store.TestTheSecretComesWithVersionFourAndIsInEveryExportButABackup`.
 The simulator gives each offer another secret. After every step it requires that a replica seals root's token as the committed log does, and that no committed state at version 4 lacks a secret.
+Its 400 seeds with users, 400 with upgrades and 600 plain ones pass. With a wrong secret planted in the import of a state, the first two seeds with users fail.
 
 ## An independent attempt to break it
 
