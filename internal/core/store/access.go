@@ -25,7 +25,7 @@ func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 // changes nothing. A change that will be deferred or forgotten counts too, since root did ask for it.
 func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 	users, seen := s.auth, map[[2]uint64]bool{}
-	history := s.lineage
+	history, secret := s.lineage, s.tokenSecret
 	for i, e := range entries {
 		history = history.Extend(s.index+1+uint64(i), terms[i]).WithName(e.GetTick().GetHistoryName())
 		sealed := sealing{history, terms[i], e.GetRules()}
@@ -42,8 +42,12 @@ func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 				}
 				seen[id] = true
 				changed, _ := users.Change(c.Op, c.Body, e.Rules)
-				users = sealed.of(users, changed)
+				users = sealed.of(users, changed).WithSecret(secret)
 			}
+		}
+		if offered := e.GetTokenSecret(); len(offered) == len(secret) && secret == (auth.Secret{}) { // A leader offers one only at version 4.
+			secret = auth.Secret(offered)
+			users = users.WithSecret(secret)
 		}
 	}
 	return users

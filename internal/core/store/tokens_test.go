@@ -150,3 +150,20 @@ func TestTheSecretComesWithVersionFourAndIsInEveryExportButABackup(t *testing.T)
 }
 
 func failure[T any](_ T, err error) error { return err }
+
+// B1600.
+func TestTheUsersAtTheEndOfTheLogTakeTheTokensOfItsFirstSecret(t *testing.T) {
+	s, first, second := withRootsPassword(t), auth.NewSecret([32]byte{1}, 1), auth.NewSecret([32]byte{2}, 1)
+	s.riseTo(version.Fourth)
+	old, entries := rootsToken(s), []*wire.Entry{{TokenSecret: first[:]}, {TokenSecret: second[:]}}
+	foreseen := s.AuthAfter(entries, []uint64{2, 2})
+	for _, e := range entries {
+		s.Apply(s.index+1, 2, e, nil)
+	}
+	if _, err := foreseen.Identify(rootsToken(s)); err != nil {
+		t.Error(err)
+	}
+	if _, err := foreseen.Identify(old); err == nil {
+		t.Error("a token from before the secret still counts")
+	}
+}
