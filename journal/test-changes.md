@@ -511,3 +511,4 @@ All were read apart from the work that made them. No script or planted bug was c
 | A new watch with an expired JWT must be refused, where it had to be granted (B1522) | The old assertion was the bug, and etcd 3.7.4 refuses too. Resuming is held by a new test, and a simple token must still be granted. Model-labelled. |
 | `differential.TestAuth` reads etcd's error for a user without a password as the usual one (B1523) | **Looser** by that one error, on both sides, so it would no longer notice if this program gave it again. Model-labelled. |
 | The test of who sees callers fetches the console as a user (B1523) | As strict for users. Strangers now get the refusal or the same withheld panel. Model-labelled. |
+| The test that found B1503 flips every copy of the value, where it found the stored one by reading it wrongly (checked independently, model-labelled) | As strict: both of its cases still show the bug on `dd9a6d4a`. [The old one could pass only by a wrong answer](bugs/b1503-flipped-bit-in-memory.md#an-independent-attempt-to-break-it). |

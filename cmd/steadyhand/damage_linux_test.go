@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,14 +13,16 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 const soundValue = "the owner is scheduler-4, QZXJ-QZXJ"
 
-// damageMemory flips a bit in each copy of soundValue that a replica holds.
-func damageMemory(t *testing.T, c *local.Cluster, replica int) {
+// damageMemory flips a bit in each copy of some text that a replica holds.
+func damageMemory(t *testing.T, c *local.Cluster, replica int, text string) {
 	t.Helper()
 	process := fmt.Sprint("/proc/", c.PID(replica))
 	memory, err := os.OpenFile(process+"/mem", os.O_RDWR, 0)
@@ -44,7 +47,7 @@ func damageMemory(t *testing.T, c *local.Cluster, replica int) {
 				continue
 			}
 			n, _ := memory.ReadAt(block[:min(int64(len(block)), to-from)], from) // It may have been unmapped since.
-			for at := bytes.Index(block[:n], []byte(soundValue)); at >= 0; at = bytes.Index(block[:n], []byte(soundValue)) {
+			for at := bytes.Index(block[:n], []byte(text)); at >= 0; at = bytes.Index(block[:n], []byte(text)) {
 				block[at] ^= 1
 				_, err := memory.WriteAt(block[at:at+1], from+int64(at))
 				must(t, err)
@@ -123,7 +126,7 @@ func TestAReplicaMendsItsDamagedMemory(t *testing.T) {
 			leader, err := c.Leader(patient(t))
 			must(t, err)
 			damaged := (leader + 1) % test.replicas
-			damageMemory(t, c, damaged)
+			damageMemory(t, c, damaged, soundValue)
 
 			test.use(t, c, damaged)
 			requireSound()
@@ -135,6 +138,37 @@ func TestAReplicaMendsItsDamagedMemory(t *testing.T) {
 			eventually(t, func() error {
 				return requireMetric("http://"+c.Endpoints()[damaged], "steadyhand_memory_damage_restarts_total 1")
 			})
+		})
+	}
+}
+
+// B1740. A checkpoint is the same export, and a sole replica has nothing else to start from.
+func TestNoBackupIsSavedWithADamagedLeaseOrRole(t *testing.T) {
+	const leaseID = "QZXJ-ZQX"
+	for name, text := range map[string]string{"lease": leaseID, "role": soundValue} {
+		t.Run(name, func(t *testing.T) {
+			c := localtest.Start(t, 1)
+			client := connect(t, c.Endpoints()...)
+			grant := &pb.LeaseGrantRequest{ID: int64(binary.NativeEndian.Uint64([]byte(leaseID))), TTL: 3600}
+			_, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(patient(t), grant)
+			must(t, err)
+			_, err = client.RoleAdd(patient(t), soundValue)
+			must(t, err)
+			_, err = client.Put(patient(t), "filler", strings.Repeat("x", 64<<10))
+			must(t, err)
+			damageMemory(t, c, 0, text)
+
+			file := filepath.Join(t.TempDir(), "backup")
+			eventually(t, func() error {
+				if _, stderr, code := steadyhand(t, "snapshot", "save", file, "--endpoints", c.Endpoints()[0]); code != 0 {
+					return fmt.Errorf("no backup is saved: %s", stderr)
+				}
+				return nil
+			})
+			if _, stderr, code := steadyhand(t, "snapshot", "restore", file, "--data-dir", filepath.Join(t.TempDir(), "restored")); code != 0 {
+				t.Fatalf("a backup that was saved cannot be restored: %s", stderr)
+			}
+			awaitStatus(t, c, 1, "damaged in memory")
 		})
 	}
 }

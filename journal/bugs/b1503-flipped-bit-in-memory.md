@@ -36,7 +36,26 @@ Flipping every copy of a value in a real process also damaged the *disk*, becaus
 So a read costs about 160 ns more for each KB. A put hashes only the keys that it passes in its bucket, and the difference there is within the noise. The CRC of each entry was not measured.
 
 **Not checked.** A comparison of revisions, or a list of keys alone, does not hash the value: one command could otherwise hash gigabytes that it is not charged for. Nor does a put hash the value that it replaces, which would be a cold read on the hot path.
-So damage to a key's version or revision can reach a result. The replicas' hashes then differ, which they already watch for. Leases, users, kept results, the indexes, and entries that are not yet applied have no checksum.
+So damage to a key's version or revision can reach a result. The replicas' hashes then differ, which they already watch for. Leases and users are checked only in an export ([B1740](b1740-damaged-lease-or-user.md)). The bytes of kept results, the indexes, and entries that are not yet applied have no checksum.
 One HashKV does not read a large store whole, since it would then outlast its timeout. `Store.checkRecords` works in slices, and a background scrub could call it.
 
 **Tests.** `store.TestNoFlippedBitOfARecordIsServedOrExported`, `store.TestAWriteDoesNotActOnADamagedValue`, `memlog.TestAnAppliedEntryThatIsDamagedIsNotGivenOut`, and on real processes `steadyhand.TestAReplicaMendsItsDamagedMemory`.
+
+## An independent attempt to break it
+
+It found [B1740 and B1741](b1740-damaged-lease-or-user.md). These held, in one run each on real processes, with a writer that also renewed a lease of 5 s:
+
+| Case | Result |
+|---|---|
+| A sole replica | The right value after 0.4 s. Writes failed for 0.5 s, none that was acknowledged was lost, and the lease lived. |
+| The leader of three | The right value after 0.5 s. Writes at a follower paused for 0.2 s, and none failed. |
+| systemd's socket | The same process says `READY=1` again. No real systemd was run. |
+| The program's file was replaced | The new file runs, as it would under a supervisor. |
+| It was deleted | The replica says that it cannot restart itself, and exits. To run `/proc/self/exe` would work, but only on Linux, and would rename the process to `exe`. |
+
+By reading: damage that is already in a checkpoint cannot cause a loop of restarts. A start works each hash out from the bytes, so it either refuses the checkpoint or has records that pass their checks.
+
+**The test that found B1503 cannot pass as it was written.** It flips one copy of the value at a time, and knows that it has hit the stored one only when a serializable read *succeeds with the wrong value*.
+An error ends it as "not run". After a right answer it flips the bit back, which fails once the process has new memory, and otherwise it runs out of copies, which is also "not run".
+So an error, an answer from a peer and a repair in place would all end the same way. Only a replica that serves the damaged value to serializable reads could pass, and that is a wrong answer.
+Its replacement flips every copy, and has the same assertions. On `dd9a6d4a` it shows the wrong read, the useless backup and the refused copies, so it is as strict (model-labelled).

@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 )
 
 const (
@@ -223,15 +225,22 @@ func (s *State) appendCounters(b []byte) []byte {
 	return b
 }
 
-// Encode returns what Decode reads: nothing for nil.
+// Encode returns what Decode reads: nothing for nil. It panics if a user or role has been damaged in memory.
 func (s *State) Encode() []byte {
 	if s == nil {
 		return nil
 	}
 	b := s.appendCounters(make([]byte, 0, s.bytes+4*(s.users.Len()+s.roles.Len()+16)))
 	b = protowire.AppendVarint(b, uint64(s.users.Len()))
-	s.users.Scan(func(_ string, u *User) bool { b = protowire.AppendBytes(b, u.encoded); return true })
-	s.roles.Scan(func(_ string, r *role) bool { b = protowire.AppendBytes(b, r.encoded); return true })
+	var sum uint64
+	add := func(encoded []byte) bool {
+		b = protowire.AppendBytes(b, encoded)
+		sum += xxhash.Sum64(encoded)
+		return true
+	}
+	s.users.Scan(func(_ string, u *User) bool { return add(u.encoded) })
+	s.roles.Scan(func(_ string, r *role) bool { return add(r.encoded) })
+	intact.Require(sum == s.sum, "a user or role")
 	return b
 }
 

@@ -18,6 +18,8 @@ type leaseSession struct {
 
 func (d Displaced) key() leaseSession { return leaseSession{d.Lease, d.Sender &^ userMask} }
 
+func (d Displaced) hash() uint64 { return splitmix.Hash(uint64(d.Lease), d.Sender, d.Sequence) }
+
 // displacedStamps remembers the latest of them, so that a late copy is known whatever came between.
 // Adding the same stamps in the same order to an empty one gives the same generations.
 type displacedStamps struct{ older, newer generation }
@@ -39,7 +41,7 @@ func (s *displacedStamps) add(d Displaced) {
 	g := &s.newer
 	g.latest[d.key()] = int32(len(g.list))
 	g.list = append(g.list, d)
-	g.hash += splitmix.Hash(uint64(d.Lease), d.Sender, d.Sequence)
+	g.hash += d.hash()
 }
 
 func (s *displacedStamps) covers(renewal Displaced) bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 )
 
@@ -72,8 +73,12 @@ func (h *holders) snapshot() holders {
 // SetHolder notes who holds a lease, in any form. It does nothing if there is no such lease, or the name is empty.
 func (t *Table) SetHolder(id int64, name string) {
 	if slot, found := t.slots.Lookup(id); found && name != "" {
-		t.holders.swap(slot, holder{name, splitmix.Hash(uint64(id), xxhash.Sum64String(name))})
+		t.holders.swap(slot, holder{name, holderHash(id, name)})
 	}
+}
+
+func holderHash(id int64, name string) uint64 {
+	return splitmix.Hash(uint64(id), xxhash.Sum64String(name))
 }
 
 // Holder returns that of a lease, or "".
@@ -87,5 +92,9 @@ func (t *Table) Holder(id int64) string {
 // Holders returns how many leases have one, and the sum of their lengths.
 func (t *Table) Holders() (count, bytes int) { return t.holders.count, t.holders.bytes }
 
-// HolderAt returns that of the lease which At does, or "".
-func (s *Snapshot) HolderAt(i int) string { return s.holders.at(int32(i)).name }
+// HolderAt returns that of the lease which At does, or "". It panics if that has been damaged.
+func (s *Snapshot) HolderAt(i int) string {
+	h := s.holders.at(int32(i))
+	intact.Require(h == holder{} || h.hash == holderHash(s.At(i).ID, h.name), damagedLease)
+	return h.name
+}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 )
 
 func TestHoldersFollowTheirLeasesAndSnapshotsKeepThem(t *testing.T) {
@@ -33,5 +35,43 @@ func TestHoldersFollowTheirLeasesAndSnapshotsKeepThem(t *testing.T) {
 	}
 	if count, bytes := table.Holders(); count != 0 || bytes != 0 || table.Hash() != empty || len(table.holders.pages) > 2 {
 		t.Errorf("%d holders of %d bytes are left, in %d pages", count, bytes, len(table.holders.pages))
+	}
+}
+
+// B1740. Its reader would refuse the whole state.
+func TestAnExportNoticesADamagedLease(t *testing.T) {
+	for name, flip := range map[string]func(*Table){
+		"nothing":           nil,
+		"a deadline":        func(table *Table) { table.records.at(0).Deadline ^= 1 },
+		"a displaced stamp": func(table *Table) { table.displaced.newer.list[0].Sequence ^= 1 },
+		"a holder":          func(table *Table) { table.holders.pages[0][1].name = "clienu" },
+		"a lease that has since been renewed": func(table *Table) {
+			table.records.at(0).Deadline ^= 1
+			table.Renew(1, Stamp{Sender: 1, Sequence: 1}, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := NewTable(0)
+			for id := int64(1); id <= 3; id++ {
+				table.Grant(Lease{ID: id, TTL: 60}, false)
+				table.SetHolder(id, "client")
+			}
+			table.AddDisplaced(Displaced{Lease: 9, Stamp: Stamp{Sender: 1, Sequence: 1}})
+			if flip != nil {
+				flip(table)
+			}
+			defer func() {
+				if _, noticed := recover().(intact.Damage); noticed != (flip != nil) {
+					t.Errorf("damage was noticed: %v", noticed)
+				}
+			}()
+			snapshot := table.Snapshot()
+			for i := range snapshot.Len() + snapshot.Displaced() {
+				snapshot.Check(i)
+			}
+			for i := range snapshot.Len() {
+				snapshot.HolderAt(i)
+			}
+		})
 	}
 }

@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/intact"
+)
 
 const pageRecords = 128
 
@@ -66,6 +70,9 @@ type Snapshot struct {
 	records      records
 	holders      holders
 	older, newer []Displaced
+
+	// unchecked is the table's hash of its leases and displaced stamps, less those that have been checked.
+	unchecked uint64
 }
 
 // Len is the number of leases.
@@ -73,6 +80,20 @@ func (s *Snapshot) Len() int { return int(s.records.len) }
 
 // At returns one of them.
 func (s *Snapshot) At(i int) Lease { return s.records.at(int32(i)).Lease }
+
+// damagedLease is found by an export. A reader of the export would find the same, but too late: see package intact.
+const damagedLease intact.Damage = "a lease"
+
+// Check must be called once for each i below Len plus Displaced, in order. The last call panics unless the leases
+// and the displaced stamps still add up to the hash that the table kept as they were written.
+func (s *Snapshot) Check(i int) {
+	if i < s.Len() {
+		s.unchecked -= s.records.at(int32(i)).hash()
+	} else {
+		s.unchecked -= s.DisplacedAt(i - s.Len()).hash()
+	}
+	intact.Require(s.unchecked == 0 || i+1 < s.Len()+s.Displaced(), damagedLease)
+}
 
 // Displaced is the number of displaced stamps.
 func (s *Snapshot) Displaced() int { return len(s.older) + len(s.newer) }

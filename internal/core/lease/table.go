@@ -75,6 +75,7 @@ func (t *Table) Snapshot() Snapshot {
 	s.holders = t.holders.snapshot()
 	s.older, s.newer = t.displaced.older.list, t.displaced.newer.list
 	s.Stalls = slices.Clone(t.stalls)
+	s.unchecked = t.hash + t.displaced.hash()
 	return s
 }
 

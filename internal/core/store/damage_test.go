@@ -88,6 +88,16 @@ func TestNoFlippedBitOfARecordIsServedOrExported(t *testing.T) {
 	}
 }
 
+// B1741. A watcher is matched by the key alone, so it would miss the event, and be told of later progress.
+func TestNoEventIsPassedOverForItsDamagedKey(t *testing.T) {
+	s, r := storeWithVictim(t)
+	eachFlip(s.table.keyOf(r), func(bit int) {
+		if !noticesDamage(func() { s.ChangeAt(r.Seq).Key() }) {
+			t.Fatalf("bit %d of the key is not noticed", bit)
+		}
+	})
+}
+
 // Either would write a result that depends on the damage, and give it a sound hash.
 func TestAWriteDoesNotActOnADamagedValue(t *testing.T) {
 	for name, request := range map[string]proto.Message{

@@ -13,8 +13,8 @@ type Change struct {
 	r *record
 }
 
-// Key returns the store's own bytes, which last as long as the change.
-func (c Change) Key() []byte { return c.t.keyOf(c.r) }
+// Key returns the store's own bytes, which last as long as the change. They are checked, since they decide who gets the event.
+func (c Change) Key() []byte { return c.t.checkedKey(c.r.Entry) }
 
 // Revision is when the change was made.
 func (c Change) Revision() int64 { return c.r.Rev }

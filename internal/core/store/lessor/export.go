@@ -33,6 +33,7 @@ func (l *Lessor) Stage() func([]byte, int) ([]byte, bool) {
 	next, records := 0, leases.Len()+leases.Displaced()
 	return func(b []byte, limit int) (_ []byte, done bool) {
 		for ; next < leases.Len() && len(b) < limit; next++ {
+			leases.Check(next)
 			each := leases.At(next)
 			packed := bit(each.Chosen)<<chosenBit | bit(each.Scaled)<<scaledBit | int64(each.Owner)<<ttlBits | each.TTL
 			packed |= bit(each.Reprieves > 0) << reprievedBit
@@ -42,6 +43,7 @@ func (l *Lessor) Stage() func([]byte, int) ([]byte, bool) {
 			}
 		}
 		for ; next < records && len(b) < limit; next++ {
+			leases.Check(next)
 			d := leases.DisplacedAt(next - leases.Len())
 			b = codec.AppendNumbers(b, d.Lease, 1<<displacedBit, 0, int64(d.Sender), int64(d.Sequence))
 		}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
@@ -21,11 +22,15 @@ type Export struct {
 	sessions []byte // those set aside
 	kept     queueExport
 	stubs    queueExport
+
+	// The cache's hash when the export began, and that of the sessions which have been encoded.
+	wantedHash, hash uint64
 }
 
 // BeginExport starts an Export, which is told of every change until EndExport.
 func (ss *Cache) BeginExport() *Export {
 	e := &Export{uses: ss.uses, setAside: map[uint64]bool{}, kept: newQueueExport(&ss.kept), stubs: newQueueExport(&ss.stubs)}
+	e.wantedHash = ss.hash
 	sessionsHead := codec.AppendNumbers(nil, int64(ss.minBorn), int64(ss.uses), int64(ss.table.len))
 	keptHead := codec.AppendNumbers(nil, int64(ss.kept.len))
 	stubsHead := codec.AppendNumbers(nil, int64(ss.stubs.len))
@@ -43,8 +48,12 @@ func (ss *Cache) EndExport(e *Export) {
 	ss.exports = slices.DeleteFunc(ss.exports, func(other *Export) bool { return other == e })
 }
 
-// Append is a codec.Stage.
-func (e *Export) Append(b []byte, limit int) (_ []byte, done bool) { return e.stages.Append(b, limit) }
+// Append is a codec.Stage. It panics rather than finish an export that its reader would refuse for a wrong hash: see package intact.
+func (e *Export) Append(b []byte, limit int) (_ []byte, done bool) {
+	b, done = e.stages.Append(b, limit)
+	intact.Require(!done || e.hash+e.kept.hash+e.stubs.hash == e.wantedHash, "a client's session")
+	return b, done
+}
 
 // AppendFloors appends the users' floors, which are stored apart from an Export.
 func (ss *Cache) AppendFloors(b []byte) []byte { return ss.floors.export(b) }
@@ -65,6 +74,7 @@ func (e *Export) sweep(t *sessionTable) codec.Stage {
 func (e *Export) lacks(s *Session) bool { return s.use <= e.uses && !e.setAside[s.id] }
 
 func (e *Export) appendSession(b []byte, s *Session) []byte {
+	e.hash += s.hash()
 	b = codec.AppendNumbers(b, int64(s.id), int64(s.use), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed,
 		withParty(uint8(min(s.small.len(), manyResults)), s.owner.party()))
 	if s.small.len() >= manyResults {
@@ -72,6 +82,7 @@ func (e *Export) appendSession(b []byte, s *Session) []byte {
 	}
 	for i := range s.small.len() {
 		result := s.small.at(i)
+		e.hash += s.hashOf(result)
 		b = codec.AppendNumbers(b, int64(result.sequence))
 		b = codec.AppendBlob(b, result.body())
 	}
@@ -103,12 +114,14 @@ type queueExport struct {
 	next       *node[outcome] // the first still in the queue that has not been encoded
 	done, last uint64         // serial numbers
 	removed    btree.Map[uint64, exportedOutcome]
+	hash       uint64 // of those that have been encoded
 }
 
 type exportedOutcome struct {
 	session, sequence uint64
 	payer             uint32
 	result            Result
+	hash              uint64
 }
 
 func newQueueExport(q *queue[outcome]) queueExport {
@@ -119,7 +132,7 @@ func newQueueExport(q *queue[outcome]) queueExport {
 }
 
 func (o *outcome) exported() exportedOutcome {
-	return exportedOutcome{o.session.id, o.sequence, o.payer, o.result}
+	return exportedOutcome{o.session.id, o.sequence, o.payer, o.result, o.hash()}
 }
 
 func (q *queueExport) willRemove(n *node[outcome]) {
@@ -139,6 +152,7 @@ func (q *queueExport) stage(b []byte, limit int) ([]byte, bool) {
 		} else {
 			q.removed.PopMin()
 		}
+		q.hash += o.hash
 		code, content := codes.OK, o.result.Body
 		if o.result.Err != nil {
 			st := status.Convert(o.result.Err)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
@@ -88,5 +90,26 @@ func TestSessionsAreExportedAsTheyWereWhileTheyChange(t *testing.T) {
 		if n := from.Exports(); n != 0 {
 			t.Fatalf("seed %d: %d finished exports are still kept", seed, n)
 		}
+	}
+}
+
+// B1740. Its reader would refuse the whole state.
+func TestAnExportOfDamagedSessionsIsNotFinished(t *testing.T) {
+	for name, flip := range map[string]func(*Cache){
+		"a session":     func(ss *Cache) { ss.kept.first.item.session.lastUsed ^= 1 },
+		"a kept result": func(ss *Cache) { ss.kept.first.item.sequence ^= 1 << 40 },
+		"the hash":      func(ss *Cache) { ss.hash ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ss := growingSessions()
+			churnSessions(ss, rand.New(rand.NewPCG(1, 0)), 4000)
+			flip(ss)
+			defer func() {
+				if _, noticed := recover().(intact.Damage); !noticed {
+					t.Error("the damage was not noticed")
+				}
+			}()
+			ss.BeginExport().Append(nil, math.MaxInt)
+		})
 	}
 }
