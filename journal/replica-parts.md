@@ -41,6 +41,8 @@ The second and fourth steps also matched in all 321 tests of package `sim`.
 - **A wrong guess.** A candidate used to count its own vote by building a whole report, and that looked free of effects. But reading the meter of loop delays moves
   its window on. Without that read, five runs reported a delay 3 µs apart. It became a commit of its own, so that the move itself changes nothing.
 - **Patches that apply need not build.** Three planted bugs still applied after a rename, and no longer compiled. `scripts/planted-bugs` shows that as `NOT CAUGHT`.
+- **Two scripts had stopped catching their bugs,** because of rules that were added meanwhile. The fetcher now takes longer to return to a donor, so `fetched-entries-under-old-leader`
+  ended before the harm. It waits twice as long. A late vote is now dropped for its old progress mark, so `roster-changes-during-campaign` hides those marks. Both expect what they did.
 
 ## Cost
 
