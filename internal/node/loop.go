@@ -35,7 +35,7 @@ type event struct {
 type strandedError struct{ confirmed bool }
 
 func (strandedError) Error() string {
-	return "this replica was elected amid a copy of the state that no peer can complete, and is reading its data folder again"
+	return "this replica was elected amid a copy of the state that no peer can complete, or was restored with its memory, and is reading its data folder again"
 }
 
 // loop feeds the replica until it has stopped, or its disk has failed.

@@ -385,6 +385,7 @@ type Message struct {
 	Lineage       *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                             // of the sender's state and log; it comes with every body
 	RejoinMarks   *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"` // the sender's: with a vote, a piece or a report, or alone for a process that they supersede
 	Progress      *Mark        `protobuf:"bytes,261,opt,name=progress,proto3" json:"progress,omitempty"`                          // this process counts, unless another was admitted for its member beyond here
+	HeardIndex    uint64       `protobuf:"varint,125,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`   // from cluster version 4: the highest index that to_incarnation has given the sender as its progress
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +649,13 @@ func (x *Message) GetProgress() *Mark {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Message) GetHeardIndex() uint64 {
+	if x != nil {
+		return x.HeardIndex
+	}
+	return 0
 }
 
 // Padding only loads the sender's link, to show what that can carry.
@@ -2616,7 +2624,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xee\v\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8f\f\n" +
 	"\aMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12)\n" +
@@ -2656,7 +2664,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\aawaited\x18\x98\x01 \x01(\rR\aawaited\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12@\n" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x122\n" +
-	"\bprogress\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\bprogress\"\x1d\n" +
+	"\bprogress\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\bprogress\x12\x1f\n" +
+	"\vheard_index\x18} \x01(\x04R\n" +
+	"heardIndex\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +

@@ -407,6 +407,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HeardIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardIndex))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Padding != nil {
 		size, err := m.Padding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2636,6 +2643,9 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Padding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeardIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardIndex))
+	}
 	if m.SyncUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncUs))
 	}
@@ -4613,6 +4623,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardIndex", wireType)
+			}
+			m.HeardIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncUs", wireType)

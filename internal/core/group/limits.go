@@ -21,9 +21,9 @@ const (
 	// LongAgo is earlier than any event, and far enough from overflow to subtract from.
 	LongAgo = -1000 * time.Hour
 
-	// maxFormerProcesses bounds the memory for a peer that keeps restarting. A report from a process
+	// MaxFormerProcesses bounds the memory for a peer that keeps restarting. A report from a process
 	// that has been forgotten passes for one more restart, which is safe.
-	maxFormerProcesses = 8
+	MaxFormerProcesses = 8
 	// A process is taken for a twin once it has gone on reporting for twinAfter, and until it is silent for as long.
 	// That is longer than a report stays fresh, so reports that were merely late raise no alarm.
 	twinAfter = 2 * time.Second

@@ -29,7 +29,7 @@ func (f *formerProcess) hear(now time.Duration) {
 // Restarted is told that a report has come from a new process, which becomes p's present one.
 func (p *Peer) Restarted(incarnation uint64, now time.Duration) {
 	if p.Incarnation != 0 {
-		kept := p.former[max(0, len(p.former)+1-maxFormerProcesses):]
+		kept := p.former[max(0, len(p.former)+1-MaxFormerProcesses):]
 		p.former = append(kept, formerProcess{p.Incarnation, now, LongAgo, LongAgo})
 	}
 	p.Incarnation, p.Path = incarnation, netpath.Estimate{}

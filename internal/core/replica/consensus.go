@@ -89,6 +89,9 @@ func (r *Replica) adoptTerm(term uint64) {
 
 // drainRaft carries out all that raft wants done.
 func (r *Replica) drainRaft() {
+	if r.rejoin.Restored() {
+		return
+	}
 	for r.raft.HasReady() {
 		ready, changed := r.raft.Ready()
 		r.timing.Ready(r.raft.Leader(), r.raft.Term(), r.raft.Commit(), ready.Entries, r.now)

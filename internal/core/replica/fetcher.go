@@ -63,7 +63,12 @@ func (r *Replica) fetcherView() *catchup.View {
 // Stranded reports whether this replica leads with a part of a copy that no peer can complete. The whole state
 // is then only on its disk, so its owner must make a new Replica in place of this one. The new one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
+//
+// A process that was restored with its memory is stranded too, once its log is synced.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
+	if r.rejoin.Restored() {
+		return r.walQueue.Idle(), false
+	}
 	return r.fetcher.Stranded(r.now) && !r.gate.Stopping() && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
 }
 

@@ -22,6 +22,9 @@ func (r *Replica) obey(d rejoin.Decision) {
 		state.Whole = false
 		r.wal.write(r.view(), wal.Record{}, state)
 	}
+	if d.DropUncommitted {
+		r.wal.dropUncommitted(r.view())
+	}
 	if d.Unconfirmed {
 		r.updateServing()
 	}

@@ -221,6 +221,12 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 
 // receive handles a message that from wrote, by whichever way it came.
 func (r *Replica) receive(from uint64, m *wire.Message) {
+	if r.rejoin.ShowsRestore(r.incarnation, m) {
+		r.obey(r.rejoin.NoteRestore())
+	}
+	if r.rejoin.Restored() {
+		return
+	}
 	if m.Roster != nil {
 		r.stopIfOutgrown(m.Roster)
 	}
@@ -277,17 +283,22 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 
 // send stamps a message with what every receiver checks first, and sends it to p by the present route.
 func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
-	m.Incarnation, m.Lineage, m.Progress = r.incarnation, r.forks.Lineage(r.view()).Encode(), r.rejoin.Progress()
+	v := r.view()
+	m.Incarnation, m.Lineage = r.incarnation, r.forks.Lineage(v).Encode()
 	r.timing.Sending(m)
 	if m.ToIncarnation == 0 {
 		m.ToIncarnation = p.Incarnation
 	}
+	r.rejoin.Stamp(v, p, m)
 	r.router.Send(p.ID, lane, m)
 }
 
 // Step does the work that events and the passing of time have made due, in a bounded
 // amount. It returns when it wants to be called again, which may be now.
 func (r *Replica) Step(now time.Duration) (next time.Duration) {
+	if r.rejoin.Restored() {
+		return now + r.limits.IdleProbeEvery
+	}
 	r.advance(now)
 	r.postRequests()
 	r.timer.At = now + r.limits.IdleProbeEvery

@@ -66,6 +66,18 @@ func (w *walWriter) markWhole(v group.View, provisional bool) {
 	w.write(v, wal.Record{}, state)
 }
 
+// dropUncommitted records that this disk is old, and ends its log at the commit index, by writing that entry again.
+// The log in memory keeps its entries, so no more may be written.
+func (w *walWriter) dropUncommitted(v group.View) {
+	var record wal.Record
+	if v.Log.Base().Index < v.Commit && v.Commit < v.Log.Last().Index {
+		record.Entries = []*raftpb.Entry{v.Log.At(v.Commit)}
+	}
+	state := w.queue.State()
+	state.Whole = false
+	w.force(v, record, state)
+}
+
 // holdUntilSynced sends m once every record queued so far is durable.
 func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 	if r.walQueue.Idle() {

@@ -61,6 +61,10 @@ type Process struct {
 	marks    marks
 	furthest group.PerPeer[furthest]
 
+	heard     group.PerPeer[heardProcesses]
+	sentIndex uint64 // the highest that it has given as its progress
+	restored  bool
+
 	supersededIn uint64 // the term in which this process last gave way to another
 	leftIn       uint64 // the term that it last left for a later epoch, whose election no longer admits it
 }
@@ -89,6 +93,8 @@ type Decision struct {
 	// MarkDiskOld asks for a log record which says that the disk is not whole. That outlasts a reboot, and the
 	// silence of the peer that gave the evidence.
 	MarkDiskOld bool
+	// DropUncommitted does the same, and cuts the log on the disk back to the commit index.
+	DropUncommitted bool
 	// Unconfirmed says that the process has lost its standing, and must stop serving.
 	Unconfirmed bool
 	// AbandonWrites says that clients' writes must not be sent again, since they were meant for an earlier history.

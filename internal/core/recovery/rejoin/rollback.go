@@ -18,9 +18,6 @@ import (
 //
 // A peer that was not heard between the snapshot and the restore looks like one that was paused, and no rule can tell.
 
-// noProcess is the incarnation in a mark that admits nobody. Real incarnations are odd.
-const noProcess = 2
-
 // furthest is the furthest progress mark that a peer has reported while confirmed.
 type furthest struct {
 	mark        *wire.Mark
@@ -30,12 +27,13 @@ type furthest struct {
 
 // CheckProgress is shown each message from a peer, before IsSuperseded judges it.
 func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message) {
+	p.heard.Of(peer).note(m.Incarnation, m.Progress.GetIndex())
 	if m.Report == nil && m.Echo == nil && !isElectionMessage(m.Raft) {
 		return
 	}
 	known := p.furthest.Of(peer)
 	if shown := known.evidence(v, m); shown != nil && precedes(shown, known.mark) {
-		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: noProcess})
+		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: unknownIncarnation})
 	}
 	// An unconfirmed replica may be hearing another history, and a mark must not be ahead of the term.
 	counts := p.Admitted() && m.Report.GetStanding() == wire.Standing_STANDING_CONFIRMED && m.Progress.GetTerm() <= v.Term
