@@ -734,3 +734,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1720](bugs/b1720-unrecorded-withdrawals.md): a withdrawal that had no record passed for the end of a session.
 - [B1721](bugs/b1721-no-backup-ever.md): restarts could hide for ever that a replica had no backup.
 - [B1730](bugs/b1730-restored-process-runs-on.md): a process that was restored with its memory acknowledged writes that never ran.
+- [B1731](bugs/b1631-restored-with-its-memory.md#an-independent-attempt-to-break-it): a superseded stray made peers drop the true process's late messages.

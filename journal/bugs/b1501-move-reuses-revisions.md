@@ -36,3 +36,9 @@ logs the time counted from 2026. The last release applies that entry in the same
 | Founding on empty folders | It begins at 1, as tools that start etcd expect, [under a new cluster ID](b1504-one-id-two-histories.md). |
 
 **Tests.** `differential.TestAMoveReusesNoRevision` fails without the fix. `store.TestAShortJumpPassesTheSourceAndEveryEarlierMove` checks the numbers.
+
+## An independent attempt to break it
+
+No revision was reused. A cluster of `dd9a6d4a` was exported and imported three times over, the last time by that release's `import`, with a power cut after each.
+
+The 14 digits last over 40 years for one move only. Each export and each import adds its own jump, which was 3.1 million million in January 2027, and grows by 2 million million a year. So 32 of them reach 15 digits then, and five do in 2036.

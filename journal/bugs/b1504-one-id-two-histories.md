@@ -50,3 +50,11 @@ a later upgrade, a second install after an uninstall, and an upgrade from the la
 
 **Tests.** `steadyhand.TestASecondFoundingHasAnotherClusterID`, `steadyhand.TestEachAcceptedRiskHasAnotherClusterID` and `steadyhand.TestAnUpgradedClusterKeepsItsIDUntilARiskIsAccepted` fail without the fix.
 The last rolls from the real last release and back. Each compares the answers and events of every replica and a relay, for both clients.
+
+## An independent attempt to break it
+
+Nothing was found. On real processes, both clients wrote, watched and asked for the status at two replicas and a relay, through a founding, a lost disk, an `accept-risk` and a second founding whose members started a second apart.
+Each saw one ID for each history, never 0, and never a lower term under one ID. The relay, and the writes and watches of Steadyhand's client, did not follow the second founding within 8 s. They take it for a stranger.
+
+Clusters with one or two founders of `dd9a6d4a` kept one ID through a roll forward and back. That program was refused by a cluster of new founders, which is finalized from the start.
+In 600 simulated foundings, one or all members were killed or lost power within 12 ms of the first election, and one stayed away for 3 s. All ended at version 4, with an ID of their own. The chart was only read.

@@ -27,3 +27,7 @@ This is no guarantee, and none rests on it. A partition, or a name server with a
 | Have members dial afresh every 200 ms | Every dead member would cost that for good, and a name's or a neighbour's cached failure would still hide the machine for a second. |
 
 **Test.** `steadyhand.TestARebootedFoundersOldDiskWaitsForALateCall` fails without the fix.
+
+## An independent attempt to break it
+
+It was read, and not run again. The proof holds: the two runs have the same disk, flags and messages. A replica with no runtime folder has no record, so it waits the 3 s at every restart, and not only after a reboot. Nothing else was found.

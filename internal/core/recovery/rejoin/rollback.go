@@ -32,7 +32,9 @@ func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message)
 		return
 	}
 	known := p.furthest.Of(peer)
-	if shown := known.evidence(v, m); shown != nil && precedes(shown, known.mark) {
+	// A stray that is superseded already must not keep the mark at the heels of the true process, whose late messages would be dropped.
+	shown := known.evidence(v, m)
+	if shown != nil && precedes(shown, known.mark) && !p.MissedAdmission(v, peer.ID, m.Incarnation, shown) {
 		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: unknownIncarnation})
 	}
 	// An unconfirmed replica may be hearing another history, and a mark must not be ahead of the term.
