@@ -512,3 +512,5 @@ All were read apart from the work that made them. No script or planted bug was c
 | `differential.TestAuth` reads etcd's error for a user without a password as the usual one (B1523) | **Looser** by that one error, on both sides, so it would no longer notice if this program gave it again. Model-labelled. |
 | The test of who sees callers fetches the console as a user (B1523) | As strict for users. Strangers now get the refusal or the same withheld panel. Model-labelled. |
 | The test that found B1503 flips every copy of the value, where it found the stored one by reading it wrongly (checked independently, model-labelled) | As strict: both of its cases still show the bug on `dd9a6d4a`. [The old one could pass only by a wrong answer](bugs/b1503-flipped-bit-in-memory.md#an-independent-attempt-to-break-it). |
+| Tests of imports and exports give `--keep-revisions` (B1501) | As strict, by a model's reading: the assertions are the same, and a new test has the default. |
+| A member's test takes its folder's cluster ID from `Inspect`, the fakes set `HeaderClusterID`, and the chart's test appends `existing` (B1504) | As strict, by a model's reading. Only their setups changed. |

@@ -45,6 +45,6 @@ The rule was read, and its marks were counted in 240 seeds of six kinds, none of
 - **It did not stop the restored process itself** from answering wrongly: [B1730](b1730-restored-process-runs-on.md).
 - **B1731: a stray kept raising its member's mark.** Each claim, echo or vote of a process that was already superseded moved the mark up to the true process's latest report, whose overtaken messages were then dropped.
   A sender that a mark already supersedes now raises none. In 40 seeds with second runs, the marks raised fell from 878 to 12. No seed had failed from it. `rejoin.TestAStrayThatIsAlreadySupersededCostsItsMemberNoMessages` fails without the fix.
-- No good process was found shut out. Late votes and claims raised 22 marks in 160 seeds with noise, detours, zones, upgrades and changing members, and no process gave way there.
+- No good process was found shut out. Votes and claims raised 22 marks in 160 seeds with noise, detours, zones, upgrades and changing members, and no process gave way there.
 
 The proof holds for a machine that nobody heard get further. It does not cover a restored leader's new entries, which the manual now names.
