@@ -715,6 +715,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1382](bugs/b1382-tests-that-needed-luck.md): tests needed luck, or an idle machine.
 - [B1503](bugs/b1503-flipped-bit-in-memory.md): a bit that flipped in memory was served, and spoilt backups and copies.
 - [B1740 and B1741](bugs/b1740-damaged-lease-or-user.md): a damaged lease or user still spoilt backups and checkpoints, and a damaged key hid an event.
+- [B1742](bugs/b1742-window-behind-a-narrow-link.md): behind its own narrow link, a replica asked for 16 MB and threw it away.
 - [B1640 and B1641](bugs/b1640-leader-that-gives-nothing.md): a leader that seemed well and committed nothing was kept for ever (B1641 is open).
 - [B1510](bugs/b1510-useless-donor.md): a returning replica asked one useless follower for ever.
 - [B1501](bugs/b1501-move-reuses-revisions.md): a move from or to etcd used revisions twice.

@@ -32,3 +32,13 @@ A donor that trickles costs 2.25 s, or about 10 s if whole pieces arrive, before
 **Tests.** `sim.TestAReturningReplicaLeavesDonorsThatGiveNothing` has nine kinds of useless donor, three shapes of cluster and four lengths of absence. The longest of its 108 catch-ups takes 10.4 s, with a trickle, and most take under 2.5 s.
 Without the fix, 31 of the 36 cases with three replicas fail.
 `sim.TestSeedsWithUselessDonors` has such donors among the random faults, and never mends them.
+
+## An independent attempt to break it
+
+Copies were timed in the simulator over TCP, before and after the fix, in 48 cases: three or five replicas, 1 to 50 Mbit/s, one shared queue or one for each donor, near or 300 ms away, and with an old or empty disk.
+All ended. From 10 Mbit/s up none was slower by over 0.1 s, and where each donor had its own queue the leader mostly sent less than before. At 1 Mbit/s they took up to half as long again: see [B1742](b1742-window-behind-a-narrow-link.md).
+
+Seeds 5000 to 6500 of `TestSeedsWithUselessDonors`, in which earlier versions failed, all pass.
+
+An earlier version of the fix had once stalled a cluster whose follower was short of disk while the third replica restarted. That was staged with the follower 3 to 160 puts behind, in 13 steps.
+A delete was answered within 4.1 s each time, the same before and after the fix. So no fault was found there, which does not prove that there is none.

@@ -30,3 +30,9 @@ If one follower's complaint replaced the leader, one faulty follower would repla
 These messages share one TCP connection with the probes, so a network cannot lose them alone, and the loss of that whole connection is handled. It would take a bug.
 
 **Test.** `sim.TestNoWaitOutlastsAPeerThatWithholdsOneKindOfMessage`. Without the fix, the cases of the first two rows fail.
+
+## An independent attempt to break it
+
+To provoke a needless change of leader, 1.4 MB was written at once over simulated links of 1 to 20 Mbit/s, in values of 10 kB to 1.4 MB, at the leader or a follower of three or five. The rule acted in none of the 36 cases.
+Such bursts do cost up to four elections, and at 4 Mbit/s or less most of the writes time out, but exactly as often without the rule.
+No simple rule was found for B1641.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // timeToCatchUp has m miss some seconds of steady writes, and returns how long it then takes to serve, and to be under a second behind.
@@ -72,4 +73,28 @@ func TestAFollowerCatchesUpThroughOneNarrowQueue(t *testing.T) {
 			}
 		})
 	}
+}
+
+// B1742. Every donor seems too slow, and its own queue makes each seem far away. Whatever it asks for and abandons still has to cross.
+func TestACopyThroughOneNarrowQueueAbandonsLittle(t *testing.T) {
+	t.Parallel()
+	const keys, valueBytes = 160, 100e3
+	limits := replica.DefaultLimits()
+	limits.TailBytes = 1 << 20
+	c := founded(t, Config{Replicas: 3, Limits: limits})
+	leader, m := c.Leader(), followers(c)[0]
+	m.Kill()
+	m.Replace(vfs.NewMem())
+	mustPutAll(t, func(key int) error { return settle(t, c, leader, putOf(key, valueBytes)) }, keys)
+	c.Run(5 * time.Second)
+	card := &nic.Card{BytesASecond: 2e6 / 8}
+	for _, other := range c.Machines {
+		c.UseTCP(other, m, card, 0)
+		c.UseTCP(m, other, new(nic.Card), 0)
+	}
+	m.Start()
+	began := c.Now()
+	least := time.Duration(keys * valueBytes / card.BytesASecond * float64(time.Second))
+	within(t, c, least*7/5, "the copy", func() bool { return m.Status().Serving })
+	t.Logf("it took %v, and its bytes alone need %v", c.Now()-began, least)
 }

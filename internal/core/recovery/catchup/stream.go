@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -66,13 +67,17 @@ func (f *Fetcher) leastWindow() int {
 	return min(max(crosses, 2*leastPieceBytes), 2*f.limits.PieceBytes)
 }
 
+// trickled reports whether p's last trial brought some bytes, but too few. The narrow link may be this replica's own. Its queue
+// then makes every other donor seem far away, and a window for that distance would take minutes to cross.
+func (p *Peer) trickled() bool { return p.yield.failed && p.yield.bytesASecond > 0 }
+
 // window is how much should be outstanding.
 func (f *Fetcher) window(v *View) int {
 	path := f.donor.Path
 	window := path.Window()
 	paced := int(float64(f.limits.CopyBytesASecond) * path.Distance().Seconds())
 	switch {
-	case path.Rate() == 0: // Far away, to grow from nothing would take seconds. TCP starts slowly by itself.
+	case path.Rate() == 0 && !slices.ContainsFunc(v.Peers, (*Peer).trickled): // Far away, to grow from nothing would take seconds. TCP starts slowly by itself.
 		window = paced
 	case v.Starved: // Its pauses pass for a long path, and each grant would be one burst on a link that the quorum needs.
 		window = min(window, paced)
