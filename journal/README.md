@@ -198,6 +198,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
+- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by a reader new to the code.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.

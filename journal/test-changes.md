@@ -507,10 +507,13 @@ All were read apart from the work that made them. No script or planted bug was c
 | The three changes for B1500, B1402 and B1220, checked independently (model-labelled) | As judged above. But the poll's case "and it has a verdict" held B1701, and now waits 25 ms. The gRPC call came only after the conflict was known, which hid B1702. No test had a write follow a creation (B1700). |
 | Seven simulator tests of a running `cae2f07e` are gone (B1347 to B1349; checked independently, model-labelled) | Right for five, whose subject can no longer join. **Narrower** for the two with a stored mark for everyone: no test now has a process that a move left running return after a full stop. The tests of stored marks with no run are as strict. |
 | etcdapi's test of renewals amid a roll, and two of a relay beside a voter that names no amount (likewise) | Right: the code is gone, and `dd9a6d4a` passes logins on and names the amount. The changed relay test has the same assertions. |
-| Three tests of recorded clusters with users await a member's ID, where they awaited its name | They had failed since B1523 withheld names from strangers. They require the same members. No separate review yet. |
+| Three tests of recorded clusters with users await a member's ID, where they awaited its name | They had failed since B1523 withheld names from strangers. They require the same members. As strict, by a separate, model-labelled review. They no longer showed that anyone is told the names, which `steadyhand.TestWithoutAQuorumStatusNamesTheMissingMembersToAUser` now does, before and after a restart. [Writing it found a gap](cold-reading.md#a-gap-in-b1523). |
 | A new watch with an expired JWT must be refused, where it had to be granted (B1522) | The old assertion was the bug, and etcd 3.7.4 refuses too. Resuming is held by a new test, and a simple token must still be granted. Model-labelled. |
 | `differential.TestAuth` reads etcd's error for a user without a password as the usual one (B1523) | **Looser** by that one error, on both sides, so it would no longer notice if this program gave it again. Model-labelled. |
 | The test of who sees callers fetches the console as a user (B1523) | As strict for users. Strangers now get the refusal or the same withheld panel. Model-labelled. |
 | The test that found B1503 flips every copy of the value, where it found the stored one by reading it wrongly (checked independently, model-labelled) | As strict: both of its cases still show the bug on `dd9a6d4a`. [The old one could pass only by a wrong answer](bugs/b1503-flipped-bit-in-memory.md#an-independent-attempt-to-break-it). |
 | Tests of imports and exports give `--keep-revisions` (B1501) | As strict, by a model's reading: the assertions are the same, and a new test has the default. |
 | A member's test takes its folder's cluster ID from `Inspect`, the fakes set `HeaderClusterID`, and the chart's test appends `existing` (B1504) | As strict, by a model's reading. Only their setups changed. |
+| `fetched-entries-under-old-leader` runs for 800 ms, where it ran for 400 (checked independently, model-labelled) | Stricter: it asserts that nothing happens, for twice as long. Since B1510 the fetcher first gives the old leader a trial of 250 ms, and only then returns to the donor that failed. With the planted bug the script passes at 400 ms, and fails at each of six lengths from 450 to 2,000. Three other seeds agree at 400 and 800. Only `scripts/planted-bugs` would show a further drift. |
+| `roster-changes-during-campaign` hides progress marks (likewise) | As strict about its guard. B1631 drops a vote whose progress mark is behind its sender's later reports, so the late vote never reached the guard: with marks the planted bug passes, and without them it gives two leaders in one term. The guard is still needed, since a candidate can hear of the roster from another peer than the voter. |
+| The README must link to the known issues, where it had to name each (likewise) | **Looser,** on purpose. The page must still match the tests' expected failures exactly. No row on it says that an acknowledged write is lost or an answer is wrong. The nearest are the renewed leases that expire, which the README mentions, and B1284, whose one disk counts as lost. No test would notice a future bug of that kind missing from the README. |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -145,4 +146,31 @@ func TestARelaysLastMinuteNamesMembersOnlyToAUser(t *testing.T) {
 	if stdout, _, code := steadyhand(t, args...); code != 0 || !strings.Contains(stdout, "ITS STAGES") || strings.Contains(stdout, "waited for") {
 		t.Errorf("a stranger got exit code %d, and: %s", code, stdout)
 	}
+}
+
+func TestWithoutAQuorumStatusNamesTheMissingMembersToAUser(t *testing.T) {
+	t.Parallel()
+	c, root := withPasswords(t, local.Config{Replicas: 3})
+	// A later entry records on disk that authentication's entry was committed, so that a restart applies it.
+	must(t, failure(root.Put(patient(t), "k", "v")))
+	c.Kill(1)
+	c.Kill(2)
+	awaitNames := func() {
+		t.Helper()
+		awaitWaiting(t, c, 0, "cannot be reached")
+		eventually(t, func() error {
+			stdout, stderr, _ := steadyhand(t, "status", "--endpoints", c.Endpoints()[0], "--user=root:secret")
+			if !strings.Contains(stdout, "r2, r3 cannot be reached") {
+				return errors.New(stdout + stderr)
+			}
+			return nil
+		})
+		if stdout, stderr, _ := steadyhand(t, "status", "--endpoints", c.Endpoints()[0]); strings.Contains(stdout+stderr, "r2") {
+			t.Errorf("a stranger was told:\n%s%s", stdout, stderr)
+		}
+	}
+	awaitNames()
+	c.Kill(0)
+	must(t, c.Restart(0))
+	awaitNames()
 }
