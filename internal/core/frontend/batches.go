@@ -174,8 +174,8 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 	}
 }
 
-// holdBack is for a put while those cannot be logged. One that has not been sent is refused, or they would
-// fill the frontend ahead of the deletes. Only the log can answer the others.
+// holdBack handles a put while the disks have no room for puts. A put that was never forwarded is refused, or puts would
+// fill the frontend ahead of the deletes that free room. A forwarded put may be in the log, so it waits and is sent again.
 func (f *Frontend) holdBack(c *call) {
 	if !c.forwarded {
 		c.deadline = f.view.Now

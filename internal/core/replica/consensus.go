@@ -66,8 +66,8 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	}
 }
 
-// hasRoom reports whether the replica can take more entries into its log. Those not yet
-// committed are bounded by the leader. The rest share a window with what waits in the filler.
+// hasRoom reports whether the replica can take more entries into its log. The leader bounds the uncommitted entries.
+// Committed entries that are not yet applied share WindowBytes with the appends that wait for their batches (package fanout).
 func (r *Replica) hasRoom() bool {
 	unapplied := r.memLog.Total(r.raft.Commit()) - r.memLog.Total(r.applied())
 	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.filler.Bytes() < r.limits.WindowBytes
@@ -185,6 +185,7 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 	}
 }
 
+// leadershipChanged discards the last leader's state, and has the frontend resend every unanswered call.
 func (r *Replica) leadershipChanged() {
 	r.statusChanged = true
 	r.reports.Announce()

@@ -15,8 +15,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
-// have skipped the last, by copying state.
+// rejoinEvery is how often the leader logs another rejoin entry for a process that is still unconfirmed.
+// That process may have skipped the last entry by copying state.
 const rejoinEvery = 100 * time.Millisecond
 
 // A leaderState is what a replica does while it leads. It starts afresh with each term.
@@ -116,7 +116,8 @@ func (r *Replica) stepLeader() {
 	}
 }
 
-// nextEntryAt lets the leader's disk stand for them all, unless a quorum's are quicker.
+// nextEntryAt returns when the next entry may be proposed. It is later while the last entry is neither synced here
+// nor committed, since the leader takes its own sync as a sign that the followers' disks are busy too.
 func (r *Replica) nextEntryAt() time.Duration {
 	syncing := !r.walQueue.Idle() && r.raft.Commit() < r.memLog.Last().Index
 	return r.leaderState.proposer.DueAt(syncing)

@@ -9,6 +9,7 @@ import (
 
 // This file carries out the decisions of package rejoin, which states the rules for restarted processes.
 
+// obey carries out a Decision, in the order of its fields.
 func (r *Replica) obey(d rejoin.Decision) {
 	r.reports.AnnounceIf(d.Announce)
 	if d.DropPolls {

@@ -1,7 +1,7 @@
 // Package replica is the consensus loop of one replica. It drives Raft, and joins the parts that make every other decision.
 //
 // It does no I/O, starts no goroutine and reads no clock. Its owner reports events by calling its methods from one
-// goroutine, calls Step after each lot of them, and carries out the Effects. So the same code runs in a server and in
+// goroutine, calls Step after each batch of events, and carries out the Effects. So the same code runs in a server and in
 // the simulator, and nothing in it can wait for a disk or a peer. Times are offsets on any monotonic clock.
 // The store and the watches belong to another loop, package state: see stateloop.go.
 //

@@ -1,6 +1,7 @@
 package replica
 
-// A rest says what need not be reported before the next Step that the replica has asked for, or any other event.
+// A rest says which events need not wake the loop, because they would only wait for the next Step that it has planned.
+// It holds until that Step, or until any other event.
 type rest struct{ calls, batches bool }
 
 // CallsCanWait reports whether writes and linearizable reads would only wait, if they were submitted before the next Step.

@@ -51,8 +51,8 @@ type Proposer struct {
 	duplicates *duplicateFilter // nil until the first batch
 
 	batches     []wire.EncodedBatch
-	bytes       int  // taken since there were last none
-	longWrite   bool // is among those
+	bytes       int  // taken since the queue was last empty
+	longWrite   bool // those bytes include a long write
 	beyondBytes int  // taken since the window last had room
 
 	dueAt  time.Duration // of the next entry, if no sync is under way
@@ -62,15 +62,15 @@ type Proposer struct {
 // A Forwarded is a batch as its frontend sent it.
 type Forwarded struct {
 	Batch   wire.EncodedBatch
-	Applied uint64   // there, by then
-	Holders []uint64 // of its copies
+	Applied uint64   // the sender's applied index when it sent the batch
+	Holders []uint64 // the followers that were sent copies of the batch
 }
 
 // New returns a proposer that holds nothing.
 func New(cfg Config) *Proposer { return &Proposer{cfg: cfg, dueAt: -spacingsASync * cfg.Spacing} }
 
 // Take queues what there is room for of a batch, given the log's next index and how much of it has yet to be applied.
-// It returns the changes, which it leaves out.
+// It returns the commands that Config.IsChange picks, and leaves them out of the batch.
 func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes []*api.Command) {
 	full := p.bytes+unappliedBytes >= p.cfg.WindowBytes
 	if full && p.beyondBytes >= p.cfg.WindowBytes/renewalPart {
@@ -113,10 +113,10 @@ func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes [
 // Waiting reports whether there are batches to propose.
 func (p *Proposer) Waiting() bool { return len(p.batches) > 0 }
 
-// HasLongWrite reports whether one has been taken since no batch was last waiting.
+// HasLongWrite reports whether a write of longWriteBytes or more has been taken since the queue was last empty.
 func (p *Proposer) HasLongWrite() bool { return p.longWrite }
 
-// TakenBytes is the size of all that has been taken since then.
+// TakenBytes is the size of all that has been taken since the queue was last empty.
 func (p *Proposer) TakenBytes() int { return p.bytes }
 
 // DueAt returns when the next entry may be proposed. That is later while the last is being synced,

@@ -54,7 +54,7 @@ type View struct {
 	DiskDelay           time.Duration
 	Quorum              int
 
-	// Votes says that it is a voter, Confirmed that it may use its vote, and Unfit that it should not lead.
+	// Votes says that this replica is a voter, Confirmed that it may use its vote, and Unfit that it should not lead.
 	Votes, Confirmed, Unfit bool
 	// LeaderReport is nil unless a peer leads.
 	LeaderReport *wire.Report
@@ -112,7 +112,7 @@ type fence struct {
 // New returns a Replacer with a full budget.
 func New(cfg Config) *Replacer { return &Replacer{cfg: cfg} }
 
-// Applied counts commands, so that the policy knows what leaders have been able to carry.
+// Applied counts commands, so that the policy knows the throughput that each leader has reached.
 func (r *Replacer) Applied(commands int, now time.Duration) { r.policy.Applied(commands, now) }
 
 // Describe adds this replica's part in a replacement to a report, which has its term.
@@ -129,7 +129,7 @@ func (r *Replacer) Fenced(term uint64, now time.Duration) bool {
 	return term == r.fence.term && now < r.fence.until
 }
 
-// Step weighs the leader, and takes any replacement as far as it can go. It is given the other voters that are present.
+// Step asks the policy about the leader, and advances any replacement that is under way. It is given the other voters that are present.
 func (r *Replacer) Step(v View, voters []Voter) Order {
 	r.view = v
 	r.voters = append(r.voters[:0], voters...)

@@ -21,7 +21,7 @@ func (r *Replacer) couldSucceed(p Voter) bool {
 
 func (p Voter) confirmed() bool { return p.Report.Standing == wire.Standing_STANDING_CONFIRMED }
 
-// prompt looks at the latest sync too, since an election waits for its candidate's disk.
+// prompt reports whether a member is not slow, and its latest sync was quick. An election waits for its candidate's disk.
 func (r *Replacer) prompt(id uint64) bool {
 	return !r.cfg.Health.Slow(id) && r.cfg.Health.SyncsPromptly(id, r.view.Now)
 }
