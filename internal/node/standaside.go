@@ -36,7 +36,7 @@ func (s *setup) standAside(ctx context.Context, refusal error) {
 			if !m.Report.GetProbe() || m.Lineage.GetOrigin() == 0 {
 				return
 			}
-			n.transport.Send(from, wire.Log, &wire.Message{ToIncarnation: m.Incarnation, Lineage: foreign, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
+			n.transport.Send(from, wire.Log, &wire.Message{ToBoot: m.Boot, Lineage: foreign, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
 			select {
 			case called <- struct{}{}:
 			default:

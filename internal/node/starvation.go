@@ -52,8 +52,8 @@ func (s *starvation) setQuorum(quorum int) {
 func (s *starvation) heard(from uint64, m *wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if last := s.reports[from]; last.boot != m.Incarnation || last.sentAt < m.Report.SentAt {
-		s.reports[from] = verdictOnSelf{m.Incarnation, m.Report.SentAt, slices.Contains(m.Report.Convicts, s.self), time.Now()}
+	if last := s.reports[from]; last.boot != m.Boot || last.sentAt < m.Report.SentAt {
+		s.reports[from] = verdictOnSelf{m.Boot, m.Report.SentAt, slices.Contains(m.Report.Convicts, s.self), time.Now()}
 	}
 }
 

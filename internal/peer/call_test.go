@@ -45,7 +45,7 @@ func TestAFarPeerIsReached(t *testing.T) {
 		sender := New(Config{ClusterID: 7, ID: 1, Peers: map[uint64]string{2: r.address}, Log: quiet})
 		sender.tune = func(string, string, syscall.RawConn) error { time.Sleep(700 * time.Millisecond); return nil }
 		run(t, sender)
-		r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Incarnation: 1})
+		r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Boot: 1})
 	})
 	t.Run("a slow greeting", func(t *testing.T) {
 		t.Parallel()
@@ -54,7 +54,7 @@ func TestAFarPeerIsReached(t *testing.T) {
 			pause(t.Context(), helloTimeout+100*time.Millisecond)
 			r.ServeConn(t.Context(), conn)
 		})
-		r.repeatUntilDelivered(t, runSender(t, map[uint64]string{2: far}), wire.Log, &wire.Message{Incarnation: 1})
+		r.repeatUntilDelivered(t, runSender(t, map[uint64]string{2: far}), wire.Log, &wire.Message{Boot: 1})
 	})
 }
 
@@ -62,7 +62,7 @@ func TestEveryAddressOfAPeerIsTried(t *testing.T) {
 	r := newReceiver(t)
 	sender := runSender(t, nil)
 	sender.SetPeers(map[uint64][]string{2: {"127.0.0.1:1", listen(t, func(net.Conn) {}), r.address}}, nil)
-	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Incarnation: 1})
+	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Boot: 1})
 }
 
 // A hungConn, while hung, takes what it is sent and passes none of it on.
@@ -98,7 +98,7 @@ func TestAPeerThatCannotBeCalledIsSentToOnItsOwnConnections(t *testing.T) {
 			run(t, deaf.Transport)
 			everyLane := func(round uint64) {
 				for lane := range wire.Lanes {
-					deaf.repeatUntilDelivered(t, sender, lane, &wire.Message{Incarnation: 10*round + uint64(lane)})
+					deaf.repeatUntilDelivered(t, sender, lane, &wire.Message{Boot: 10*round + uint64(lane)})
 				}
 			}
 			everyLane(1)

@@ -16,7 +16,7 @@ import (
 
 // B1502.
 func TestNoDamagedFrameIsDelivered(t *testing.T) {
-	m := &wire.Message{Incarnation: 1, Detour: &wire.Detour{Message: samples[1]}}
+	m := &wire.Message{Boot: 1, Detour: &wire.Detour{Message: samples[1]}}
 	encoded, _ := m.MarshalVT()
 	inParts := checked.appendPart(checked.appendPart(checked.appendHeader(nil, beginFrame, len(encoded)), encoded[:9]), encoded[9:])
 	receive := func(frames []byte) (delivered int, err error) {
@@ -60,13 +60,13 @@ func TestAConnectionIsCheckedIfBothGreetingsAre(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	_, _ = conn.Write(framing{}.appendFrame(framing{}.appendFrame([]byte(preface), hello), &wire.Message{Incarnation: 5}))
-	if m := <-r.delivered; m.Incarnation != 5 {
+	_, _ = conn.Write(framing{}.appendFrame(framing{}.appendFrame([]byte(preface), hello), &wire.Message{Boot: 5}))
+	if m := <-r.delivered; m.Boot != 5 {
 		t.Errorf("a caller without checks brought %v", m)
 	}
 
 	sender := runSender(t, map[uint64]string{2: r.address})
-	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Incarnation: 6})
+	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Boot: 6})
 	if !sender.route(2).dialled[wire.Log].Load().checked || !r.route(1).accepted[wire.Log].Load().checked {
 		t.Error("two transports do not check their frames")
 	}
@@ -77,7 +77,7 @@ func BenchmarkFrame(b *testing.B) {
 	for _, size := range []int{100, 64_000} {
 		for _, f := range []framing{{}, checked} {
 			b.Run(fmt.Sprintf("%d/checked=%v", size, f.checked), func(b *testing.B) {
-				m, stream := &wire.Message{Incarnation: 1, Forward: make([]byte, size)}, bytes.NewReader(nil)
+				m, stream := &wire.Message{Boot: 1, Forward: make([]byte, size)}, bytes.NewReader(nil)
 				reader := bufio.NewReaderSize(stream, readBufferBytes)
 				var frame []byte
 				for b.Loop() {

@@ -48,20 +48,20 @@ func narrowPath(t *testing.T) (*Transport, *receiver) {
 	r := newReceiver(t)
 	proxy := listen(t, func(conn net.Conn) { r.ServeConn(t.Context(), narrow(conn)) })
 	sender := runSender(t, map[uint64]string{2: proxy})
-	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Incarnation: 1})
+	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Boot: 1})
 	return sender, r
 }
 
 func longMessage(boot uint64, bytes int) *wire.Message {
 	data := make([]byte, bytes)
 	_, _ = rand.NewChaCha8([32]byte{byte(boot)}).Read(data)
-	return &wire.Message{Incarnation: boot, Copy: &wire.Copy{Data: data}}
+	return &wire.Message{Boot: boot, Copy: &wire.Copy{Data: data}}
 }
 
 // next returns the next message that is, or is not, a notice. It passes over those that made the connection.
 func (r *receiver) next(notice bool) *wire.Message {
 	for {
-		if m := <-r.delivered; m.Arriving == notice && (notice || m.Incarnation > 1) {
+		if m := <-r.delivered; m.Arriving == notice && (notice || m.Boot > 1) {
 			return m
 		}
 	}
@@ -72,18 +72,18 @@ func TestAProbePassesALongMessageButNoBacklog(t *testing.T) {
 	sender, r := narrowPath(t)
 	sent := []*wire.Message{
 		longMessage(3, 500<<10),
-		{Incarnation: 4, Forward: (&wire.Batch{Number: 1}).Encode()},
-		{Incarnation: 2, Report: &wire.Report{Probe: true}},
+		{Boot: 4, Forward: (&wire.Batch{Number: 1}).Encode()},
+		{Boot: 2, Report: &wire.Report{Probe: true}},
 		longMessage(5, backlogBytes),
 		longMessage(6, backlogBytes),
-		{Incarnation: 7, Report: &wire.Report{Probe: true}},
+		{Boot: 7, Report: &wire.Report{Probe: true}},
 	}
 	for _, m := range sent {
 		sender.Send(2, wire.Log, m)
 	}
 	for _, want := range []int{2, 0, 1, 3, 5, 4} {
-		if got := r.next(false); got.Incarnation != sent[want].Incarnation || !bytes.Equal(got.Copy.GetData(), sent[want].Copy.GetData()) {
-			t.Fatalf("message %d came, or was altered, where %d was due", got.Incarnation, sent[want].Incarnation)
+		if got := r.next(false); got.Boot != sent[want].Boot || !bytes.Equal(got.Copy.GetData(), sent[want].Copy.GetData()) {
+			t.Fatalf("message %d came, or was altered, where %d was due", got.Boot, sent[want].Boot)
 		}
 	}
 }

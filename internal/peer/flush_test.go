@@ -15,7 +15,7 @@ func TestFlushingNeverBlocksAndKeepsTheOrder(t *testing.T) {
 	r.repeatUntilDelivered(t, sender, wire.Log, new(wire.Message))
 	padding := make([]byte, 2*longBytes)
 	for n := uint64(1); n <= count; n++ {
-		m := &wire.Message{Incarnation: n, Padding: &wire.Padding{Data: padding[:shortBytes/3]}}
+		m := &wire.Message{Boot: n, Padding: &wire.Padding{Data: padding[:shortBytes/3]}}
 		if n > count/2 && n%100 == 0 {
 			m.Padding.Data = padding
 		}
@@ -25,10 +25,10 @@ func TestFlushingNeverBlocksAndKeepsTheOrder(t *testing.T) {
 	for want := uint64(1); want <= count; {
 		select {
 		case m := <-r.delivered:
-			if m.Incarnation == want {
+			if m.Boot == want {
 				want++
-			} else if m.Incarnation != 0 {
-				t.Fatalf("message %d came in place of %d", m.Incarnation, want)
+			} else if m.Boot != 0 {
+				t.Fatalf("message %d came in place of %d", m.Boot, want)
 			}
 		case <-time.After(time.Minute):
 			t.Fatalf("message %d never arrived", want)

@@ -17,7 +17,7 @@ import (
 
 var samples = []*wire.Message{
 	{},
-	{Incarnation: 1, Raft: &wire.Raft{Type: 3, Term: 2, Entries: []*wire.LogEntry{{Term: 2, Data: []byte("entry")}}}},
+	{Boot: 1, Raft: &wire.Raft{Type: 3, Term: 2, Entries: []*wire.LogEntry{{Term: 2, Data: []byte("entry")}}}},
 	{Forward: (&wire.Batch{Number: 4, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: []byte("body")}}}).Encode()},
 	{Report: &wire.Report{Term: 2, Electors: []uint64{5, 6}, Accusations: []*wire.Accusation{{Member: 7, Delay: 8}}}},
 	{Piece: &wire.Piece{Chunk: bytes.Repeat([]byte("chunk"), 20)}},

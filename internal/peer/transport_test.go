@@ -73,13 +73,13 @@ func (r *receiver) repeatUntilDelivered(t *testing.T, sender *Transport, lane wi
 	for giveUp := time.After(time.Minute); ; {
 		select {
 		case got := <-r.delivered:
-			if got.Incarnation == m.Incarnation {
+			if got.Boot == m.Boot {
 				return
 			}
 		case <-time.After(10 * time.Millisecond):
 			sender.Send(2, lane, m)
 		case <-giveUp:
-			t.Fatalf("message %d never arrived", m.Incarnation)
+			t.Fatalf("message %d never arrived", m.Boot)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func TestBrokenConnectionsAreMadeAnew(t *testing.T) {
 	sender := runSender(t, map[uint64]string{2: r.address})
 	for round := range uint64(3) {
 		for lane := range wire.Lanes {
-			r.repeatUntilDelivered(t, sender, lane, &wire.Message{Incarnation: 10*round + uint64(lane)})
+			r.repeatUntilDelivered(t, sender, lane, &wire.Message{Boot: 10*round + uint64(lane)})
 		}
 		for range len(r.conns) {
 			(<-r.conns).Close()
@@ -108,14 +108,14 @@ func TestAStuckLaneOrPeerHoldsUpNoOther(t *testing.T) {
 	defer frozen.Close()
 	r := newReceiver(t)
 	sender := runSender(t, map[uint64]string{2: r.address, 3: frozen.Addr().String()})
-	piece := &wire.Message{Incarnation: 1, Piece: &wire.Piece{Chunk: make([]byte, 1<<20)}}
+	piece := &wire.Message{Boot: 1, Piece: &wire.Piece{Chunk: make([]byte, 1<<20)}}
 	r.repeatUntilDelivered(t, sender, wire.Bulk, piece)
 	for range 4 * laneBytes[wire.Bulk] >> 20 {
 		sender.Send(2, wire.Bulk, piece)
 		sender.Send(3, wire.Log, piece)
 	}
-	r.repeatUntilDelivered(t, sender, wire.Control, &wire.Message{Incarnation: 2})
-	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Incarnation: 3})
+	r.repeatUntilDelivered(t, sender, wire.Control, &wire.Message{Boot: 2})
+	r.repeatUntilDelivered(t, sender, wire.Log, &wire.Message{Boot: 3})
 }
 
 func TestAFullLaneDropsMessages(t *testing.T) {
@@ -159,9 +159,9 @@ func TestALongFrameIsReportedWhileItArrives(t *testing.T) {
 	}
 	defer conn.Close()
 	_ = writeHello(conn, &wire.Hello{ClusterId: 7, From: 1, To: 2, Lane: uint32(wire.Log)})
-	_, _ = conn.Write(checked.appendFrame(nil, &wire.Message{Incarnation: 5}))
+	_, _ = conn.Write(checked.appendFrame(nil, &wire.Message{Boot: 5}))
 	<-r.delivered
-	long, notices := checked.appendFrame(nil, &wire.Message{Incarnation: 5, Copy: &wire.Copy{Data: make([]byte, 5000)}}), 0
+	long, notices := checked.appendFrame(nil, &wire.Message{Boot: 5, Copy: &wire.Copy{Data: make([]byte, 5000)}}), 0
 	for i := 0; notices < 3; i++ {
 		if i == len(long)-1 {
 			t.Fatalf("a frame that came a byte at a time brought %d notices", notices)
@@ -169,7 +169,7 @@ func TestALongFrameIsReportedWhileItArrives(t *testing.T) {
 		_, _ = conn.Write(long[i : i+1])
 		select {
 		case m := <-r.delivered:
-			if notices++; !m.Arriving || m.Incarnation != 5 {
+			if notices++; !m.Arriving || m.Boot != 5 {
 				t.Fatalf("part of a frame brought %v", m)
 			}
 		case <-time.After(noticeEvery):

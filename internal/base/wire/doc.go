@@ -22,5 +22,5 @@ func ArrivalNotice(lane Lane, boot uint64) *Message {
 	if lane == Control {
 		return nil
 	}
-	return &Message{Incarnation: boot, Arriving: lane == Log, BulkArriving: lane == Bulk}
+	return &Message{Boot: boot, Arriving: lane == Log, BulkArriving: lane == Bulk}
 }

@@ -350,8 +350,8 @@ func (x *Endorsement) GetSignature() []byte {
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation    uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`                          // the random number that names the sender's process
-	ToIncarnation  uint64                 `protobuf:"fixed64,2,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"` // the process of the recipient that the sender has in mind
+	Boot           uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // the incarnation: the random number that names the sender's process
+	ToBoot         uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the incarnation of the recipient that the sender has in mind
 	Raft           *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
 	Forward        []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
 	ReadRequest    *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
@@ -385,7 +385,7 @@ type Message struct {
 	Lineage       *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                             // of the sender's state and log; it comes with every body
 	RejoinMarks   *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"` // the sender's: with a vote, a piece or a report, or alone for a process that they supersede
 	Progress      *Mark        `protobuf:"bytes,261,opt,name=progress,proto3" json:"progress,omitempty"`                          // this process counts, unless another was admitted for its member beyond here
-	HeardIndex    uint64       `protobuf:"varint,125,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`   // from cluster version 4: the highest index that to_incarnation has given the sender as its progress
+	HeardIndex    uint64       `protobuf:"varint,125,opt,name=heard_index,json=heardIndex,proto3" json:"heard_index,omitempty"`   // from cluster version 4: the highest index that to_boot has given the sender as its progress
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,16 +420,16 @@ func (*Message) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Message) GetIncarnation() uint64 {
+func (x *Message) GetBoot() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.Boot
 	}
 	return 0
 }
 
-func (x *Message) GetToIncarnation() uint64 {
+func (x *Message) GetToBoot() uint64 {
 	if x != nil {
-		return x.ToIncarnation
+		return x.ToBoot
 	}
 	return 0
 }
@@ -2624,10 +2624,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8f\f\n" +
-	"\aMessage\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12)\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\v\n" +
+	"\aMessage\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
+	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x12\x18\n" +
 	"\aforward\x18\x04 \x01(\fR\aforward\x12=\n" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +

@@ -619,15 +619,15 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.ToIncarnation != 0 {
+	if m.ToBoot != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToIncarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToBoot))
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Incarnation != 0 {
+	if m.Boot != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2558,10 +2558,10 @@ func (m *Message) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Incarnation != 0 {
+	if m.Boot != 0 {
 		n += 9
 	}
-	if m.ToIncarnation != 0 {
+	if m.ToBoot != 0 {
 		n += 9
 	}
 	if m.Raft != nil {
@@ -3935,23 +3935,23 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
 			}
-			m.Incarnation = 0
+			m.Boot = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToIncarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ToBoot", wireType)
 			}
-			m.ToIncarnation = 0
+			m.ToBoot = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ToIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ToBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {

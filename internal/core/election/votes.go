@@ -15,7 +15,7 @@ import (
 // AsksUnanimously reports whether a message asks this very process for its vote in a unanimous election.
 func AsksUnanimously(v group.View, request *wire.Message) bool {
 	m := request.Raft
-	return m.Unanimous && request.ToIncarnation == v.Incarnation() && raftpb.MessageType(m.Type) == raftpb.MsgVote
+	return m.Unanimous && request.ToBoot == v.Incarnation() && raftpb.MessageType(m.Type) == raftpb.MsgVote
 }
 
 // IsEligible reports whether this process's standing lets it answer a request for a vote or a pre-vote.
@@ -106,7 +106,7 @@ func (d *Driver) Warning(v group.View) uint64 {
 func (d *Driver) CountVote(v group.View, voter *group.Peer, answer *wire.Message, m *raftpb.Message) []*raftpb.Message {
 	confirmed, u := d.cfg.Process.Confirmed(), &d.unanimous
 	switch {
-	case answer.ToIncarnation != v.Incarnation():
+	case answer.ToBoot != v.Incarnation():
 		return nil // it was earned by an earlier process's log
 	case v.Term == d.cfg.Process.SupersededIn() && !confirmed:
 		return nil
@@ -127,7 +127,7 @@ func (d *Driver) CountVote(v group.View, voter *group.Peer, answer *wire.Message
 	if repeated || len(u.grants) == u.needed || u.riskIsOver(v) {
 		return nil
 	}
-	u.grants, u.electors = append(u.grants, m), append(u.electors, answer.Incarnation)
+	u.grants, u.electors = append(u.grants, m), append(u.electors, answer.Boot)
 	if len(u.grants) < u.needed {
 		return nil
 	}

@@ -33,7 +33,7 @@ func TestOnlyVotersThatHearThisProcessMakeAQuorum(t *testing.T) {
 		g := New(1, incarnation)
 		g.Adopt(rosterOf(c.learner, 1, 2, 3, 4, 5, 6), 1)
 		for _, p := range g.Peers()[:2] {
-			p.TakeReport(&wire.Message{ToIncarnation: c.to, Report: new(wire.Report)}, incarnation, 0)
+			p.TakeReport(&wire.Message{ToBoot: c.to, Report: new(wire.Report)}, incarnation, 0)
 		}
 		if got := (View{Group: g, Now: c.now}).HearsQuorum(); got != c.want {
 			t.Errorf("%s: HearsQuorum is %t", c.name, got)

@@ -60,7 +60,7 @@ func (p *Peer) LogEnd() *wire.Mark {
 
 // TakeReport records a message with the latest report of p's present process. self is this process's incarnation.
 func (p *Peer) TakeReport(m *wire.Message, self uint64, now time.Duration) {
-	p.Report, p.Progress, p.HeardAt, p.knowsMe = m.Report, m.Progress, now, m.ToIncarnation == self
+	p.Report, p.Progress, p.HeardAt, p.knowsMe = m.Report, m.Progress, now, m.ToBoot == self
 }
 
 // Arriving is told that more of a long message has come from a process. It reports whether that shows p to be alive.

@@ -16,7 +16,7 @@ const longestAttempt = attemptLasts + 4*group.HeartbeatInterval
 func TestAnHeirThatHangsPausesTheLogOnlyBriefly(t *testing.T) {
 	v := group.View{Group: group.New(1, 7), Role: raft.StateLeader, Term: 3, Health: health.NewDetector(1, []uint64{1, 2, 3}, 0), Timer: new(group.Timer)}
 	v.Adopt(&wire.Roster{Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}, 1)
-	v.Peer(2).TakeReport(&wire.Message{ToIncarnation: 7, Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}}, 7, 0)
+	v.Peer(2).TakeReport(&wire.Message{ToBoot: 7, Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}}, 7, 0)
 	h := New()
 	if h.Begin(v, 3) == nil || h.Begin(v, 2) != nil {
 		t.Fatal("only the member that has been heard from can be the heir")

@@ -50,7 +50,7 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	if fromLeader && m.Term >= r.raft.Term() {
 		r.election.HeardLeader(r.now)
 	}
-	if kind == raftpb.MsgHeartbeat && envelope.ToIncarnation != r.incarnation {
+	if kind == raftpb.MsgHeartbeat && envelope.ToBoot != r.incarnation {
 		m.Commit = 0 // Raft checks no entry against it, and that process's log may differ from this one's.
 	}
 	switch last := r.memLog.Last().Index; {
@@ -260,7 +260,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 	for _, e := range out.Entries {
 		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
 	}
-	r.send(p, lane, &wire.Message{ToIncarnation: toIncarnation, RejoinMarks: known, Raft: out})
+	r.send(p, lane, &wire.Message{ToBoot: toIncarnation, RejoinMarks: known, Raft: out})
 }
 
 // wantsEntries reports whether p would do anything but drop an append. One that is copying

@@ -20,7 +20,7 @@ const busyDiskDelay = 25 * time.Millisecond
 
 func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
-		r.send(from, wire.Bulk, &wire.Message{ToIncarnation: incarnation, Piece: piece})
+		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Piece: piece})
 	})
 }
 

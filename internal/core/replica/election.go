@@ -94,7 +94,7 @@ func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 		r.wal.markWhole(r.view(), true) // founding
 	}
 	r.election.Voting(r.view(), p, envelope)
-	r.asker = envelope.Incarnation
+	r.asker = envelope.Boot
 	r.raft.Step(r.raft.FromWire(p.ID, m))
 	r.drainRaft()
 	r.asker = 0

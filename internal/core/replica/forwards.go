@@ -14,8 +14,8 @@ type forwards struct{ latest group.PerPeer[wire.BatchID] }
 // once there are users. Its frontend may have refused a token on the strength of the only copy that it sent, and a
 // second copy would run if authentication were off by then. A frontend sends again whatever is dropped in error.
 func (f *forwards) accept(v group.View, p *group.Peer, m *wire.Message) bool {
-	id, latest := wire.BatchID{Incarnation: m.Incarnation, Number: wire.EncodedBatch(m.Forward).ID().Number}, f.latest.Of(p)
-	mayRepeat := m.Incarnation != p.Incarnation || m.ToIncarnation != v.Incarnation() || id.Incarnation == latest.Incarnation && id.Number <= latest.Number
+	id, latest := wire.BatchID{Incarnation: m.Boot, Number: wire.EncodedBatch(m.Forward).ID().Number}, f.latest.Of(p)
+	mayRepeat := m.Boot != p.Incarnation || m.ToBoot != v.Incarnation() || id.Incarnation == latest.Incarnation && id.Number <= latest.Number
 	if !mayRepeat {
 		*latest = id
 	}

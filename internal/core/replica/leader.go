@@ -191,7 +191,7 @@ func (r *Replica) answerReadRequest(to readindex.Request, index uint64) {
 	reply := &wire.ReadRound{Number: to.Number, Index: index, ClockMs: r.clock.Ceiling(r.raft.Commit(), r.now)}
 	wait := r.timing.WaitForIndex(index, to.At, r.now)
 	if p := r.group.Peer(to.From); p != nil {
-		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToIncarnation: to.Incarnation, ReadReply: reply}))
+		r.send(p, wire.Log, wait.AddTo(&wire.Message{ToBoot: to.Incarnation, ReadReply: reply}))
 	} else if to.From == r.cfg.ID {
 		r.takeReadReply(reply, wait)
 	}

@@ -66,7 +66,7 @@ func (r *Replica) isSuperseded(p *group.Peer, m *wire.Message) bool {
 	superseded, reply := r.rejoin.IsSuperseded(r.view(), p, m)
 	if superseded && m.Report != nil {
 		p.HeardSuperseded(r.now)
-		r.send(p, wire.Control, &wire.Message{ToIncarnation: m.Incarnation, RejoinMarks: reply})
+		r.send(p, wire.Control, &wire.Message{ToBoot: m.Boot, RejoinMarks: reply})
 	}
 	return superseded
 }

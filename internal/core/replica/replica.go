@@ -207,7 +207,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.router.Received(from, m, r.now)
 	switch {
 	case m.Arriving:
-		r.noteArriving(r.group.Peer(from), m.Incarnation)
+		r.noteArriving(r.group.Peer(from), m.Boot)
 	case m.BulkArriving:
 		r.noteBulkArriving(r.group.Peer(from))
 	case m.Detour == nil:
@@ -244,7 +244,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	r.timing.Received(from, m, r.now)
 	r.obey(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
 	r.obey(r.rejoin.LearnMessageMarks(r.view(), m))
-	switch forMe := m.ToIncarnation == r.incarnation; {
+	switch forMe := m.ToBoot == r.incarnation; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
 	case m.Report != nil:
@@ -264,9 +264,9 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
-		r.takeReadRequest(readindex.Request{From: from, Incarnation: m.Incarnation, Number: m.ReadRequest.Number})
+		r.takeReadRequest(readindex.Request{From: from, Incarnation: m.Boot, Number: m.ReadRequest.Number})
 	case m.Fetch != nil:
-		r.receiveFetch(p, m.Incarnation, m.Fetch)
+		r.receiveFetch(p, m.Boot, m.Fetch)
 	case m.ReadReply != nil && forMe:
 		r.takeReadReply(m.ReadReply, timing.WaitIn(m))
 	case m.Echo != nil && forMe:
@@ -284,10 +284,10 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 // send stamps a message with what every receiver checks first, and sends it to p by the present route.
 func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
 	v := r.view()
-	m.Incarnation, m.Lineage = r.incarnation, r.forks.Lineage(v).Encode()
+	m.Boot, m.Lineage = r.incarnation, r.forks.Lineage(v).Encode()
 	r.timing.Sending(m)
-	if m.ToIncarnation == 0 {
-		m.ToIncarnation = p.Incarnation
+	if m.ToBoot == 0 {
+		m.ToBoot = p.Incarnation
 	}
 	r.rejoin.Stamp(v, p, m)
 	r.router.Send(p.ID, lane, m)

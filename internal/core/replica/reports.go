@@ -109,19 +109,19 @@ func (r *Replica) broadcast(lane wire.Lane) {
 
 func (r *Replica) answerProbe(p *group.Peer, m *wire.Message) {
 	if m.Report.GetProbe() {
-		r.send(p, wire.Log, &wire.Message{ToIncarnation: m.Incarnation, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
 	}
 }
 
 func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	report, earlier := m.Report, p.Report
 	r.answerProbe(p, m)
-	restarted := m.Incarnation != p.Incarnation
-	if restarted && p.HeardFormer(m.Incarnation, r.now) || !restarted && report.SentAt <= earlier.SentAt {
+	restarted := m.Boot != p.Incarnation
+	if restarted && p.HeardFormer(m.Boot, r.now) || !restarted && report.SentAt <= earlier.SentAt {
 		return
 	}
 	if restarted {
-		p.Restarted(m.Incarnation, r.now)
+		p.Restarted(m.Boot, r.now)
 		r.monitor.Restarted(p, report, r.now)
 		r.hashes.Restarted(p)
 		r.reports.Announce()

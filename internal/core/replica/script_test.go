@@ -325,7 +325,7 @@ func (s *script) trickle(a arguments) {
 		for _, to := range f.to {
 			last := new(wire.Message)
 			must(last.UnmarshalVTUnsafe(s.node(f.from[0]).lastRaft[to]))
-			data, err := (&wire.Message{Incarnation: last.Incarnation, Arriving: true}).MarshalVT()
+			data, err := (&wire.Message{Boot: last.Boot, Arriving: true}).MarshalVT()
 			must(err)
 			s.deliver(packet{from: f.from[0], to: to, kind: "arriving", data: data})
 		}

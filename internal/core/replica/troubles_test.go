@@ -42,7 +42,7 @@ func TestATwinIsReportedAndNotBelieved(t *testing.T) {
 	s.play(t, "cluster size=3 \n run 1s")
 	r1, believed := s.node("r1"), 0
 	for i := range 100 {
-		r1.replica.Receive(3, &wire.Message{Incarnation: 99, Report: &wire.Report{SentAt: int64(1 + i), Applied: 1}}, r1.now)
+		r1.replica.Receive(3, &wire.Message{Boot: 99, Report: &wire.Report{SentAt: int64(1 + i), Applied: 1}}, r1.now)
 		if r1.step(); r1.status.Members[2].Applied == 1 {
 			believed++
 		}
@@ -63,7 +63,7 @@ func TestOnlyARunThatWasLetInIsHeldToALaterOnesFloor(t *testing.T) {
 		s := newScript(t)
 		s.play(t, "cluster size=3 \n run 1s \n wipe r3 \n await serving r3 \n run 1s")
 		r1 := s.node("r1")
-		m := &wire.Message{Incarnation: 99, Report: &wire.Report{SentAt: 1, Applied: 1, Standing: wire.Standing_STANDING_CONFIRMED}}
+		m := &wire.Message{Boot: 99, Report: &wire.Report{SentAt: 1, Applied: 1, Standing: wire.Standing_STANDING_CONFIRMED}}
 		if letIn {
 			m.Progress = &wire.Mark{Term: 1, Index: 1}
 		}

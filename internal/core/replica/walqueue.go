@@ -84,7 +84,7 @@ func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 		r.sendRaft(m, r.asker)
 		return
 	}
-	r.walQueue.Hold(walqueue.Message{Message: m, ToIncarnation: r.asker})
+	r.walQueue.Hold(walqueue.Message{Message: m, ToBoot: r.asker})
 }
 
 // LogSynced reports that the records up to number are durable.

@@ -222,7 +222,7 @@ func TestAHistoryThatStillWorksForgetsAWordOfALaterOne(t *testing.T) {
 	c.stopChecking()
 	later := lineage.Lineage{}.Extend(1, 1).Extend(2, lineage.NextEpoch(0, c.rand))
 	for _, m := range s[:2] {
-		m.process.post(input{from: s[2].id, message: &wire.Message{Incarnation: 1, Report: new(wire.Report), Lineage: later.Encode()}})
+		m.process.post(input{from: s[2].id, message: &wire.Message{Boot: 1, Report: new(wire.Report), Lineage: later.Encode()}})
 	}
 	c.Run(time.Second)
 	s[1].Kill()

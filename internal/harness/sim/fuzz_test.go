@@ -63,7 +63,7 @@ func forge(c *Cluster, m *wire.Message) {
 	from, to := pick(c.rand, c.Machines...), pick(c.rand, c.Machines...)
 	if from.process != nil && to.process != nil {
 		m = proto.CloneOf(m)
-		m.Incarnation, m.ToIncarnation = from.process.boot, to.process.boot
+		m.Boot, m.ToBoot = from.process.boot, to.process.boot
 		to.process.post(input{from: from.id, message: m})
 	}
 }

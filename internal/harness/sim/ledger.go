@@ -292,7 +292,7 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 		l.c.Reached["voter polled for a read"]++
 	case m.Durable != nil:
 		l.sentDurable(p, m.Durable)
-	case m.Copy != nil && m.Copy.Incarnation == m.Incarnation:
+	case m.Copy != nil && m.Copy.Incarnation == m.Boot:
 		l.c.Reached["batch copied to a follower"]++
 	case m.Copy != nil:
 		l.c.Reached["missing batch sent by the leader"]++

@@ -176,7 +176,7 @@ func (p *process) close() {
 
 // Send implements replica.Effects.
 func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
-	p.boot = m.Incarnation
+	p.boot = m.Boot
 	p.c.ledger.sent(p, to, m)
 	switch recipient := p.c.machine(to).reachedFrom(p.Machine); {
 	case recipient == nil:

@@ -44,7 +44,7 @@ func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
 func TestNoAppendWaitsForADoor(t *testing.T) {
 	c, healthy := warm(t, narrow(1))
 	c.overhear = func(_, _ *Machine, m *wire.Message) {
-		if m.Copy != nil && m.Copy.Incarnation == m.Incarnation {
+		if m.Copy != nil && m.Copy.Incarnation == m.Boot {
 			m.Copy = nil
 		}
 	}

@@ -114,7 +114,7 @@ func (g *Guard) Screen(v group.View, p *group.Peer, m *wire.Message) Verdict {
 	}
 	// Only an answer to a recent probe shows that a peer still has the other history. Any other message may be from a
 	// process that ended long ago, and the peer may since have joined this history, and hold writes that nobody else does.
-	if conflict != lineage.None && m.Echo != nil && m.ToIncarnation == v.Incarnation() && !m.Report.GetProbe() {
+	if conflict != lineage.None && m.Echo != nil && m.ToBoot == v.Incarnation() && !m.Report.GetProbe() {
 		g.peers.Of(p).provenUntil = time.Duration(m.Echo.SentAt) + health.Freshness
 	}
 	verdict.Accept = conflict == lineage.None && !opposesLeader(v, p, theirs, m.Report)

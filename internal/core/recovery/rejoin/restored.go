@@ -41,7 +41,7 @@ func (h *heardProcesses) note(incarnation, index uint64) {
 func (p *Process) Stamp(v group.View, peer *group.Peer, m *wire.Message) {
 	m.Progress = p.Progress()
 	p.sentIndex = max(p.sentIndex, m.Progress.GetIndex())
-	if known := p.heard.Of(peer).find(m.ToIncarnation); known != nil && v.ClusterVersion() >= version.Fourth {
+	if known := p.heard.Of(peer).find(m.ToBoot); known != nil && v.ClusterVersion() >= version.Fourth {
 		m.HeardIndex = known.index
 	}
 }
@@ -49,7 +49,7 @@ func (p *Process) Stamp(v group.View, peer *group.Peer, m *wire.Message) {
 // ShowsRestore reports whether a message is the first to show that this process has been restored.
 // If so, the caller must call NoteRestore before it uses the message.
 func (p *Process) ShowsRestore(incarnation uint64, m *wire.Message) bool {
-	return m.HeardIndex > p.sentIndex && m.ToIncarnation == incarnation && !p.restored
+	return m.HeardIndex > p.sentIndex && m.ToBoot == incarnation && !p.restored
 }
 
 // NoteRestore ends this process's part. If it led, it may have logged other entries than its lost life did, at the same indexes

@@ -27,20 +27,20 @@ type furthest struct {
 
 // CheckProgress is shown each message from a peer, before IsSuperseded judges it.
 func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message) {
-	p.heard.Of(peer).note(m.Incarnation, m.Progress.GetIndex())
+	p.heard.Of(peer).note(m.Boot, m.Progress.GetIndex())
 	if m.Report == nil && m.Echo == nil && !isElectionMessage(m.Raft) {
 		return
 	}
 	known := p.furthest.Of(peer)
 	// A stray that is superseded already must not keep the mark at the heels of the true process, whose late messages would be dropped.
 	shown := known.evidence(v, m)
-	if shown != nil && precedes(shown, known.mark) && !p.MissedAdmission(v, peer.ID, m.Incarnation, shown) {
+	if shown != nil && precedes(shown, known.mark) && !p.MissedAdmission(v, peer.ID, m.Boot, shown) {
 		p.raiseMark(v, peer.ID, &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: unknownIncarnation})
 	}
 	// An unconfirmed replica may be hearing another history, and a mark must not be ahead of the term.
 	counts := p.Admitted() && m.Report.GetStanding() == wire.Standing_STANDING_CONFIRMED && m.Progress.GetTerm() <= v.Term
 	if counts && m.Progress.GetIndex() > electorsIndex && precedes(known.mark, m.Progress) {
-		*known = furthest{m.Progress, m.Incarnation, v.Now}
+		*known = furthest{m.Progress, m.Boot, v.Now}
 	}
 }
 
@@ -48,9 +48,9 @@ func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message)
 // as many are on a slow link. Votes are few, and must not count meanwhile, so they are always evidence.
 func (f *furthest) evidence(v group.View, m *wire.Message) *wire.Mark {
 	switch {
-	case m.Report != nil && m.Incarnation != f.incarnation:
+	case m.Report != nil && m.Boot != f.incarnation:
 		return m.Report.Claim
-	case m.Echo != nil && m.ToIncarnation == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
+	case m.Echo != nil && m.ToBoot == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
 		return m.Progress
 	}
 	return nil

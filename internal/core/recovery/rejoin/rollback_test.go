@@ -16,13 +16,13 @@ func TestAStrayThatIsAlreadySupersededCostsItsMemberNoMessages(t *testing.T) {
 	}
 	at := func(index uint64) *wire.Mark { return &wire.Mark{Term: term, Index: index} }
 	for _, index := range []uint64{10, 20} {
-		dropped(&wire.Message{Incarnation: present, Progress: at(index), Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}})
-		dropped(&wire.Message{Incarnation: stray, Report: &wire.Report{Claim: at(5)}})
+		dropped(&wire.Message{Boot: present, Progress: at(index), Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}})
+		dropped(&wire.Message{Boot: stray, Report: &wire.Report{Claim: at(5)}})
 	}
-	if p.marks.allow(2, at(5)) || !dropped(&wire.Message{Incarnation: stray, Progress: at(5)}) {
+	if p.marks.allow(2, at(5)) || !dropped(&wire.Message{Boot: stray, Progress: at(5)}) {
 		t.Error("the stray counts")
 	}
-	if dropped(&wire.Message{Incarnation: present, Progress: at(19), Raft: new(wire.Raft)}) {
+	if dropped(&wire.Message{Boot: present, Progress: at(19), Raft: new(wire.Raft)}) {
 		t.Error("a message that a report overtook was dropped")
 	}
 }

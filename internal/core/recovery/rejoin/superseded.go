@@ -80,7 +80,7 @@ func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
 // A replica with neither standing nor claim accepts every process. It is in no quorum, and its marks may be from a
 // campaign that came to nothing.
 func (p *Process) IsSuperseded(v group.View, peer *group.Peer, m *wire.Message) (superseded bool, reply *wire.RejoinMarks) {
-	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Incarnation, m.Progress) {
+	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Boot, m.Progress) {
 		return false, nil
 	}
 	if m.Report == nil {

@@ -100,7 +100,7 @@ func (a *Agent) Poll(v group.View, self Self, round uint64) bool {
 // AnswerPoll answers a peer's poll, if this replica may.
 func (a *Agent) AnswerPoll(v group.View, self Self, p *group.Peer, m *wire.Message) {
 	if self.Counts && v.RosterIsRecent() {
-		a.cfg.Send(p, wire.Log, &wire.Message{ToIncarnation: m.Incarnation, Durable: a.notice(v, self, m.Poll.Number)})
+		a.cfg.Send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Durable: a.notice(v, self, m.Poll.Number)})
 	}
 }
 

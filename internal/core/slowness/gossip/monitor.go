@@ -182,7 +182,7 @@ func (m *Monitor) Echoed(p *group.Peer, answer *wire.Message, loaded bool, now t
 	sentAt := time.Duration(answer.Echo.SentAt)
 	m.cfg.Health.Echoed(p.ID, sentAt, now)
 	m.peers.Of(p).roundTrips.Add(now - sentAt)
-	p.Echoed(answer.Incarnation, sentAt)
+	p.Echoed(answer.Boot, sentAt)
 	p.Path.Timed(now-sentAt, loaded, now)
 }
 

@@ -47,7 +47,7 @@ func (r *Router) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	}
 	if via, ok := r.routes.Trial(to); ok { // The route on trial carries as many bytes, as padding.
 		encoded, _ := m.MarshalVT()
-		r.sendVia(via, to, wire.Log, &wire.Message{Incarnation: r.group.Incarnation(), Padding: &wire.Padding{Data: encoded}})
+		r.sendVia(via, to, wire.Log, &wire.Message{Boot: r.group.Incarnation(), Padding: &wire.Padding{Data: encoded}})
 	}
 	r.sendVia(r.routes.Via(to), to, lane, m)
 }
@@ -59,7 +59,7 @@ func (r *Router) sendVia(via, to uint64, lane wire.Lane, m *wire.Message) {
 		return
 	}
 	wrapped := &wire.Detour{From: r.group.ID(), To: to, Lane: uint32(lane), Message: m}
-	r.network.Send(via, lane, &wire.Message{Incarnation: r.group.Incarnation(), Detour: wrapped})
+	r.network.Send(via, lane, &wire.Message{Boot: r.group.Incarnation(), Detour: wrapped})
 }
 
 // Unwrap returns a wrapped message if it is for this replica. Otherwise it passes it on or drops it, and returns nil.
@@ -69,7 +69,7 @@ func (r *Router) Unwrap(d *wire.Detour) *wire.Message {
 	case d.To == r.group.ID():
 		return d.Message
 	case r.group.Peer(d.To) != nil:
-		r.network.Send(d.To, wire.Lane(d.Lane), &wire.Message{Incarnation: r.group.Incarnation(), Detour: d})
+		r.network.Send(d.To, wire.Lane(d.Lane), &wire.Message{Boot: r.group.Incarnation(), Detour: d})
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (r *Router) Unwrap(d *wire.Detour) *wire.Message {
 func (r *Router) Probing(to uint64, sentAt time.Duration) {
 	r.routes.Probed(to, sentAt)
 	if r.routes.Via(to) != 0 {
-		r.network.Send(to, wire.Log, &wire.Message{Incarnation: r.group.Incarnation(), LinkProbe: &wire.Echo{SentAt: int64(sentAt)}})
+		r.network.Send(to, wire.Log, &wire.Message{Boot: r.group.Incarnation(), LinkProbe: &wire.Echo{SentAt: int64(sentAt)}})
 	}
 }
 
@@ -93,9 +93,9 @@ func (r *Router) Received(from uint64, m *wire.Message, now time.Duration) {
 		echo = m.Echo
 	}
 	if probe != nil && r.group.Peer(from) != nil {
-		r.network.Send(from, wire.Log, &wire.Message{Incarnation: r.group.Incarnation(), ToIncarnation: m.Incarnation, LinkEcho: probe})
+		r.network.Send(from, wire.Log, &wire.Message{Boot: r.group.Incarnation(), ToBoot: m.Boot, LinkEcho: probe})
 	}
-	if echo != nil && m.ToIncarnation == r.group.Incarnation() {
+	if echo != nil && m.ToBoot == r.group.Incarnation() {
 		r.routes.Echoed(from, time.Duration(echo.SentAt), now)
 	}
 }
