@@ -50,7 +50,7 @@ const (
 )
 
 // A framing says whether a connection's frames are checked, which they are if both of its greetings were.
-// A header is then followed by its checksum, so that a damaged length is not waited for, and so are the bytes of a message or a part.
+// A header then follows its checksum, so that a damaged length is not waited for. The bytes of a message or a part are followed by theirs.
 type framing struct{ checked bool }
 
 // checkBytes is the length of each of a frame's checksums.
@@ -61,12 +61,16 @@ func (f framing) checkBytes() int {
 	return 0
 }
 
+// checkOf returns 30 bits of the data's checksum, in the shape of a frame with no body. So whatever only
+// follows the headers, such as a proxy that delays or inspects messages, finds them in either framing.
+func checkOf(data []byte) uint32 { return uint32(ackFrame)<<kindShift | checksum.Of(data) }
+
 // appendCheck appends the checksum of the buffer's last bytes.
 func (f framing) appendCheck(buffer []byte, bytes int) []byte {
 	if !f.checked {
 		return buffer
 	}
-	return checksum.Append(buffer, buffer[len(buffer)-bytes:])
+	return binary.BigEndian.AppendUint32(buffer, checkOf(buffer[len(buffer)-bytes:]))
 }
 
 // readCheck reads the checksum that follows data.
@@ -75,7 +79,7 @@ func (f framing) readCheck(r *bufio.Reader, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if f.checked && !checksum.Matches(check, data) {
+	if f.checked && binary.BigEndian.Uint32(check) != checkOf(data) {
 		return checksum.NoteDamage()
 	}
 	_, _ = r.Discard(len(check))
@@ -83,7 +87,12 @@ func (f framing) readCheck(r *bufio.Reader, data []byte) error {
 }
 
 func (f framing) appendHeader(buffer []byte, kind frameKind, number int) []byte {
-	return f.appendCheck(binary.BigEndian.AppendUint32(buffer, uint32(kind)<<kindShift|uint32(number)), headerBytes)
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint32(append(buffer, make([]byte, f.checkBytes())...), uint32(kind)<<kindShift|uint32(number))
+	if f.checked {
+		binary.BigEndian.PutUint32(buffer[start:], checkOf(buffer[start+checksum.Bytes:]))
+	}
+	return buffer
 }
 
 // appendFrame appends m whole.
@@ -127,10 +136,10 @@ func (f framing) readHeader(r *bufio.Reader, limit int) (kind frameKind, number 
 	if err != nil {
 		return 0, 0, err
 	}
-	if f.checked && !checksum.Matches(encoded[headerBytes:], encoded[:headerBytes]) {
+	if f.checked && binary.BigEndian.Uint32(encoded) != checkOf(encoded[checksum.Bytes:]) {
 		return 0, 0, checksum.NoteDamage()
 	}
-	header := binary.BigEndian.Uint32(encoded)
+	header := binary.BigEndian.Uint32(encoded[f.checkBytes():])
 	number = int(header & (1<<kindShift - 1))
 	if number > limit {
 		return 0, 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, number, limit)

@@ -25,6 +25,9 @@ An older reader takes a large frame's ID from its first field. So such a frame r
 
 **TLS links are checked too.** TLS finds any damage between its two ends, but a proxy or a service mesh ends it in the middle, and neither end can tell. One path is also simpler than two.
 
+A peer's checksums first had all 32 bits, and came after the header and the body. That broke the fault proxies which find messages by their headers.
+Now each has the shape of a frame with no body, and the header's comes first. That leaves 30 bits, so about one damaged frame in a billion would pass.
+
 **Cost.** 12 bytes for a native frame, and 8 for a peer's. These are `BenchmarkFrame` in `api` and `peer`, which encode a frame and read it back, so they count both ends.
 They are the least and the median of 40 short runs on one core of an AMD EPYC, with a load average over 100. No whole cluster was timed.
 
