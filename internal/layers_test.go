@@ -55,7 +55,7 @@ var onlyImports = map[string]string{
 	"checker": "",
 	"poll":    "api queue rawtcp epoll arrival",
 	"lab":     "api client checker secure chart heap",
-	"etcdapi": "api service queue poll share h2 callstats",
+	"etcdapi": "api service queue poll share h2 callstats arrival",
 	"h2":      "api service queue poll share callstats arrival",
 	"native":  "api service queue poll share hedge idle version arrival",
 }

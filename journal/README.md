@@ -737,3 +737,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1721](bugs/b1721-no-backup-ever.md): restarts could hide for ever that a replica had no backup.
 - [B1730](bugs/b1730-restored-process-runs-on.md): a process that was restored with its memory acknowledged writes that never ran.
 - [B1731](bugs/b1631-restored-with-its-memory.md#an-independent-attempt-to-break-it): a superseded stray made peers drop the true process's late messages.
+- [B1750](bugs/b1750-misleading-stages.md): without a quorum, the calls of etcd's Go client were explained as an overload.
+- [B1751](bugs/b1750-misleading-stages.md#b1751-a-pause-that-left-no-trace): the last minute did not show a pause during which no call was read.
+- [B1752](bugs/b1750-misleading-stages.md#open-b1752): at a paused replica, a later request hides how long an earlier one has waited. Open.

@@ -517,3 +517,5 @@ All were read apart from the work that made them. No script or planted bug was c
 | `fetched-entries-under-old-leader` runs for 800 ms, where it ran for 400 (checked independently, model-labelled) | Stricter: it asserts that nothing happens, for twice as long. Since B1510 the fetcher first gives the old leader a trial of 250 ms, and only then returns to the donor that failed. With the planted bug the script passes at 400 ms, and fails at each of six lengths from 450 to 2,000. Three other seeds agree at 400 and 800. Only `scripts/planted-bugs` would show a further drift. |
 | `roster-changes-during-campaign` hides progress marks (likewise) | As strict about its guard. B1631 drops a vote whose progress mark is behind its sender's later reports, so the late vote never reached the guard: with marks the planted bug passes, and without them it gives two leaders in one term. The guard is still needed, since a candidate can hear of the roster from another peer than the voter. |
 | The README must link to the known issues, where it had to name each (likewise) | **Looser,** on purpose. The page must still match the tests' expected failures exactly. No row on it says that an acknowledged write is lost or an answer is wrong. The nearest are the renewed leases that expire, which the README mentions, and B1284, whose one disk counts as lost. No test would notice a future bug of that kind missing from the README. |
+| The recorder's tests of slow calls moved to package `explain` (checked independently, model-labelled) | As strict on who is listed, how many are kept and for how long. The hog's time is now a lower bound, since the clock is real. The bound of 1 MiB on a report no longer includes its slow calls, whose number and keys are still bounded. |
+| The table of layers lets `etcdapi` import `arrival`, as `h2` and `native` do (B1750) | **Looser** by that one import of a base package, for the clock that traces use. No separate review yet. |

@@ -18,6 +18,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/observe/top"
@@ -331,4 +332,83 @@ func TestTheLastMinuteAndSlowCallsAreOnlyForUsers(t *testing.T) {
 	if _, page := overHTTP(t, http.MethodGet, console+"/activity.json", ""); strings.Contains(page, "Slow requests") {
 		t.Errorf("a stranger's console has: %s", page)
 	}
+}
+
+// B1750. A replica that is cut off holds the calls of etcd's Go client and bounces them, so its backend never sees them.
+func TestAnOutageIsNotExplainedAsAnOverload(t *testing.T) {
+	t.Parallel()
+	c, _ := explainingCluster(t, 3)
+	stock, log := connectStock(t, c.Endpoints()[:1]), func() string { return c.Log(0) }
+	pause, resume := pausing(c, 1, 2)
+	must(t, pause())
+	defer resume()
+	eventually(t, func() error { // An attempt from before the replica was cut off is let in, and times out.
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, _ = stock.Put(ctx, "k", secretValue)
+		return holds(log(), `"error":"Unavailable"`)
+	})
+	for _, line := range slowLines(log()) {
+		if line.Error == "Unavailable" && !strings.HasPrefix(line.Stages, "election ") {
+			t.Errorf("an attempt is explained as %+v", line)
+		}
+	}
+}
+
+// B1751. Clients that give up on a paused process before it has greeted them send it no call.
+func TestTheLastMinuteShowsAPauseThatNoCallDoes(t *testing.T) {
+	t.Parallel()
+	c, _ := explainingCluster(t, 1)
+	relay := explainingRelay(t, c)
+	pause, resume := pausing(c, 0)
+	must(t, relay.Pause())
+	must(t, pause())
+	time.Sleep(2500 * time.Millisecond)
+	must(t, resume())
+	must(t, relay.Resume())
+	for _, endpoint := range []string{c.Endpoints()[0], relay.Endpoint()} {
+		eventually(t, func() error {
+			stdout, _, _ := steadyhand(t, "status", "--last-minute", "--timeout=1m", "--endpoints="+endpoint)
+			if !regexp.MustCompile(`CPU WAIT(?s).* [1-9][0-9.]* s `).MatchString(stdout) {
+				return fmt.Errorf("no wait of a second or more is in:\n%s", stdout)
+			}
+			return nil
+		})
+	}
+}
+
+// The kernel dates only a socket's newest bytes, so the second put hides how long the first has waited.
+func TestALaterRequestDoesNotShortenAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	const apart = 2 * time.Second
+	c, _ := explainingCluster(t, 1)
+	put := putters(t, c.Endpoints()[0])["grpc"]
+	put(patient(t), "first")
+	time.Sleep(apart) // until the replica is idle
+	pause, resume := pausing(c, 0)
+	var calling sync.WaitGroup
+	whilePaused(t, func() error {
+		err := pause()
+		time.Sleep(50 * time.Millisecond) // for the signal to reach every thread
+		calling.Go(func() { put(patient(t), "earlier") })
+		time.Sleep(apart)
+		return err
+	}, resume, func() { put(patient(t), "later") })
+	calling.Wait()
+
+	var line slowLine
+	eventually(t, func() error {
+		for _, line = range slowLines(c.Log(0)) {
+			if line.Request == "put earlier" || line.Request == "put later" { // A second has one line for a connection.
+				return nil
+			}
+		}
+		return fmt.Errorf("neither put is in:\n%s", c.Log(0))
+	})
+	took, err := time.ParseDuration(strings.ReplaceAll(line.Took, " ", ""))
+	must(t, err)
+	if waited := apart + pauseLasts; took < waited-pauseLasts/4 {
+		err = fmt.Errorf("a put that waited for %v is logged with %v", waited, took)
+	}
+	knownbug.Expect(t, "B1752", "is logged with", err)
 }

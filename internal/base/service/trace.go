@@ -111,7 +111,7 @@ type Tracer interface {
 	Answered(*Trace, Answer)
 	// End is called once the answer has been written, or never will be. It takes the trace back.
 	End(*Trace)
-	// LastMinute returns the figures of each second that had any call, oldest first.
+	// LastMinute returns the figures of each second that had any call or a pause, oldest first.
 	LastMinute() []*api.Second
 }
 

@@ -55,10 +55,13 @@ func (o *Observer) endSecond(now time.Duration) {
 	o.slow = slices.DeleteFunc(o.slow, func(s slowSecond) bool { return now-s.ended >= activity.NotableFor })
 	o.minute = slices.DeleteFunc(o.minute, func(s second) bool { return now-s.ended >= time.Minute })
 	began := o.began
-	if o.began = now; o.current.calls == 0 {
+	o.began = now
+	// A pause is kept even without calls: a client that gives up before it has been greeted sends none.
+	summary := o.summarize(now - began)
+	if o.current.calls == 0 && time.Duration(summary.LoopDelay) < slowTime {
 		return
 	}
-	o.minute = append(o.minute, second{o.summarize(now - began), now})
+	o.minute = append(o.minute, second{summary, now})
 	if traces := o.current.slow.Take(); len(traces) > 0 {
 		slow := slowSecond{began: began, ended: now}
 		for i := range traces {
@@ -140,6 +143,8 @@ func (o *Observer) summarize(lasted time.Duration) *api.Second {
 	if o.cfg.Annotate != nil {
 		o.cfg.Annotate(s)
 	}
+	// A relay does not annotate, and a replica that has just woken may not have published its delay yet.
+	s.LoopDelay = max(s.LoopDelay, int64(lasted-time.Second))
 	return s
 }
 

@@ -117,16 +117,19 @@ func (r *MinuteReport) WriteText(w io.Writer) error {
 }
 
 func minuteTable(name string, minute []Second) Table {
-	t := Table{Title: name, Columns: []string{"Time", "Calls", "Failed", "p50", "p99", "Fsync", "Leader", "Slow", "Longest", "Its stages"}}
+	t := Table{Title: name, Columns: []string{"Time", "Calls", "Failed", "p50", "p99", "Fsync", "CPU wait", "Leader", "Slow", "Longest", "Its stages"}}
 	for _, s := range minute {
-		fsync := "-"
-		if s.SyncP99 > 0 {
-			fsync = span(s.SyncP99)
-		}
 		t.Rows = append(t.Rows, []string{
-			s.Ended.Format(time.TimeOnly), strconv.FormatUint(s.Calls, 10), strconv.FormatUint(s.Failed, 10), span(s.P50), span(s.P99),
-			fsync, cmp.Or(s.Leader, "-"), cmp.Or(strings.Join(s.Slow, ", "), "-"), span(s.Longest), s.Slowest.brief(),
+			s.Ended.Format(time.TimeOnly), strconv.FormatUint(s.Calls, 10), strconv.FormatUint(s.Failed, 10), spanIfAny(s.P50), spanIfAny(s.P99),
+			spanIfAny(s.SyncP99), spanIfAny(s.LoopDelay), cmp.Or(s.Leader, "-"), cmp.Or(strings.Join(s.Slow, ", "), "-"), spanIfAny(s.Longest), s.Slowest.brief(),
 		})
 	}
 	return t
+}
+
+func spanIfAny(seconds float64) string {
+	if seconds == 0 {
+		return "-"
+	}
+	return span(seconds)
 }

@@ -218,7 +218,10 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	}
 }
 
-func (c *remoteCommand) bounce() { c.stream.Redirect(errTryElsewhere) }
+func (c *remoteCommand) bounce() {
+	c.traceHold()
+	c.stream.Redirect(errTryElsewhere)
+}
 
 // abort ends a command whose handler has panicked.
 func (c *remoteCommand) abort(err error) {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -35,7 +36,21 @@ func (c *remoteCommand) follow(trace *service.Trace) {
 	}
 }
 
-// traceAnswer runs on the replica's loop.
+// traceHold explains a call that is about to be bounced. A CutOff server may have held it, and its backend, which has not seen it, will say nothing.
+func (c *remoteCommand) traceHold() {
+	if c.generation.callGate.stance() != CutOff {
+		return
+	}
+	stage := service.StagePause // A server whose loop has hung takes that stance too.
+	if st, _ := c.generation.backend.Status(); st.CutOff {
+		stage = service.StageElection
+	}
+	a := service.Answer{Outcome: service.Refused, Timing: new(service.Timing)}
+	a.Timing.Stages[stage] = arrival.Now() - c.Tracing.Began - c.Tracing.Age()
+	c.traceAnswer(&a)
+}
+
+// traceAnswer does not block, since it may run on the replica's loop.
 func (c *remoteCommand) traceAnswer(a *service.Answer) {
 	tracer := c.generation.tracer
 	if c.request.traced {
