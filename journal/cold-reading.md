@@ -54,4 +54,4 @@ Run `auth enable` as the last write, kill all three replicas, and restart one. I
 
 By reading, `authority.Judge` uses the users at the end of the log only while it hears a quorum, and the status goes by those users without asking `LacksAuth`.
 To withhold the names whenever the users may be lacking would hide them from every operator of a lone replica that never had users. To use the end of the log whenever there is no leader looks right, but it also changes who may log in and accept a risk.
-It is not fixed, and no test stages it. [security.md](../docs/security.md) states the limit.
+It was then fixed in another way, as [B1601](bugs/b1601-restart-forgets-authentication.md).

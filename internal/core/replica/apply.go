@@ -89,7 +89,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	}
 	var commands, logBytes, written int
 	var took time.Duration
-	clock := r.summary.Clock
+	clock, hadAuth := r.summary.Clock, r.summary.Auth.Enabled()
 	for _, e := range entries {
 		r.applier.pending--
 		r.summary = e.After
@@ -104,6 +104,9 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 		written += int(e.Written)
 		took += e.Took
 		r.applier.recycle(e)
+	}
+	if r.summary.Auth.Enabled() != hadAuth { // A restart without a quorum applies only what the log shows to be committed.
+		r.wal.force(r.view(), wal.Record{}, r.walQueue.State())
 	}
 	r.dropUntracedEntries()
 	r.background.Wrote(max(logBytes, written))

@@ -84,3 +84,23 @@ func TestAWriteRefusedForItsTokenNeverRuns(t *testing.T) {
 		})
 	}
 }
+
+// B1601. With authentication off, a replica names the members to anyone.
+func TestALoneRestartRemembersThatAuthenticationIsOn(t *testing.T) {
+	c := founded(t, Config{Replicas: 3})
+	leader := c.Leader()
+	asRoot(t, leader, api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: auth.Root})
+	asRoot(t, leader, api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: auth.Root, Role: auth.Root})
+	asRoot(t, leader, api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
+	c.Run(50 * ms)
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	for _, m := range c.Machines {
+		m.Start()
+		if c.Run(time.Second); !m.process.replica.Auth().Enabled() {
+			t.Errorf("%s has authentication off", m.name)
+		}
+		m.Kill()
+	}
+}
