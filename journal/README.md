@@ -724,6 +724,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.
 - [B1523](bugs/b1523-strangers-get-members.md): callers without a credential were told the members, and which users exist.
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
+- [B1602](bugs/b1602-laggards-ask-each-other.md): replicas that lacked the same entries asked only each other.
 - [B1601](bugs/b1601-restart-forgets-authentication.md): a replica that restarted alone forgot that authentication had just been turned on.
 - [B1600](bugs/b1600-secret-in-the-logs-end.md): a replica without a quorum ignored the tokens' secret at the end of its log.
 - [B1520](bugs/b1520-open-peer-port.md): with authentication on, whoever reached a plain peer port could read and change everything.

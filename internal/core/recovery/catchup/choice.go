@@ -91,18 +91,21 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 			return p
 		}
 		usable := p.Present && !p.Report.Importing && f.ofUse(v, p)
-		if usable && (fallback == nil || p.outranks(fallback, v.Now)) {
+		if usable && (fallback == nil || p.outranks(fallback, f.Applied(v.Summary), v.Now)) {
 			fallback = p
 		}
 	}
 	return fallback
 }
 
-// outranks compares two peers that are not suitable. Of those that have failed, it prefers one that is due for
+// outranks compares two peers that are not suitable. One that has applied no more than this replica comes last: it answers
+// at once with nothing, and so would never fail a trial. Of those that have failed, it prefers one that is due for
 // another trial, the leader first, and then the one that gave most. If they gave nothing, they take turns.
-func (p *Peer) outranks(other *Peer, now time.Duration) bool {
+func (p *Peer) outranks(other *Peer, applied uint64, now time.Duration) bool {
 	a, b := p.yield, other.yield
-	switch {
+	switch hasMore := p.Report.Applied > applied; {
+	case hasMore != (other.Report.Applied > applied):
+		return hasMore
 	case a.failed != b.failed:
 		return b.failed
 	case !a.failed:
