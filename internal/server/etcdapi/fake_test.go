@@ -60,7 +60,7 @@ func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte) error { return
 func (*fakeBackend) Tenant(_ []byte, address share.Tenant) share.Tenant { return address }
 
 func (b *fakeBackend) Snapshot(context.Context, []byte, bool, io.Writer) error { return nil }
-func (b *fakeBackend) MoveLeader(context.Context, []byte, uint64) error  { return nil }
+func (b *fakeBackend) MoveLeader(context.Context, []byte, uint64) error        { return nil }
 
 func (b *fakeBackend) FreshStatus(context.Context) *service.Status {
 	st, _ := b.Status()
