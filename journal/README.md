@@ -742,3 +742,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1750](bugs/b1750-misleading-stages.md): without a quorum, the calls of etcd's Go client were explained as an overload.
 - [B1751](bugs/b1750-misleading-stages.md#b1751-a-pause-that-left-no-trace): the last minute did not show a pause during which no call was read.
 - [B1752](bugs/b1750-misleading-stages.md#open-b1752): at a paused replica, a later request hides how long an earlier one has waited. Open.
+- [B1760](bugs/b1760-replaced-acknowledgement.md): the simulator took a lawful replacement of an entry for a forgotten acknowledgement.

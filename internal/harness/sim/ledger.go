@@ -107,6 +107,7 @@ func (l *ledger) extend(p *process, entries []*raftpb.Entry) {
 		}
 		if int(at.Index) < len(p.witness.log) {
 			l.c.Reached["log suffix replaced"]++
+			p.promises.noteLogged(e, p.witness.log, l.committed)
 		}
 		p.witness.put(e)
 	}

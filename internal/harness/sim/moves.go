@@ -85,20 +85,48 @@ func (x *chaos) moveAndReturn(m *Machine, _ time.Duration) {
 
 // promises is what a member has told others of its disk, in all its runs.
 type promises struct {
-	votedIn uint64   // the latest term of an ordinary vote
-	acked   []*entry // the furthest of each term
+	votedIn uint64 // the latest term of an ordinary vote
+	acked   []ack  // the furthest of each term
+}
+
+// An ack is an entry that a member has acknowledged.
+type ack struct {
+	*entry
+	replacedBy *entry // what another leader has since put in its place, or in that of an entry before it
 }
 
 func (p *promises) acknowledge(e *entry) {
 	switch n := len(p.acked); {
-	case n == 0 || p.acked[n-1].Term != e.Term:
-		p.acked = append(p.acked, e)
+	case n == 0 || p.acked[n-1].Term != e.Term || p.acked[n-1].replacedBy != nil:
+		p.acked = append(p.acked, ack{entry: e})
 	case e.Index > p.acked[n-1].Index:
-		p.acked[n-1] = e
+		p.acked[n-1].entry = e
 	}
 }
 
-// keptBy reports whether a disk has reached the term of every vote, and holds every committed entry that was acknowledged.
+// noteLogged is told of an entry that a running process is about to put in its log. Raft lets that replace entries which were
+// acknowledged but are not committed. A third leader may commit those after all, and does so without the old acknowledgement.
+func (p *promises) noteLogged(e *entry, log, committed []*entry) {
+	if int(e.Index) < len(committed) || int(e.Index) >= len(log) || log[e.Index] == e {
+		return
+	}
+	for i, a := range p.acked {
+		if a.Index >= e.Index && int(a.Index) < len(log) && log[a.Index] == a.entry {
+			p.acked[i].replacedBy = e
+		}
+	}
+}
+
+// leadsTo reports whether a log that ends at last holds e.
+func (e *entry) leadsTo(last *entry) bool {
+	for last.Index > e.Index {
+		last = last.previous
+	}
+	return last == e
+}
+
+// keptBy reports whether a disk has reached the term of every vote, and holds every committed entry that was acknowledged,
+// or else the very entry that replaced it before it was committed.
 func (p *promises) keptBy(term uint64, last *entry, committed []*entry) bool {
 	committedPart := func(e *entry) uint64 {
 		for int(e.Index) >= len(committed) || committed[e.Index] != e {
@@ -106,8 +134,12 @@ func (p *promises) keptBy(term uint64, last *entry, committed []*entry) bool {
 		}
 		return e.Index
 	}
-	for _, e := range p.acked {
-		if committedPart(e) > committedPart(last) {
+	for _, a := range p.acked {
+		owed := a.entry
+		if a.replacedBy != nil && a.replacedBy.leadsTo(last) {
+			owed = a.replacedBy.previous
+		}
+		if committedPart(owed) > committedPart(last) {
 			return false
 		}
 	}

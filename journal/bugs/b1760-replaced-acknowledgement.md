@@ -1,0 +1,41 @@
+# B1760: the simulator took a lawful replacement of an entry for a forgotten acknowledgement
+
+The fault was in the simulator's check, and the replicas are unchanged.
+
+## The problem, and how we knew
+
+At 82e278f1, seed 1124 of `TestSeedsWithRestarts` failed with "r1 resumes at index 182, but 191 were committed before it started".
+We first suspected the recent changes to package `rejoin`. But r1's disk was never lost or copied back, and the messages show
+an ordinary Raft history:
+
+| Time | Event |
+|---|---|
+| 3.65 s | r3 leads term 10, and r1 acknowledges its entry 183. No majority has it. |
+| 4.92 s | r5 leads term 11 without that entry. r1 replaces it with r5's own entry 183, which is not committed either. |
+| 7.62 s | r3 wins term 12 with the votes of r2 and r4. r1 refuses its vote. |
+| 7.63 s | r3 copies its old entry 183 to r2 and r5, and commits it beneath entry 184 of term 12. r1 has no part in that. |
+| 8.00 s | r1 has restarted with its disk and its record, and resumes. It votes, but does not serve. |
+
+`promises.keptBy` asked a disk to hold every entry that its member had ever acknowledged and that was committed by now.
+Raft promises no such thing. The acknowledgement of term 10 counted towards no commit, and a process that never restarted
+would have had the same log and the same vote.
+
+## Options
+
+- Making r1 wait would protect nothing, and would have stopped this cluster, in which only three replicas were up.
+- Excusing any disk whose last term is above the acknowledged entry's is shorter. It would also excuse an old copy of a disk,
+  where the member acknowledged the entry after the copy was made.
+- We chose to note the replacement as it happens. A disk is excused only if a running process held the acknowledged entry, replaced
+  it while it was uncommitted, has not acknowledged it since, and the disk holds that very replacement.
+
+## Evidence
+
+- `TestAMemberResumesThoughAnEntryThatItGaveUpWasCommittedAfterAll` scripts the history. The old check fails it with the same
+  message. With the new one, the member resumes and then reads the latest write.
+- `TestOnlyALawfulReplacementExcusesAnAcknowledgedEntry` has a case for each condition.
+- With only the new check added to 82e278f1, seed 1124 passes.
+- We made `openRecord` overlook a disk that has gone back, and ran seeds 1 to 200 there. The old and the new check both caught
+  that in seeds 44, 96, 134 and 170, at the same instants.
+
+The check still errs towards an alarm if a deposed leader's late append arrives after the commit, or if the replacement is
+itself replaced. We have seen neither.
