@@ -188,6 +188,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [last-changes-check](last-changes-check.md): an attempt to break `top`, the handling of new connections, and the client's pooled buffers.
 - [late-fixes-check](late-fixes-check.md): an attempt to break the last fixes to founding, the log, small disks and rejoins.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
+- [cost-of-right-answers](cost-of-right-answers.md): checksums, checked records and timed calls cost a flood of reads 4 to 9%, and the write ceiling up to 4%.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [single-loop-performance](single-loop-performance.md): the figures that the manual once gave, TLS and long runs among them.
 - [sweep-cells](sweep-cells.md): every one of the 126 faults, for two earlier designs and for etcd.
