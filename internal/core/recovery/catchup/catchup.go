@@ -45,6 +45,7 @@ type Peer struct {
 	SlowUntil time.Duration
 
 	yield yield
+	asked uint64 // the number of the latest stream that it was asked for
 
 	served    *outStream // the answer to its latest fetch
 	reading   bool       // the disk has been asked for entries for it

@@ -23,6 +23,7 @@ type Fetcher struct {
 	trial    trial
 	refusals refusals
 	stream   inStream
+	answered uint64        // the number of the latest stream of which a piece has come
 	askAt    time.Duration // when the next stream may be opened
 	// patience is how long a donor may be silent, if that is longer than its path calls for. It follows the
 	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
@@ -55,6 +56,9 @@ func NewFetcher(limits Limits, host Host, disk Disk, log *slog.Logger) Fetcher {
 
 // Step does the work that is due.
 func (f *Fetcher) Step(v *View) {
+	if l := v.Leader; l != nil && l.yield.failed && !l.yield.leading {
+		l.yield.until = min(l.yield.until, v.Now) // A follower's failure can stand for minutes, and the last resort's must not.
+	}
 	f.reviewCopy(v)
 	switch {
 	case f.copy.phase == Receiving:

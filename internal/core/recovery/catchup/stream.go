@@ -161,6 +161,7 @@ func (f *Fetcher) openStream(v *View) {
 	f.copy.course.fetches++
 	f.donor.Path.Resume(v.Now)
 	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
+	f.donor.asked = f.stream.number
 	f.stream.donorIncarnation = f.donor.Incarnation
 	if v.Leader != nil {
 		f.stream.leaderApplied = v.Leader.Report.Applied
@@ -201,7 +202,7 @@ func (f *Fetcher) grantCredit(v *View) {
 // deadline, until the first piece comes: that may be queued behind them, and asking again would lengthen the queue.
 func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 	s := &f.stream
-	if !s.open || s.nextPiece > 0 && from != f.donor {
+	if !s.open || f.overtaken(from) {
 		return
 	}
 	gap := min(now, f.deadline()) - s.heardAt // any longer, and this replica was itself held up
@@ -211,15 +212,21 @@ func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
 	f.trial.donorHeard = f.trial.donorHeard || s.donorHeard
 }
 
+// overtaken reports whether another peer has answered since p was last asked. What p still sends is then in nobody's way.
+func (f *Fetcher) overtaken(p *Peer) bool { return p.asked < f.answered }
+
 // accept reports whether a piece is the next of the open stream, and accounts for it.
 func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s := &f.stream
 	f.Arriving(from, v.Now)
-	f.trial.flowing = f.trial.flowing || len(piece.Entries)+len(piece.Chunk) > 0
+	if !f.overtaken(from) && piece.End == wire.Piece_END_NONE && len(piece.Entries)+len(piece.Chunk) > 0 {
+		f.trial.flowing = true
+	}
 	f.grace.notePiece(piece.Fetch, s.number, from.Path.Patience())
 	if !s.open || from != f.donor || piece.Fetch != s.number || piece.Number < s.nextPiece {
 		return false
 	}
+	f.answered = s.number
 	if piece.Number > s.nextPiece { // one was lost
 		f.closeStream(v.Now)
 		return false
@@ -233,6 +240,10 @@ func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s.nextPiece++
 	if piece.End != wire.Piece_END_NONE {
 		f.closeStream(v.Now + fetchBackoff)
+	}
+	if piece.End == wire.Piece_END_HEAD { // All that was asked for has come, so there is no queue left to wait for.
+		f.trial.flowing = false
+		f.drain = 0
 	}
 	return true
 }

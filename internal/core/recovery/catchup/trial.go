@@ -33,7 +33,7 @@ type trial struct {
 	donor *Peer // nil while the fetcher is not waiting for any
 	since time.Duration
 	bytes int
-	// flowing says that entries or state have come, even of an abandoned stream, behind which the donor's may be waiting.
+	// flowing says that entries or state have come with more to follow, even of an abandoned stream, behind which the donor's may be waiting.
 	flowing bool
 	// donorHeard says that some of the donor's own bytes have come. Without either, a longer wait would not have helped.
 	donorHeard bool
@@ -46,6 +46,7 @@ type trial struct {
 type yield struct {
 	bytesASecond float64
 	failed       bool
+	leading      bool // when it failed
 	at, until    time.Duration
 }
 
@@ -123,12 +124,26 @@ func (f *Fetcher) followTrial(v *View) {
 	if wasteful {
 		f.copy.course.abandoned++
 	}
-	if wasteful && (t.next.yield.failed || f.copy.tied()) && (t.flowing || t.donorHeard) {
+	allFailed := t.next.yield.failed && !t.next.Report.Leading // The leader's failure may be old, so its next trial comes first.
+	if wasteful && (allFailed || f.copy.tied()) && (t.flowing || t.donorHeard) {
 		f.drain = 2 * drain
+	}
+	if wasteful && !t.donorHeard && !f.donor.Report.Leading && v.Leader != nil {
+		f.passOverFollowers(v)
+		t.next = v.Leader
 	}
 	f.closeStream(v.Now)
 	f.donor = t.next
 	f.trial = trial{}
+}
+
+// passOverFollowers is for when an abandoned stream hides a donor's silence. Each further follower could then cost a whole wait.
+func (f *Fetcher) passOverFollowers(v *View) {
+	for _, p := range v.Peers {
+		if !p.Report.Leading && (!p.yield.failed || !p.yield.stands(v.Now)) {
+			f.fail(v, p, "another's bytes would hide its silence", 0)
+		}
+	}
 }
 
 // pass ends a trial whose donor has given all that the fetcher can use for now.
@@ -148,7 +163,7 @@ func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
 	if p.Report.Leading || wasted < trialLasts { // One lost message must not put the last resort out of reach for minutes.
 		wasted = trialLasts
 	}
-	p.yield = yield{failed: true, at: v.Now, until: v.Now + trialStands*wasted}
+	p.yield = yield{failed: true, leading: p.Report.Leading, at: v.Now, until: v.Now + trialStands*wasted}
 }
 
 // moveOn fails the donor without waiting for the end of its trial, and chooses another.

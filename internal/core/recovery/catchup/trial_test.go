@@ -1,0 +1,112 @@
+package catchup
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+)
+
+type clockedHost struct {
+	countingHost
+	view *View
+}
+
+func (h *clockedHost) Due(at time.Duration) bool { return at <= h.view.Now }
+
+// A maskedFetch is a fetcher that hears a trickle all the time, so that no donor ever seems silent.
+type maskedFetch struct {
+	Fetcher
+	view                     *View
+	follower, leader, former *Peer
+}
+
+// newMaskedFetch has asked the follower. The former donor is the one that trickles.
+func newMaskedFetch() *maskedFetch {
+	peer := func(id uint64) *Peer {
+		return &Peer{ID: id, Present: true, Path: new(netpath.Estimate), Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}}
+	}
+	m := &maskedFetch{follower: peer(1), leader: peer(2), former: peer(3)}
+	m.leader.Report.Leading = true
+	m.leader.Report.FirstIndex = 1
+	m.former.yield = yield{failed: true, until: time.Hour}
+	m.view = &View{Summary: new(state.Summary), Peers: []*Peer{m.follower, m.leader, m.former}, Leader: m.leader, MayAppend: true}
+	limits := Limits{PieceBytes: 1000, FetchBytes: 4000, CopyBytesASecond: 1 << 20}
+	m.Fetcher = NewFetcher(limits, &clockedHost{view: m.view}, roomyDisk{}, slog.New(slog.DiscardHandler))
+	m.Step(m.view)
+	m.Step(m.view) // begins the trial
+	return m
+}
+
+// awaitNextFetch returns how long the fetcher takes to open another stream.
+func (m *maskedFetch) awaitNextFetch() time.Duration {
+	began := m.view.Now
+	for stream := m.stream.number; m.stream.number == stream && m.view.Now < time.Hour; {
+		m.view.Now += fetchBackoff
+		m.Arriving(m.former, m.view.Now)
+		m.Step(m.view)
+	}
+	return m.view.Now - began
+}
+
+// B1765. Each story ends with a stream that is lost, and none gives a reason to wait long for it.
+func TestALostStreamIsSoonLeftThoughAnotherDonorTrickles(t *testing.T) {
+	entries := []*wire.LogEntry{{Term: 1}}
+	for name, story := range map[string]func(m *maskedFetch){
+		"an abandoned stream has ended": func(m *maskedFetch) {
+			m.Receive(m.view, m.former, &wire.Piece{Entries: entries, End: wire.Piece_END_HEAD})
+		},
+		"a stream has come whole since the wait grew": func(m *maskedFetch) {
+			m.drain = 2 * maxSilence
+			m.Receive(m.view, m.follower, &wire.Piece{Fetch: 1, Entries: entries})
+			m.Receive(m.view, m.follower, &wire.Piece{Fetch: 1, Number: 1, End: wire.Piece_END_HEAD})
+			m.awaitNextFetch()
+		},
+		"the leader had failed long before": func(m *maskedFetch) {
+			m.leader.yield = yield{failed: true, leading: true}
+			m.Receive(m.view, m.former, &wire.Piece{Entries: entries})
+			m.awaitNextFetch()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMaskedFetch()
+			story(m)
+			if took, limit := m.awaitNextFetch(), leastDrain+2*trialLasts; took > limit {
+				t.Errorf("the lost stream was awaited for %v, want at most %v", took, limit)
+			}
+		})
+	}
+}
+
+func TestHiddenSilenceCostsOneWaitHoweverManyFollowersThereAre(t *testing.T) {
+	m := newMaskedFetch()
+	for id := range uint64(4) {
+		m.view.Peers = append(m.view.Peers, &Peer{ID: 10 + id, Present: true, Path: new(netpath.Estimate), Report: m.follower.Report})
+	}
+	m.awaitNextFetch()
+	if m.donor != m.leader {
+		t.Errorf("peer %d was asked next, want the leader", m.donor.ID)
+	}
+}
+
+func TestATrickleThatWasOvertakenHidesNoSilence(t *testing.T) {
+	m := newMaskedFetch()
+	m.Receive(m.view, m.follower, &wire.Piece{Fetch: 1, End: wire.Piece_END_HEAD})
+	m.awaitNextFetch()
+	if took := m.awaitNextFetch(); took > trialLasts {
+		t.Errorf("the lost stream was awaited for %v, want at most %v", took, trialLasts)
+	}
+}
+
+func TestANewLeaderIsAskedThoughItFailedAsAFollower(t *testing.T) {
+	m := newMaskedFetch()
+	m.leader.yield = yield{failed: true, until: time.Hour}
+	m.former.yield.until = 0
+	m.awaitNextFetch()
+	if m.donor != m.leader {
+		t.Errorf("peer %d was asked next, want the leader", m.donor.ID)
+	}
+}

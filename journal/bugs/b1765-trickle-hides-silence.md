@@ -1,0 +1,28 @@
+# B1765: one donor's trickle made every other useless donor cost seconds
+
+**Found by** a fresh seed of `sim.TestSeedsWithUselessDonors`, 170941835300166, at commit 82e278f1. It has seven replicas, all useless as followers, and a network that goes on losing messages.
+One replica was not serving 30 s after the last fault. Later commits shift the timing, so the seed shows this only at that commit.
+
+**Cause.** Bytes of an abandoned stream put off the deadline of the next, since that may be queued behind them ([B1510](b1510-useless-donor.md)). One donor trickled for 45 s, so no other ever seemed silent, and each cost 2.25 s.
+The trickle's last piece raised one wait to 10 s. That doubled to 20 s because the next donor, the leader, had failed earlier. The 20 s outlived the copy, and were then spent on single lost pieces until the leader changed.
+
+**Fix** (`catchup/trial.go` and `stream.go`).
+
+- Once another peer has answered a later fetch, the trickle is shown to be in nobody's way, and hides nothing.
+- Until then, one follower whose silence was hidden fails them all, so the leader is asked next however many there are.
+- A new leader is due for a trial at once, though it failed as a follower. In this seed that failure would have stood for 44 s.
+- The last piece of a stream is no sign of more to come, and a stream that reaches the head resets the wait. The wait does not double on the way to the leader.
+
+**Each step**, replayed at 82e278f1. Every change also alters the rest of the seed's story, so these times are only a guide.
+
+| Rules | Result |
+|---|---|
+| The last one alone | The seed still failed, on another replica, and one copy took 24 s. |
+| With the first two | All had been confirmed by 18.8 s, of which faults took the first 5. |
+| All four | All had been confirmed by 16.3 s. |
+
+**Not built.** A donor could answer a repeated fetch with an empty piece, which would reveal a lost one at once. That changes what peers send, and does nothing about a silent donor.
+
+**Cost and limits.** The leader may give a catch-up that an untried follower could have given, for 5 s. Followers that each trickle bytes of their own still cost 2.25 s each, since they look just like a narrow link of the replica's own.
+
+**Tests.** `catchup/trial_test.go` has a story for each rule, and each fails without the fix.
