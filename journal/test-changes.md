@@ -518,4 +518,6 @@ All were read apart from the work that made them. No script or planted bug was c
 | `roster-changes-during-campaign` hides progress marks (likewise) | As strict about its guard. B1631 drops a vote whose progress mark is behind its sender's later reports, so the late vote never reached the guard: with marks the planted bug passes, and without them it gives two leaders in one term. The guard is still needed, since a candidate can hear of the roster from another peer than the voter. |
 | The README must link to the known issues, where it had to name each (likewise) | **Looser,** on purpose. The page must still match the tests' expected failures exactly. No row on it says that an acknowledged write is lost or an answer is wrong. The nearest are the renewed leases that expire, which the README mentions, and B1284, whose one disk counts as lost. No test would notice a future bug of that kind missing from the README. |
 | The recorder's tests of slow calls moved to package `explain` (checked independently, model-labelled) | As strict on who is listed, how many are kept and for how long. The hog's time is now a lower bound, since the clock is real. The bound of 1 MiB on a report no longer includes its slow calls, whose number and keys are still bounded. |
-| The table of layers lets `etcdapi` import `arrival`, as `h2` and `native` do (B1750) | **Looser** by that one import of a base package, for the clock that traces use. No separate review yet. |
+| The table of layers lets `etcdapi` import `arrival`, as `h2` and `native` do (B1750) | **Looser** by that one import of a base package, for the clock that traces use. Sound, by a separate, model-labelled review: `arrival` imports nothing of ours and shows nothing of a replica. |
+| The table of layers lets `native` import `version` (checked independently, model-labelled) | **Looser** by one more such package, and sound. `native` uses one constant of it, and still learns the cluster's version from its backend's status. |
+| The simulator excuses an acknowledged entry that was replaced before it was committed (B1760; likewise) | The old check was wrong. The new one is as strict about lost and old disks. It is **looser** about a replacement that was itself unlawful: [see the review](bugs/b1760-replaced-acknowledgement.md#an-independent-review). |

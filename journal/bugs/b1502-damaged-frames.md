@@ -27,6 +27,7 @@ An older reader takes a large frame's ID from its first field. So such a frame r
 
 A peer's checksums first had all 32 bits, and came after the header and the body. That broke the fault proxies which find messages by their headers.
 Now each has the shape of a frame with no body, and the header's comes first. That leaves 30 bits, so about one damaged frame in a billion would pass.
+An independent, model-labelled reading found that writer and reader agree, and that unchecked links are unchanged. Any one flipped bit is still caught, but the full CRC's guarantees for a few bits or a short burst became that chance.
 
 **Cost.** 12 bytes for a native frame, and 8 for a peer's. These are `BenchmarkFrame` in `api` and `peer`, which encode a frame and read it back, so they count both ends.
 They are the least and the median of 40 short runs on one core of an AMD EPYC, with a load average over 100. No whole cluster was timed.

@@ -12,3 +12,6 @@ did not apply it, and told anyone the members' names and addresses. It served no
 **What is left.** A replica that stops before that sync, or that has an empty disk, cannot know. [security.md](../../docs/security.md) says so.
 
 **Test.** `sim.TestALoneRestartRemembersThatAuthenticationIsOn` fails on all three replicas without the fix.
+
+**An independent reading** (model-labelled, nothing was run) found no fault. The record is the one that a change of voters writes, and the comparison uses the users after the whole batch.
+The answer to `auth enable` does not wait for that sync, so the stop that is described above can come just after it.

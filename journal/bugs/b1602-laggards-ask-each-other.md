@@ -11,3 +11,5 @@ failed a trial, since the donor changed with each fetch, nor passed one, which i
 **Not chosen.** To fail a donor for an empty answer. Near the end of the log a sound follower often has nothing new, and the load would move to the leader.
 
 **Test.** `catchup.TestLaggardsDoNotAskEachOtherWhileAnotherPeerHasMore` fails without the fix.
+
+**An independent reading** (model-labelled, nothing was run) found no fault. A useless peer that is ahead is now preferred to a sound one that is not, but only until the sound one reports more. Among peers that are ahead, the order is unchanged.

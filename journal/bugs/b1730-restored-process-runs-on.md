@@ -37,3 +37,13 @@ Each part is needed. Without the cut, all three restored leaders of the second t
 So the manual again says that such a restore is beyond the promise.
 
 **Tests.** `sim.TestARestoredProcessAnswersNoStaleRead` and `sim.TestARestoredProcessAcknowledgesOnlyWritesThatRan` fail without the fix. No real virtual machine was restored, and no real process has taken this path.
+
+## An independent reading
+
+It covered B1731 too. It is model-labelled, and nothing was run.
+
+- **No good process can be ended.** Only `Stamp` gives a message its progress, and it raises `sentIndex` first. Marks are replaced and never modified. Each `Replica` draws a fresh incarnation, even within one operating system process.
+- **An upgrade changes nothing in that.** `sentIndex` is kept at every version, so what a peer heard before the finalize is covered. `dd9a6d4a` does not know the field, and already gives incarnation 2 the same meaning in a mark.
+- **B1731 only raises fewer marks.** The sender that it skips is superseded already, and is judged again once it has passed that mark.
+- **A small gap remains in a restored process.** It still takes the results of entries that its state loop had in hand. If one is its own rejoin entry, `noteEntryApplied` can mark the disk as whole again, after `dropUncommitted` marked it as old.
+  That needs a snapshot taken at that instant. `EntersAt` should be false once the process is restored.

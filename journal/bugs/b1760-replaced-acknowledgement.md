@@ -39,3 +39,13 @@ would have had the same log and the same vote.
 
 The check still errs towards an alarm if a deposed leader's late append arrives after the commit, or if the replacement is
 itself replaced. We have seen neither.
+
+## An independent review
+
+This is a model-labelled reading of the check and of the history above. No seed was run again.
+
+- **The old check was wrong.** This is the case for which Raft commits an earlier term's entry only beneath one of the leader's own. r1 had to replace its entry in term 11, and the leader of term 12 counted only acknowledgements of its own term.
+- **No committed write could be lost.** Every majority of the five includes r2, r3 or r5. Each holds entry 184 of term 12, and so refuses a candidate that lacks it.
+- **It is as strict about lost and old disks.** An excused disk must hold the replacement, and so everything before it. Each later acknowledgement is owed separately, a restart notes no replacement, and the rule on votes is unchanged.
+- **It is looser in one case.** The ledger calls an entry committed once some replica has applied it, which is later than a majority's having it. A faulty replica that gave the entry up in between is now excused. The old check saw that only if the member restarted before it was repaired.
+  Two entries applied at one index still fail "one entry an index". To close the gap, `noteLogged` could fail when the append came from a leader of an earlier term than the acknowledgement's, or a majority had acknowledged the entry in its own term.
