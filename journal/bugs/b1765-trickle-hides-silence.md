@@ -21,6 +21,9 @@ The trickle's last piece raised one wait to 10 s. That doubled to 20 s because t
 | With the first two | All had been confirmed by 18.8 s, of which faults took the first 5. |
 | All four | All had been confirmed by 16.3 s. |
 
+**Fresh seeds.** Before the fix 4 of 2,000 failed, and with these four rules 2 of 7,200 (153246163276523 and 129292380632757). In both, the tail of a fast stream arrived just after the change of donor, and a long wait followed.
+So a fifth rule lets only pieces that come after the failed trial prolong the wait.
+
 **Not built.** A donor could answer a repeated fetch with an empty piece, which would reveal a lost one at once. That changes what peers send, and does nothing about a silent donor.
 
 **Cost and limits.** The leader may give a catch-up that an untried follower could have given, for 5 s. Followers that each trickle bytes of their own still cost 2.25 s each, since they look just like a narrow link of the replica's own.

@@ -81,6 +81,7 @@ func (f *Fetcher) reviewTrial(v *View) {
 	}
 	t.next = next
 	t.decidedAt = v.Now
+	t.flowing = false // What came at once was the tail of a fast stream, and no sign of a queue.
 }
 
 // scoreTrial records what the donor has given in the trial so far.

@@ -59,6 +59,9 @@ func TestALostStreamIsSoonLeftThoughAnotherDonorTrickles(t *testing.T) {
 		"an abandoned stream has ended": func(m *maskedFetch) {
 			m.Receive(m.view, m.former, &wire.Piece{Entries: entries, End: wire.Piece_END_HEAD})
 		},
+		"the tail of an abandoned stream came at once": func(m *maskedFetch) {
+			m.Receive(m.view, m.former, &wire.Piece{Entries: entries})
+		},
 		"a stream has come whole since the wait grew": func(m *maskedFetch) {
 			m.drain = 2 * maxSilence
 			m.Receive(m.view, m.follower, &wire.Piece{Fetch: 1, Entries: entries})
@@ -67,6 +70,8 @@ func TestALostStreamIsSoonLeftThoughAnotherDonorTrickles(t *testing.T) {
 		},
 		"the leader had failed long before": func(m *maskedFetch) {
 			m.leader.yield = yield{failed: true, leading: true}
+			m.view.Now += trialLasts
+			m.Step(m.view)
 			m.Receive(m.view, m.former, &wire.Piece{Entries: entries})
 			m.awaitNextFetch()
 		},
