@@ -728,7 +728,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
 - [B1602](bugs/b1602-laggards-ask-each-other.md): replicas that lacked the same entries asked only each other.
 - [B1601](bugs/b1601-restart-forgets-authentication.md): a replica that restarted alone forgot that authentication had just been turned on.
-- [B1600](bugs/b1600-secret-in-the-logs-end.md): a replica without a quorum ignored the tokens' secret at the end of its log.
+- [B1600](bugs/b1600-secret-in-the-logs-end.md): a replica without a quorum ignored the tokens' secret at the end of its log, and then took one that was refused (B1603).
+- [B1604](bugs/b1730-restored-process-runs-on.md#an-independent-reading): a restored process could still be admitted by its own rejoin entry.
 - [B1520](bugs/b1520-open-peer-port.md): with authentication on, whoever reached a plain peer port could read and change everything.
 - [B1650](bugs/b1650-tickets-in-backups.md): a backup held the secrets by which locks' keys are deleted without a credential.
 - [B1710](bugs/b1523-strangers-get-members.md#an-independent-attempt-to-break-it): a relay's last minute named the members to anyone.

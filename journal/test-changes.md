@@ -520,4 +520,4 @@ All were read apart from the work that made them. No script or planted bug was c
 | The recorder's tests of slow calls moved to package `explain` (checked independently, model-labelled) | As strict on who is listed, how many are kept and for how long. The hog's time is now a lower bound, since the clock is real. The bound of 1 MiB on a report no longer includes its slow calls, whose number and keys are still bounded. |
 | The table of layers lets `etcdapi` import `arrival`, as `h2` and `native` do (B1750) | **Looser** by that one import of a base package, for the clock that traces use. Sound, by a separate, model-labelled review: `arrival` imports nothing of ours and shows nothing of a replica. |
 | The table of layers lets `native` import `version` (checked independently, model-labelled) | **Looser** by one more such package, and sound. `native` uses one constant of it, and still learns the cluster's version from its backend's status. |
-| The simulator excuses an acknowledged entry that was replaced before it was committed (B1760; likewise) | The old check was wrong. The new one is as strict about lost and old disks. It is **looser** about a replacement that was itself unlawful: [see the review](bugs/b1760-replaced-acknowledgement.md#an-independent-review). |
+| The simulator excuses an acknowledged entry that was replaced before it was committed (B1760; likewise) | The old check was wrong. The new one is as strict about lost and old disks. It was **looser** about a replacement that was itself unlawful, and now excuses no entry that a majority has stored: [see the review](bugs/b1760-replaced-acknowledgement.md#an-independent-review). |

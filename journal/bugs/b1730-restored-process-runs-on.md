@@ -46,4 +46,5 @@ It covered B1731 too. It is model-labelled, and nothing was run.
 - **An upgrade changes nothing in that.** `sentIndex` is kept at every version, so what a peer heard before the finalize is covered. `dd9a6d4a` does not know the field, and already gives incarnation 2 the same meaning in a mark.
 - **B1731 only raises fewer marks.** The sender that it skips is superseded already, and is judged again once it has passed that mark.
 - **A small gap remains in a restored process.** It still takes the results of entries that its state loop had in hand. If one is its own rejoin entry, `noteEntryApplied` can mark the disk as whole again, after `dropUncommitted` marked it as old.
-  That needs a snapshot taken at that instant. `EntersAt` should be false once the process is restored.
+  That needs a snapshot taken at that instant. `EntersAt` should be false once the process is restored. That is B1604, and is fixed so:
+  `rejoin.TestARestoredProcessIsNotAdmittedByItsOwnRejoinEntry` failed before.

@@ -49,3 +49,5 @@ This is a model-labelled reading of the check and of the history above. No seed 
 - **It is as strict about lost and old disks.** An excused disk must hold the replacement, and so everything before it. Each later acknowledgement is owed separately, a restart notes no replacement, and the rule on votes is unchanged.
 - **It is looser in one case.** The ledger calls an entry committed once some replica has applied it, which is later than a majority's having it. A faulty replica that gave the entry up in between is now excused. The old check saw that only if the member restarted before it was repaired.
   Two entries applied at one index still fail "one entry an index". To close the gap, `noteLogged` could fail when the append came from a leader of an earlier term than the acknowledgement's, or a majority had acknowledged the entry in its own term.
+
+After that review, the excuse was withdrawn for any entry that a majority has stored. There the check is again the old one.

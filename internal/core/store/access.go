@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
@@ -25,7 +26,7 @@ func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 // changes nothing. A change that will be deferred or forgotten counts too, since root did ask for it.
 func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 	users, seen := s.auth, map[[2]uint64]bool{}
-	history, secret := s.lineage, s.tokenSecret
+	history, secret, cluster := s.lineage, s.tokenSecret, s.clusterVersion
 	for i, e := range entries {
 		history = history.Extend(s.index+1+uint64(i), terms[i]).WithName(e.GetTick().GetHistoryName())
 		sealed := sealing{history, terms[i], e.GetRules()}
@@ -45,12 +46,25 @@ func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 				users = sealed.of(users, changed).WithSecret(secret)
 			}
 		}
-		if offered := e.GetTokenSecret(); len(offered) == len(secret) && secret == (auth.Secret{}) { // A leader offers one only at version 4.
+		if change := e.GetChange(); isAllowed(change, users) {
+			cluster = max(cluster, change.GetRoster().GetClusterVersion())
+		}
+		if offered := e.GetTokenSecret(); len(offered) == len(secret) && cluster >= version.Fourth && secret == (auth.Secret{}) {
 			secret = auth.Secret(offered)
 			users = users.WithSecret(secret)
 		}
 	}
 	return users
+}
+
+// isAllowed reports whether a change of the roster is the leader's own, or root's by these users.
+func isAllowed(change *wire.Change, users *auth.State) bool {
+	commands := change.GetBatch().GetCommands()
+	if len(commands) == 0 {
+		return true
+	}
+	user, refusal := users.Identify(commands[0].Credential)
+	return refusal == nil && user.Unlimited()
 }
 
 // writeOnce runs a write, unless a copy of it has run. Lent says that its identity is a replica's own.

@@ -167,3 +167,24 @@ func TestTheUsersAtTheEndOfTheLogTakeTheTokensOfItsFirstSecret(t *testing.T) {
 		t.Error("a token from before the secret still counts")
 	}
 }
+
+// B1603.
+func TestTheUsersAtTheEndOfTheLogTakeAFinalizesSecretOnlyIfItRuns(t *testing.T) {
+	for name, runs := range map[string]bool{"root asked": true, "the token is void": false} {
+		s, secret := withRootsPassword(t), auth.NewSecret([32]byte{1}, 1)
+		s.riseTo(version.Third)
+		request := &api.Command{Op: api.Op_OP_FINALIZE_UPGRADE, Session: 1, Sequence: 1, Credential: []byte("void")}
+		if runs {
+			request.Credential = rootsToken(s)
+		}
+		roster := &wire.Roster{Version: 2, ClusterVersion: version.Fourth, Members: []*wire.Member{{Id: 1}}}
+		e := &wire.Entry{TokenSecret: secret[:], Change: &wire.Change{Roster: roster, Batch: &wire.Batch{Commands: []*api.Command{request}}}}
+		foreseen := s.AuthAfter([]*wire.Entry{e}, []uint64{2})
+		if s.Apply(s.index+1, 2, e, nil); s.HasTokenSecret() != runs {
+			t.Fatalf("%s: the store took the secret: %t", name, !runs)
+		}
+		if _, err := foreseen.Identify(rootsToken(s)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

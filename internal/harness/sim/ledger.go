@@ -107,7 +107,10 @@ func (l *ledger) extend(p *process, entries []*raftpb.Entry) {
 		}
 		if int(at.Index) < len(p.witness.log) {
 			l.c.Reached["log suffix replaced"]++
-			p.promises.noteLogged(e, p.witness.log, l.committed)
+			// An entry that a majority has stored may be committed already, though nobody has applied it.
+			if replaced := p.witness.log[at.Index]; !l.majority(func(m *Machine) bool { return replaced.durableOn>>m.index&1 != 0 }) {
+				p.promises.noteLogged(e, p.witness.log, l.committed)
+			}
 		}
 		p.witness.put(e)
 	}

@@ -178,7 +178,7 @@ func (p *Process) NoteLeader(v group.View, m *wire.Message) Decision {
 // If so, the caller logs that its disk is whole, and then calls CaughtUp.
 func (p *Process) EntersAt(v group.View, term, index uint64, e *wire.Entry) bool {
 	s := &p.standing
-	if p.Current() || s.enteredAt != nil {
+	if p.Current() || s.enteredAt != nil || p.restored {
 		return false
 	}
 	elected := s.level == wire.Standing_STANDING_ADMITTED && term >= s.admittedIn

@@ -96,3 +96,16 @@ func TestLimitsAgree(t *testing.T) {
 		t.Error("a process should wait for an ordinary election before it resumes beside a confirmed quorum")
 	}
 }
+
+// B1604. The state loop may still hold that entry when the process learns of the restore.
+func TestARestoredProcessIsNotAdmittedByItsOwnRejoinEntry(t *testing.T) {
+	var record []byte
+	p, v := start(diskOf(3), &record)
+	own := &wire.Entry{Rejoins: []uint64{incarnation}}
+	if !p.EntersAt(v, term, 3, own) {
+		t.Fatal("its own entry does not admit it")
+	}
+	if p.NoteRestore(); p.EntersAt(v, term, 3, own) {
+		t.Error("it was admitted after the restore")
+	}
+}
