@@ -43,7 +43,7 @@ func TestAB(t *testing.T) { t.Parallel(); ran(t.Name()) }
 func TestB(t *testing.T) { t.Run("TestA", func(t *testing.T) { ran(t.Name()) }) }
 func TestBroken(t *testing.T) { t.Run("case", func(t *testing.T) { ran(t.Name()); t.Error("the reason") }) }
 func TestC(t *testing.T) { ran(t.Name()) }
-func FuzzD(f *testing.F) { f.Add(1); f.Fuzz(func(t *testing.T, _ int) { ran(t.Name()) }) }
+/* Not at the margin, where scripts/fuzz would take it for a target. */ func FuzzD(f *testing.F) { f.Add(1); f.Fuzz(func(t *testing.T, _ int) { ran(t.Name()) }) }
 func BenchmarkE(b *testing.B) { ran(b.Name()) }
 func Example() {
 	ran("Example")
