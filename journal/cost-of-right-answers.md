@@ -3,6 +3,7 @@
 After `dd9a6d4a`, `Replica` and `Store` were split into many owners. Every frame and applied log entry gained a CRC ([B1502](bugs/b1502-damaged-frames.md)), reads began to check their records ([B1503](bugs/b1503-flipped-bit-in-memory.md)), and calls are timed in a sample ([stages-of-a-call](stages-of-a-call.md)). The aim was to lose no speed.
 
 **Reads miss that aim.** A flood of reads lost 9% in one series and 4% in a noisier one. The write ceiling lost 4% in the first, and nothing that shows in the second.
+Recovery from two slow replicas looks no worse, in two runs of each version. Their everyday p99 was about 1 ms higher than in the old version's one quiet run.
 The profiles put most of the difference in the checks, which stay, since they prevent wrong answers.
 
 ## Method
@@ -41,7 +42,7 @@ A get is charged to the replica that answered it, and a put to every replica. Ei
 | Building views for the new owners (`view`, `putsWait`, `frontendView`) | 80 to 100 | 40 to 65 |
 | Timing of calls | under 100 | under 50 |
 
-The copies probably gain because a check now takes the cache miss. The rest comes to about 0.7 µs a get, and the quiet floods show 0.4 to 1.1 µs more on about 9.6.
+The copies probably gain because a check now takes the cache miss. Together the rows come to about 0.7 µs a get, and the quiet floods show 0.6 to 1.1 µs more on about 9.6.
 
 The profiles' totals cannot be compared. The leader seems to have moved in some runs, so the profiled replicas had different roles. The old version also spent 0.6 to 0.8 µs a put more on writing checkpoints while it was profiled, and we did not find out why.
 
@@ -64,6 +65,27 @@ Little stolen time is thus no proof of a quiet host.
 
 The last row is [a patch](data/puts-wait-once-a-batch.patch). The frontend's view is built for every call and every answer, and each time searches the peers to say whether puts wait for disk space, which only a new batch needs to know.
 By the profiles it should save under 1%. It showed no gain, so it was not merged.
+
+## Two slow replicas
+
+The referee's `two-slow` offers 60,000 mixed commands a second from 3,000 clients for 88 s, on 2.15 million keys, and checks every answer. Three times it slows the leader and a follower at once: by slow syncs, and then twice by a starved processor and lost packets.
+There was time for only two runs of each version, in the order of the columns. Times are milliseconds.
+
+| | `dd9a6d4a` | `e10dc5bf` | `dd9a6d4a` | `e10dc5bf` |
+|---|--:|--:|--:|--:|
+| Stolen, s | 29 | 4.5 | 2.4 | 13 |
+| Healthy p50 | 5.31 | 4.51 | 4.04 | 4.51 |
+| Healthy p99 | 14.51 | 7.78 | 7.07 | 7.94 |
+| p99 of the whole run | 12.96 | 9.20 | 7.92 | 9.24 |
+| p99.9 | 30.6 | 24.8 | 33.8 | 18.6 |
+| Commands over 25 ms | 7,887 | 5,049 | 6,744 | 2,675 |
+| Stalled | 700 | 200 | 300 | 300 |
+| Recovery from each pair of faults | not kept | 0; 100; 100 | 0; 50; 150 | 0; 100; 100 |
+| Changes of leader | not kept | 3 | 3 | 3 |
+| Cores of all five replicas | not kept | 9.42 | 8.79 | 9.46 |
+
+No run had a wrong answer or a failed command. Three changes of leader are one for each fault of a leader, so none was needless. The end of the first run's report was cut off.
+The new version used 7% more processor time than the old one's quiet run. The clients did too, by 8 to 9%, so either their CRCs or the host account for part of it.
 
 ## Leads
 
