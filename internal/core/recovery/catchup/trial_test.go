@@ -1,10 +1,12 @@
 package catchup
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -112,6 +114,35 @@ func TestANewLeaderIsAskedThoughItFailedAsAFollower(t *testing.T) {
 	m.former.yield.until = 0
 	m.awaitNextFetch()
 	if m.donor != m.leader {
+		t.Errorf("peer %d was asked next, want the leader", m.donor.ID)
+	}
+}
+
+// A piece that trickles in after the trial looks like a queue on this replica's own link.
+func TestASilentDonorIsSoonLeftThoughAnotherDonorsPieceComesLate(t *testing.T) {
+	m := newMaskedFetch()
+	for m.trial.next == nil {
+		m.view.Now += fetchBackoff
+		m.Arriving(m.former, m.view.Now)
+		m.Step(m.view)
+	}
+	m.Receive(m.view, m.former, &wire.Piece{Entries: []*wire.LogEntry{{Term: 1}}})
+	var err error
+	if took := m.awaitNextFetch(); took > leastDrain+2*trialLasts {
+		err = fmt.Errorf("the silent donor was awaited for %v", took)
+	}
+	knownbug.Expect(t, "B1766", "awaited for 10s", err)
+}
+
+// B1767. Each follower that trickles can hold the fetcher for seconds.
+func TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower(t *testing.T) {
+	m := newMaskedFetch()
+	m.follower.yield, m.former.yield, m.donor = yield{failed: true}, yield{failed: true}, m.leader
+	if m.moveOn(m.view, "it was silent"); m.donor == m.leader {
+		t.Fatal("a silent leader kept its turn")
+	}
+	m.view.Now += trialLasts
+	if m.moveOn(m.view, "it gave too little"); m.donor != m.leader {
 		t.Errorf("peer %d was asked next, want the leader", m.donor.ID)
 	}
 }
