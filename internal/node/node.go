@@ -24,6 +24,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -172,6 +173,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.tokenUses = n.newTokenUses()
 	n.readiness = newReadiness(n.log)
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
+	n.status.Store(&publishedStatus{new(service.Status), make(chan struct{})}) // The observer reads it, even if listening fails.
 	var stopObserver func()
 	if n.observer, stopObserver, err = cfg.startObserver(n.explaining()); err != nil {
 		n.logins.Close()

@@ -54,3 +54,8 @@ What else was tried, and held:
 - **The JSON log** has a replica's `stance` as a number, where the text has its name. That was left as it is.
 - **The client's imports:** etcd's client 3.7.4 links no OpenTelemetry, though gRPC's module requires 1.44. Steadyhand's now links `otel` and `otel/trace` 1.45, without the SDK.
   A minimal program grew from 21.84 to 22.40 MB, and its start by under 0.1 ms. The changelog now says so.
+
+## B1605: a port in use ended with a panic
+
+B1751's fix keeps a second in which the process waited for a processor, even with no call. On a busy machine, a replica that could not listen thus summed up its
+only second before it had any status, and panicked in place of its message. `steadyhand.TestAPortInUse` found it in a full run. A replica now has an empty status before its observer starts.
