@@ -720,7 +720,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1742](bugs/b1742-window-behind-a-narrow-link.md): behind its own narrow link, a replica asked for 16 MB and threw it away.
 - [B1640 and B1641](bugs/b1640-leader-that-gives-nothing.md): a leader that seemed well and committed nothing was kept for ever (B1641 is open).
 - [B1510](bugs/b1510-useless-donor.md): a returning replica asked one useless follower for ever.
-- [B1765](bugs/b1765-trickle-hides-silence.md): one donor's trickle made every other useless donor cost seconds. One lost message also put the leader last (B1767). B1766 is open.
+- [B1765](bugs/b1765-trickle-hides-silence.md): one donor's trickle made every other useless donor cost seconds. B1766 and B1767 are open.
 - [B1501](bugs/b1501-move-reuses-revisions.md): a move from or to etcd used revisions twice.
 - [B1504 and B1507](bugs/b1504-one-id-two-histories.md): a second founding passed for the first, and a second recovery lowered the term under one cluster ID.
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.

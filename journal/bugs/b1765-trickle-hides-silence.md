@@ -30,20 +30,24 @@ So a fifth rule lets only pieces that come after the failed trial prolong the wa
 
 **Tests.** `catchup/trial_test.go` has a story for each rule, and each fails without the fix.
 
-## B1767: one lost message put the leader behind every useless follower
+## Open: B1767
+
+One lost message puts the leader behind every useless follower.
 
 With the five rules, 1 of 12,000 consecutive seeds failed (106124, at 7cbf0357). The leader was giving a copy at full speed, and one piece was lost. Its failure then stood for 5 s,
 in which two followers that trickle were due again. They and a third held the replica for 17 s.
 
-A leader's silence or refusal now stands for one trial only. It is asked only when every follower has failed, so a retry takes nothing from a sound donor. One follower still goes between two such attempts, or a useless leader would be asked for ever.
-`catchup.TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower` fails without that. In that seed the replica is confirmed at 12 s. Of 2,000 other seeds, recovery took over 10 s in two before and in one after, which is too few to show a gain.
+**Tried, and undone.** [A patch](../data/leader-asked-again.patch) let a leader's silence or refusal stand for one trial only. In that seed the replica was then confirmed at 12 s. Of 2,000 other seeds, recovery took over 10 s in two before and in one after.
+But `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` failed with it, and passes without: a leader with a narrow link was no longer replaced within 4 s. The cause was not traced. Probably laggards went back to that leader sooner.
+
+**Test.** `catchup.TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower`, which is expected to fail.
 
 ## Open: B1766
 
 A piece of an abandoned trickle that comes after a donor has failed its trial looks like a queue on the replica's own link. So a silent donor is then awaited for 10 s.
 Seed 94802607858293, at 7cbf0357, had several such waits on two replicas in turn, and missed the limit of 30 s. So a run of fresh seeds can fail on this family. The seeds and their limit are unchanged.
 
-No fix was tried, since each rule here has bred the next. **Left to try:** ask the next donor for one small piece *while* waiting, and keep whichever answers first. That would tell the two cases apart by evidence,
+No fix was tried, since each rule here has bred the next. With B1767, about 2 seeds in 15,000 have failed. **Left to try:** ask the next donor for one small piece *while* waiting, and keep whichever answers first. That would tell the two cases apart by evidence,
 and could replace `flowing`, `drain`, `overtaken` and `passOverFollowers`. An owner of the link that knows its rate would also know whether the narrow link is its own.
 
 **Test.** `catchup.TestASilentDonorIsSoonLeftThoughAnotherDonorsPieceComesLate`, which is expected to fail.

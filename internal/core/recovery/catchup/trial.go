@@ -170,9 +170,6 @@ func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
 // moveOn fails the donor without waiting for the end of its trial, and chooses another.
 func (f *Fetcher) moveOn(v *View, why string) {
 	f.fail(v, f.donor, why, min(v.Now-f.stream.heardAt, maxSilence))
-	if f.donor.Report.Leading { // It may have lost one message, and is asked only once every follower has failed. One of those goes between.
-		f.donor.yield.until = v.Now + trialLasts
-	}
 	f.donor = f.nextDonor(v)
 	f.trial = trial{}
 }

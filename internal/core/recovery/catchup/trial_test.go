@@ -134,7 +134,7 @@ func TestASilentDonorIsSoonLeftThoughAnotherDonorsPieceComesLate(t *testing.T) {
 	knownbug.Expect(t, "B1766", "awaited for 10s", err)
 }
 
-// B1767. Each follower that trickles can hold the fetcher for seconds.
+// Each follower that trickles can hold the fetcher for seconds.
 func TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower(t *testing.T) {
 	m := newMaskedFetch()
 	m.follower.yield, m.former.yield, m.donor = yield{failed: true}, yield{failed: true}, m.leader
@@ -142,7 +142,9 @@ func TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower(t *testing.T) {
 		t.Fatal("a silent leader kept its turn")
 	}
 	m.view.Now += trialLasts
+	var err error
 	if m.moveOn(m.view, "it gave too little"); m.donor != m.leader {
-		t.Errorf("peer %d was asked next, want the leader", m.donor.ID)
+		err = fmt.Errorf("peer %d was asked next, want the leader", m.donor.ID)
 	}
+	knownbug.Expect(t, "B1767", "want the leader", err)
 }
