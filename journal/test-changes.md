@@ -521,3 +521,9 @@ All were read apart from the work that made them. No script or planted bug was c
 | The table of layers lets `etcdapi` import `arrival`, as `h2` and `native` do (B1750) | **Looser** by that one import of a base package, for the clock that traces use. Sound, by a separate, model-labelled review: `arrival` imports nothing of ours and shows nothing of a replica. |
 | The table of layers lets `native` import `version` (checked independently, model-labelled) | **Looser** by one more such package, and sound. `native` uses one constant of it, and still learns the cluster's version from its backend's status. |
 | The simulator excuses an acknowledged entry that was replaced before it was committed (B1760; likewise) | The old check was wrong. The new one is as strict about lost and old disks. It was **looser** about a replacement that was itself unlawful, and now excuses no entry that a majority has stored: [see the review](bugs/b1760-replaced-acknowledgement.md#an-independent-review). |
+
+## The deposed leader's backup
+
+`steadyhand.TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite` failed once in a full run: the backup succeeded. Its valve holds only the connections that are made *to* the leader.
+After about 3.3 s the peers answer on those that the leader made, and a backup waits up to 3 s for a quorum. The logs show the old leader rejoining 3.6 s after the cut, so it had a quorum again.
+The test did not look at that backup's contents. It now also pauses the other two replicas during the call. Its assertions and limits are unchanged.

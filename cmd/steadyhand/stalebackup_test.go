@@ -160,9 +160,12 @@ func TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite(t *testing.T) {
 	heal := cutOff(leader)
 	written, err := connect(t, c.Endpoints()[(leader+1)%3], c.Endpoints()[(leader+2)%3]).Put(patient(t), "k", "")
 	must(t, err)
+	// The valve alone cuts it off only for a few seconds, until the others answer on the connections that it made.
+	must(t, errors.Join(c.Pause((leader+1)%3), c.Pause((leader+2)%3)))
 	if _, err := backupByGRPC(t, c.Endpoints()[leader]); !errors.Is(err, api.ErrStaleBackup) {
 		t.Errorf("the call ended with %v", err)
 	}
+	must(t, errors.Join(c.Resume((leader+1)%3), c.Resume((leader+2)%3)))
 	heal()
 	eventually(t, func() error {
 		file, err := backupByGRPC(t, c.Endpoints()[leader])
