@@ -29,6 +29,22 @@ With fewer than 16 cores the stages take turns, as before. Without root, the rea
 
 `scripts/test quick` took 193 s on 8 of those busy cores, one stage at a time, with the dependencies already compiled. Its first run found two mistakes that had just been committed.
 
+## A whole run
+
+At 2d558701, on 32 cores with warm caches and some light work beside it, `.ci/run` took **1,128 s**. One test of the stage cluster [was wrong](test-changes.md#the-deposed-leaders-backup), and failed.
+A run from cold caches has not been timed, so this is not a like comparison with the 2,404 s above.
+
+| Stage | Seconds | Seconds of CPU |
+|---|--:|--:|
+| sim | 953 | 13,592 |
+| cluster | 524 | 2,866 |
+| model | 304 | 376 |
+| planted | 301 | 1,408 |
+| race | 209 | 1,069 |
+| fuzz and lab, in turn at the end | 176 | 1,464 |
+
+The real-time lane ended at 849 s, so the simulator is now the longest path. Each other stage took under 150 s.
+
 ## No test was dropped
 
 The old script and the new program each ran with a stand-in for `go`, which turned every `go test` and every shard into `-list` with the same pattern.

@@ -527,3 +527,4 @@ All were read apart from the work that made them. No script or planted bug was c
 `steadyhand.TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite` failed once in a full run: the backup succeeded. Its valve holds only the connections that are made *to* the leader.
 After about 3.3 s the peers answer on those that the leader made, and a backup waits up to 3 s for a quorum. The logs show the old leader rejoining 3.6 s after the cut, so it had a quorum again.
 The test did not look at that backup's contents. It now also pauses the other two replicas during the call. Its assertions and limits are unchanged.
+A separate, model-labelled reading found the test wrong, and the new one as strict. Neither would catch a replica that trusted only its own view of being cut off.
