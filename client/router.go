@@ -66,7 +66,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		watches:  map[uint64]*watch{},
 		pacer:    pacer{cpuTime: opts.cpuTime, allCalls: opts.allCalls},
 	}
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx, r.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(cfg.Context, context.Background())))
 	r.policy = routing.New[*endpoint](routing.Config{
 		Connections: leastConnections,
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),

@@ -19,6 +19,14 @@ const (
 // TCP is like d.DialContext, but d.Timeout is for each address, and does not cover the look-up. An address
 // that is slow to answer gets the next beside it.
 func TCP(ctx context.Context, d *net.Dialer, target string) (net.Conn, error) {
+	if dial, ok := ctx.Value(funcKey{}).(Func); ok {
+		if d.Timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, d.Timeout)
+			defer cancel()
+		}
+		return dial(ctx, target)
+	}
 	host, port, err := net.SplitHostPort(target)
 	hasName := err == nil && host != "" && net.ParseIP(host) == nil
 	if !hasName || ctx.Err() != nil {

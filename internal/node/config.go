@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
@@ -70,6 +71,8 @@ type Config struct {
 	Damage  MemoryDamage
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(vfs.FS) vfs.FS
+	// Listen, if not nil, opens the client and peer ports in place of the kernel. No flag sets it. For dialling, see dial.WithFunc.
+	Listen ports.ListenFunc
 	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.
 	BeforeCommand func(*api.Command)
 }
@@ -80,6 +83,21 @@ func (c *Config) openFolder() (vfs.FS, error) {
 		folder = c.WrapFolder(folder)
 	}
 	return folder, err
+}
+
+func (c *Config) listenForClients(keys *secure.Keys) ([]net.Listener, error) {
+	if c.Listen != nil {
+		return ports.ListenWith("--listen-client-urls", c.ListenClientURLs, keys, c.Listen)
+	}
+	return ports.ListenForClients(c.ListenClientURLs, keys)
+}
+
+func (c *Config) listenForPeers(keys *secure.Keys) ([]net.Listener, error) {
+	const flag = "--listen-peer-urls"
+	if c.Listen != nil {
+		return ports.ListenWith(flag, c.ListenPeerURLs, keys, c.Listen)
+	}
+	return ports.Listen(flag, c.ListenPeerURLs, keys)
 }
 
 // A cluster is who this replica is, and what it knows of the members before it has read its state.

@@ -184,8 +184,8 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 		n.logins.Close()
 		stopObserver()
 	}
-	if n.clientListeners, err = ports.ListenForClients(cfg.ListenClientURLs, n.keys.clients); err == nil {
-		n.peerListeners, err = ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
+	if n.clientListeners, err = cfg.listenForClients(n.keys.clients); err == nil {
+		n.peerListeners, err = cfg.listenForPeers(n.keys.peers)
 	}
 	if err != nil {
 		closeAll()
@@ -251,7 +251,7 @@ func (n *node) connect() {
 
 func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerListeners []net.Listener) error {
 	// The others outlive ctx, since handing over needs them.
-	running, stop := context.WithCancel(context.Background())
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var others sync.WaitGroup
 	defer others.Wait()
 	defer stop()

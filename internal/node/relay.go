@@ -42,7 +42,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	}
 	keys.peers = upstream.TLS
 	defer keys.watch()()
-	listeners, err := ports.ListenForClients(cfg.ListenClientURLs, keys.clients)
+	listeners, err := cfg.listenForClients(keys.clients)
 	defer ports.CloseAll(listeners)
 	if err != nil {
 		return err

@@ -174,8 +174,10 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	l.remote.Store(new(socket.RemoteAddr().String()))
-	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
-		l.socket.Store(&raw)
+	if file, ok := socket.(syscall.Conn); ok {
+		if raw, err := file.SyscallConn(); err == nil {
+			l.socket.Store(&raw)
+		}
 	}
 	conn := rawtcp.Quieten(socket)
 	if keys := l.voter.keys; keys != nil {

@@ -47,7 +47,11 @@ func clientDescriptors() uint64 {
 // beyond reports whether conn's descriptor is at or past limit. The system hands out the
 // lowest free number, so that needs no count of the connections.
 func beyond(conn net.Conn, limit uint64) (past bool) {
-	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { past = uint64(fd) >= limit })
 	}
 	return past

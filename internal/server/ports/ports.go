@@ -48,17 +48,19 @@ func CheckClientURL(rawURL string) error {
 
 // Listen opens the URLs that were given with flag. Even after an error, what it returns must be closed.
 func Listen(flag string, urls []string, keys *secure.Keys) ([]net.Listener, error) {
-	return listenAll(flag, urls, keys, func(address string) (net.Listener, error) { return net.Listen("tcp", address) })
+	return ListenWith(flag, urls, keys, func(address string) (net.Listener, error) { return net.Listen("tcp", address) })
 }
 
 // ListenForClients is Listen for the ports of AcceptClients.
 func ListenForClients(urls []string, keys *secure.Keys) ([]net.Listener, error) {
-	return listenAll("--listen-client-urls", urls, keys, rawtcp.Listen)
+	return ListenWith("--listen-client-urls", urls, keys, rawtcp.Listen)
 }
 
-type listenFunc func(address string) (net.Listener, error)
+// A ListenFunc opens a TCP port.
+type ListenFunc func(address string) (net.Listener, error)
 
-func listenAll(flag string, urls []string, keys *secure.Keys, listenTCP listenFunc) (listeners []net.Listener, err error) {
+// ListenWith is Listen with the given way to open a TCP port.
+func ListenWith(flag string, urls []string, keys *secure.Keys, listenTCP ListenFunc) (listeners []net.Listener, err error) {
 	for _, u := range urls {
 		l, err := listen(u, listenTCP)
 		if err != nil {
@@ -75,7 +77,7 @@ func listenAll(flag string, urls []string, keys *secure.Keys, listenTCP listenFu
 	return listeners, nil
 }
 
-func listen(rawURL string, listenTCP listenFunc) (net.Listener, error) {
+func listen(rawURL string, listenTCP ListenFunc) (net.Listener, error) {
 	if path, ok := socketPath(rawURL); ok {
 		return listenUnix(path)
 	}

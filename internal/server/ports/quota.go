@@ -37,7 +37,11 @@ func newQuota(connections uint64) *quota {
 
 // admit counts a new connection, and reports whether its address had room for it.
 func (q *quota) admit(conn net.Conn) bool {
-	socket, err := conn.(syscall.Conn).SyscallConn()
+	file, ok := conn.(syscall.Conn)
+	if !ok { // It holds no descriptor.
+		return true
+	}
+	socket, err := file.SyscallConn()
 	var descriptor uintptr
 	if err != nil || socket.Control(func(fd uintptr) { descriptor = fd }) != nil {
 		return false
