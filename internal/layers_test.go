@@ -45,8 +45,8 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue rawtcp idle pace admission background",
-	"routing epoll idmap callstats",
-	"api arrival latency chart version invariant intact damage knownbug share splitmix pipeline uplink netpath cgroup prefetch",
+	"routing epoll idmap callstats uplink",
+	"api arrival latency chart version invariant intact damage knownbug share splitmix pipeline netpath bandwidth cgroup prefetch",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
