@@ -26,25 +26,26 @@ type Op int32
 
 const (
 	Op_OP_UNSPECIFIED        Op = 0
-	Op_OP_RANGE              Op = 1  // etcdserverpb.RangeRequest
-	Op_OP_PUT                Op = 2  // PutRequest
-	Op_OP_DELETE_RANGE       Op = 3  // DeleteRangeRequest
-	Op_OP_TXN                Op = 4  // TxnRequest
-	Op_OP_COMPACT            Op = 5  // CompactionRequest
-	Op_OP_LEASE_GRANT        Op = 6  // LeaseGrantRequest; see also Command.NameHolder
-	Op_OP_LEASE_REVOKE       Op = 7  // LeaseRevokeRequest
-	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest. It opens no session: a copy is known by the lease's latest renewal.
-	Op_OP_LEASE_TIME_TO_LIVE Op = 9  // LeaseTimeToLiveRequest
-	Op_OP_LEASE_LIST         Op = 10 // LeaseLeasesRequest
-	Op_OP_MEMBER_ADD         Op = 20 // MemberAddRequest
-	Op_OP_MEMBER_REMOVE      Op = 21 // MemberRemoveRequest
-	Op_OP_MEMBER_UPDATE      Op = 22 // MemberUpdateRequest
-	Op_OP_MEMBER_PROMOTE     Op = 23 // MemberPromoteRequest
-	Op_OP_MEMBER_LIST        Op = 24 // MemberListRequest
-	Op_OP_FINALIZE_UPGRADE   Op = 25 // FinalizeRequest, below
-	Op_OP_ALARM              Op = 30 // AlarmRequest
-	Op_OP_HASH               Op = 31 // HashRequest
-	Op_OP_HASH_KV            Op = 32 // HashKVRequest
+	Op_OP_RANGE              Op = 1   // etcdserverpb.RangeRequest
+	Op_OP_PUT                Op = 2   // PutRequest
+	Op_OP_DELETE_RANGE       Op = 3   // DeleteRangeRequest
+	Op_OP_TXN                Op = 4   // TxnRequest
+	Op_OP_COMPACT            Op = 5   // CompactionRequest
+	Op_OP_LEASE_GRANT        Op = 6   // LeaseGrantRequest; see also Command.NameHolder
+	Op_OP_LEASE_REVOKE       Op = 7   // LeaseRevokeRequest
+	Op_OP_LEASE_RENEW        Op = 8   // LeaseKeepAliveRequest. It opens no session: a copy is known by the lease's latest renewal.
+	Op_OP_LEASE_TIME_TO_LIVE Op = 9   // LeaseTimeToLiveRequest
+	Op_OP_LEASE_LIST         Op = 10  // LeaseLeasesRequest
+	Op_OP_MEMBER_ADD         Op = 20  // MemberAddRequest
+	Op_OP_MEMBER_REMOVE      Op = 21  // MemberRemoveRequest
+	Op_OP_MEMBER_UPDATE      Op = 22  // MemberUpdateRequest
+	Op_OP_MEMBER_PROMOTE     Op = 23  // MemberPromoteRequest
+	Op_OP_MEMBER_LIST        Op = 24  // MemberListRequest
+	Op_OP_FINALIZE_UPGRADE   Op = 25  // FinalizeRequest, below
+	Op_OP_STANDBY_ADD        Op = 240 // MemberAddRequest, from cluster version 4
+	Op_OP_ALARM              Op = 30  // AlarmRequest
+	Op_OP_HASH               Op = 31  // HashRequest
+	Op_OP_HASH_KV            Op = 32  // HashKVRequest
 	// These two are answered by the receiving replica, even without a quorum.
 	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest
 	Op_OP_AUTHORIZE                   Op = 51 // AuthUserGetRequest: "root" for that role, or no name for any user; there is no response
@@ -69,44 +70,45 @@ const (
 // Enum value maps for Op.
 var (
 	Op_name = map[int32]string{
-		0:  "OP_UNSPECIFIED",
-		1:  "OP_RANGE",
-		2:  "OP_PUT",
-		3:  "OP_DELETE_RANGE",
-		4:  "OP_TXN",
-		5:  "OP_COMPACT",
-		6:  "OP_LEASE_GRANT",
-		7:  "OP_LEASE_REVOKE",
-		8:  "OP_LEASE_RENEW",
-		9:  "OP_LEASE_TIME_TO_LIVE",
-		10: "OP_LEASE_LIST",
-		20: "OP_MEMBER_ADD",
-		21: "OP_MEMBER_REMOVE",
-		22: "OP_MEMBER_UPDATE",
-		23: "OP_MEMBER_PROMOTE",
-		24: "OP_MEMBER_LIST",
-		25: "OP_FINALIZE_UPGRADE",
-		30: "OP_ALARM",
-		31: "OP_HASH",
-		32: "OP_HASH_KV",
-		50: "OP_AUTHENTICATE",
-		51: "OP_AUTHORIZE",
-		52: "OP_AUTH_STATUS",
-		53: "OP_AUTH_ENABLE",
-		54: "OP_AUTH_DISABLE",
-		55: "OP_AUTH_USER_ADD",
-		56: "OP_AUTH_USER_GET",
-		57: "OP_AUTH_USER_LIST",
-		58: "OP_AUTH_USER_DELETE",
-		59: "OP_AUTH_USER_CHANGE_PASSWORD",
-		60: "OP_AUTH_USER_GRANT_ROLE",
-		61: "OP_AUTH_USER_REVOKE_ROLE",
-		62: "OP_AUTH_ROLE_ADD",
-		63: "OP_AUTH_ROLE_GET",
-		64: "OP_AUTH_ROLE_LIST",
-		65: "OP_AUTH_ROLE_DELETE",
-		66: "OP_AUTH_ROLE_GRANT_PERMISSION",
-		67: "OP_AUTH_ROLE_REVOKE_PERMISSION",
+		0:   "OP_UNSPECIFIED",
+		1:   "OP_RANGE",
+		2:   "OP_PUT",
+		3:   "OP_DELETE_RANGE",
+		4:   "OP_TXN",
+		5:   "OP_COMPACT",
+		6:   "OP_LEASE_GRANT",
+		7:   "OP_LEASE_REVOKE",
+		8:   "OP_LEASE_RENEW",
+		9:   "OP_LEASE_TIME_TO_LIVE",
+		10:  "OP_LEASE_LIST",
+		20:  "OP_MEMBER_ADD",
+		21:  "OP_MEMBER_REMOVE",
+		22:  "OP_MEMBER_UPDATE",
+		23:  "OP_MEMBER_PROMOTE",
+		24:  "OP_MEMBER_LIST",
+		25:  "OP_FINALIZE_UPGRADE",
+		240: "OP_STANDBY_ADD",
+		30:  "OP_ALARM",
+		31:  "OP_HASH",
+		32:  "OP_HASH_KV",
+		50:  "OP_AUTHENTICATE",
+		51:  "OP_AUTHORIZE",
+		52:  "OP_AUTH_STATUS",
+		53:  "OP_AUTH_ENABLE",
+		54:  "OP_AUTH_DISABLE",
+		55:  "OP_AUTH_USER_ADD",
+		56:  "OP_AUTH_USER_GET",
+		57:  "OP_AUTH_USER_LIST",
+		58:  "OP_AUTH_USER_DELETE",
+		59:  "OP_AUTH_USER_CHANGE_PASSWORD",
+		60:  "OP_AUTH_USER_GRANT_ROLE",
+		61:  "OP_AUTH_USER_REVOKE_ROLE",
+		62:  "OP_AUTH_ROLE_ADD",
+		63:  "OP_AUTH_ROLE_GET",
+		64:  "OP_AUTH_ROLE_LIST",
+		65:  "OP_AUTH_ROLE_DELETE",
+		66:  "OP_AUTH_ROLE_GRANT_PERMISSION",
+		67:  "OP_AUTH_ROLE_REVOKE_PERMISSION",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED":                 0,
@@ -126,6 +128,7 @@ var (
 		"OP_MEMBER_PROMOTE":              23,
 		"OP_MEMBER_LIST":                 24,
 		"OP_FINALIZE_UPGRADE":            25,
+		"OP_STANDBY_ADD":                 240,
 		"OP_ALARM":                       30,
 		"OP_HASH":                        31,
 		"OP_HASH_KV":                     32,
@@ -400,7 +403,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\bat_least\x18\x01 \x01(\rR\aatLeast\"<\n" +
 	"\x10FinalizeResponse\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xbc\x06\n" +
+	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xd1\x06\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -422,7 +425,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x10OP_MEMBER_UPDATE\x10\x16\x12\x15\n" +
 	"\x11OP_MEMBER_PROMOTE\x10\x17\x12\x12\n" +
 	"\x0eOP_MEMBER_LIST\x10\x18\x12\x17\n" +
-	"\x13OP_FINALIZE_UPGRADE\x10\x19\x12\f\n" +
+	"\x13OP_FINALIZE_UPGRADE\x10\x19\x12\x13\n" +
+	"\x0eOP_STANDBY_ADD\x10\xf0\x01\x12\f\n" +
 	"\bOP_ALARM\x10\x1e\x12\v\n" +
 	"\aOP_HASH\x10\x1f\x12\x0e\n" +
 	"\n" +

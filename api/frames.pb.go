@@ -821,6 +821,7 @@ type Member struct {
 	Evidence      string       `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	Observed      *Observation `protobuf:"bytes,46,opt,name=observed,proto3" json:"observed,omitempty"` // only in a Status
 	Learner       bool         `protobuf:"varint,20,opt,name=learner,proto3" json:"learner,omitempty"`  // it has no vote, and gets no verdict
+	Standby       bool         `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"` // a learner that serves clients, and may be given the vote of a slow voter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +908,13 @@ func (x *Member) GetObserved() *Observation {
 func (x *Member) GetLearner() bool {
 	if x != nil {
 		return x.Learner
+	}
+	return false
+}
+
+func (x *Member) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -1529,7 +1537,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12!\n" +
 	"\vrevocations\x18\x9c\x03 \x01(\x06R\vrevocations\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
-	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
+	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\x88\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1539,7 +1547,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"2\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\x12\x19\n" +
+	"\astandby\x18\xf0\x01 \x01(\bR\astandby\"2\n" +
 	"\x0eInspectRequest\x12 \n" +
 	"\vlast_minute\x18\x96\x01 \x01(\bR\n" +
 	"lastMinute\"\xc0\x05\n" +

@@ -42,7 +42,10 @@ type roster struct {
 	withTLS bool // a flag asks for it
 	timeout time.Duration
 	out     io.Writer
-	members []*pb.Member // as last read
+
+	// As last read.
+	members  []*pb.Member
+	standbys *api.Standbys
 }
 
 func memberCommand(use, short string, args int, run func(*roster, context.Context, []string) error) *cobra.Command {
@@ -75,14 +78,22 @@ func memberCommand(use, short string, args int, run func(*roster, context.Contex
 
 func addCommand() *cobra.Command {
 	var peerURLs []string
-	var learner bool
+	var learner, standby bool
 	cmd := memberCommand("add NAME", "Add a member, which gets its vote when it has caught up", 1,
 		func(r *roster, ctx context.Context, args []string) error {
-			_, err := r.add(ctx, args[0], peerURLs, learner)
+			as := asVoter
+			if learner {
+				as = asLearner
+			} else if standby {
+				as = asStandby
+			}
+			_, err := r.add(ctx, args[0], peerURLs, as)
 			return err
 		})
 	peerURLsFlag(cmd, &peerURLs)
-	cmd.Flags().BoolVar(&learner, "learner", false, "leave it without a vote until `member promote`")
+	cmd.Flags().BoolVar(&learner, "learner", false, "leave it without a vote until it is promoted")
+	cmd.Flags().BoolVar(&standby, "standby", false, "leave it without a vote until a voter is slow or silent")
+	cmd.MarkFlagsMutuallyExclusive("learner", "standby")
 	return cmd
 }
 
@@ -94,11 +105,11 @@ func peerURLsFlag(cmd *cobra.Command, urls *[]string) {
 func (r *roster) read(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	resp, err := r.cli.MemberList(ctx)
+	list, standbys, err := client.ListMembers(ctx, r.cli)
 	if err != nil {
 		return fmt.Errorf("reading the members (`steadyhand status` works without a quorum): %w", err)
 	}
-	r.members = resp.Members
+	r.members, r.standbys = list, standbys
 	return nil
 }
 
@@ -107,7 +118,9 @@ func (r *roster) list(context.Context, []string) error {
 	fmt.Fprintln(w, "ID\tNAME\tROLE\tPEER URLS\tCLIENT URLS")
 	for _, m := range r.members {
 		role := "voter"
-		if m.IsLearner {
+		if slices.Contains(r.standbys.GetIds(), m.ID) {
+			role = "standby"
+		} else if m.IsLearner {
 			role = "learner"
 		}
 		fmt.Fprintf(w, "%x\t%s\t%s\t%s\t%s\n", m.ID, cmp.Or(m.Name, "(not started)"), role, strings.Join(m.PeerURLs, ","), strings.Join(m.ClientURLs, ","))
@@ -131,7 +144,16 @@ func describeMember(m *pb.Member) string {
 	return strings.TrimSpace(fmt.Sprintf("%s (%x)", m.Name, m.ID))
 }
 
-func (r *roster) add(ctx context.Context, name string, peerURLs []string, learner bool) (*pb.Member, error) {
+// A role is what a new member is meant to become.
+type role uint8
+
+const (
+	asVoter role = iota
+	asLearner
+	asStandby
+)
+
+func (r *roster) add(ctx context.Context, name string, peerURLs []string, as role) (*pb.Member, error) {
 	if name == "" || strings.ContainsAny(name, ",= ") {
 		return nil, fmt.Errorf("%q cannot be a name in --initial-cluster", name)
 	}
@@ -140,16 +162,21 @@ func (r *roster) add(ctx context.Context, name string, peerURLs []string, learne
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	add := r.cli.MemberAdd
-	if learner {
+	add, atFirst := r.cli.MemberAdd, "learner"
+	switch as {
+	case asLearner:
 		add = r.cli.MemberAddAsLearner
+	case asStandby:
+		atFirst, add = "standby", func(ctx context.Context, urls []string) (*clientv3.MemberAddResponse, error) {
+			return client.AddStandby(ctx, r.cli, urls)
+		}
 	}
 	resp, err := add(ctx, peerURLs)
 	if err != nil {
 		return nil, fmt.Errorf("adding %s: %w", name, err)
 	}
 	r.members = resp.Members
-	fmt.Fprintf(r.out, "Added %s (%x), as a learner.\n", name, resp.Member.ID)
+	fmt.Fprintf(r.out, "Added %s (%x), as a %s.\n", name, resp.Member.ID, atFirst)
 	r.explainStart(name, resp.Member)
 	return resp.Member, nil
 }

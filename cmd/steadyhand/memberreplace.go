@@ -45,7 +45,7 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 		return errors.New("a machine that takes over a member's peer URL needs no change of membership: " +
 			"switch the old one off, and start the new one with the same flags and an empty data folder")
 	case next == nil:
-		if next, err = r.add(ctx, name, peerURLs, false); err != nil {
+		if next, err = r.add(ctx, name, peerURLs, asVoter); err != nil {
 			return err
 		}
 	case next.Name == "":

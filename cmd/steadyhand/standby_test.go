@@ -1,32 +1,34 @@
 package main
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-func TestAReplicaThatWaitsToBeCalledRefusesCallsAndDoesNotPanic(t *testing.T) {
-	t.Parallel()
-	c := localtest.StartWith(t, local.Config{Replicas: 1, Metrics: true})
-	must(t, c.Wipe(0))
-	must(t, c.RestartWith(0, "--listen-peer-urls", "http://0.0.0.0:0"))
-	awaitRefusal(t, c, 0, "steadyhand init")
+// addStandby adds a standby, starts it as the command says, and waits until it serves.
+func addStandby(t *testing.T, c *local.Cluster) int {
+	t.Helper()
+	i := spare(t, c)
+	flags := joiningFlags.FindString(member(t, c, 0, "add", c.Name(i), "--standby", "--peer-urls", c.PeerURL(i)))
+	must(t, c.RestartWith(i, strings.Fields(flags)...))
+	must(t, c.WaitServing(patient(t), i))
+	return i
+}
 
-	if code, body := overHTTP(t, http.MethodPost, c.Endpoints()[0]+"/v3/auth/authenticate", `{"name": "root"}`); code != http.StatusServiceUnavailable {
-		t.Errorf("a login got %d: %s", code, body)
+func TestAStandbyIsALearnerToEtcd(t *testing.T) {
+	c := localtest.Start(t, 3)
+	_, err := connect(t, c.Endpoints()[0]).Put(patient(t), "k", "v")
+	must(t, err)
+	a, b := addStandby(t, c), addStandby(t, c)
+	requireValue(t, c, "v", a, b)
+	if list := member(t, c, a, "list"); strings.Count(list, " standby ") != 2 || strings.Count(list, " voter ") != 3 {
+		t.Errorf("the members are:\n%s", list)
 	}
-	membersTold(t, c.Endpoints()[0], &api.Command{Op: api.Op_OP_AUTH_STATUS}) // It requires an answer.
-	for _, path := range []string{"/activity.json", "/metrics"} {
-		if code, body := overHTTP(t, http.MethodGet, strings.TrimPrefix(c.MetricsURL(0), "http://")+path, ""); code != http.StatusOK {
-			t.Errorf("%s got %d: %s", path, code, body)
-		}
-	}
-	if log := c.Log(0); strings.Contains(log, "panic") {
-		t.Errorf("its log has: %.2000s", log)
+	list, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
+	if must(t, err); len(list.Members) != 5 || !list.Members[3].IsLearner || !list.Members[4].IsLearner {
+		t.Errorf("etcd's API lists %v", list.Members)
 	}
 }

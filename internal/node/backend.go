@@ -59,7 +59,7 @@ const Starting = api.Starting
 func (n *node) publishIdle(why string) {
 	s := &service.Status{ClusterID: n.cluster.id, MemberID: n.cluster.self, Waiting: why}
 	for _, m := range n.cluster.roster.GetMembers() {
-		s.Members = append(s.Members, service.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner})
+		s.Members = append(s.Members, service.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner, Standby: m.Standby})
 	}
 	n.publish(s, true)
 }

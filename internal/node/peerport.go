@@ -100,7 +100,7 @@ func (n *node) refuseOpenPort(c *api.Command) error {
 		GetPeerURLs() []string
 	}
 	switch c.Op {
-	case api.Op_OP_MEMBER_ADD:
+	case api.Op_OP_MEMBER_ADD, api.Op_OP_STANDBY_ADD:
 		request = new(pb.MemberAddRequest)
 	case api.Op_OP_MEMBER_UPDATE:
 		request = new(pb.MemberUpdateRequest)

@@ -279,6 +279,7 @@ type Member struct {
 	PeerURLs   []string
 	ClientURLs []string // empty until the member has been heard from
 	Learner    bool     // it has no vote, and gets no verdict
+	Standby    bool     // it is a learner that serves clients, and may be given the vote of a slow voter
 
 	// Slow is the cluster's verdict: "disk", "cpu", "network", "behind" or "silent", and
 	// empty for a healthy member. At most a minority is slow at once.

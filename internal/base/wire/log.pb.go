@@ -608,6 +608,7 @@ type Member struct {
 	ClientUrls []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
 	Learner    bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
 	WantsVote  bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"` // a learner that the leader promotes as soon as it has caught up
+	Standby    bool                   `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"`                    // a learner that may be given the vote of a slow voter, from cluster version 4
 	// A digest of the --initial-cluster and token that it last ran with. By this it knows its cluster
 	// when none of those that they name is left.
 	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
@@ -683,6 +684,13 @@ func (x *Member) GetLearner() bool {
 func (x *Member) GetWantsVote() bool {
 	if x != nil {
 		return x.WantsVote
+	}
+	return false
+}
+
+func (x *Member) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -1484,7 +1492,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xb9\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xd4\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1493,7 +1501,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"clientUrls\x12\x18\n" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1d\n" +
 	"\n" +
-	"wants_vote\x18\x06 \x01(\bR\twantsVote\x12\x14\n" +
+	"wants_vote\x18\x06 \x01(\bR\twantsVote\x12\x19\n" +
+	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\x14\n" +
 	"\x05flags\x18F \x01(\x06R\x05flags\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +

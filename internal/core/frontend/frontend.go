@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -123,6 +124,10 @@ func New(cfg Config) *Frontend {
 func (f *Frontend) Submit(v View, request *service.Call, kind store.Kind, cameAt time.Duration) {
 	f.view = v
 	f.tally.Received++
+	if err := members.CheckVersion(request.Command.Op, v.Roster); err != nil && v.Serving {
+		request.Done(service.Answer{Err: err, Index: v.Applied})
+		return
+	}
 	if request.Repeat && kind == store.Write && f.lookUp(request, cameAt) {
 		return
 	}

@@ -198,7 +198,7 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 		f.reads.waiting = append(f.reads.waiting, c)
 		f.again()
 	case c.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil:
-		f.answer(c, service.Answer{Body: members.ListResponse(f.view.Roster)})
+		f.answer(c, service.Answer{Body: members.ListResponse(f.view.Roster, c.Command.Body)})
 	default:
 		f.answer(c, service.Answer{Body: result.Body, Err: result.Err, ReadIndex: c.readIndex})
 	}

@@ -18,6 +18,7 @@ type Peer struct {
 	ID      uint64
 	Name    string
 	Learner bool
+	Standby bool   // it is a learner too
 	MovedAt uint64 // the first entry logged here since its peer URL changed, or zero
 
 	// These are set by TakeReport and Arriving.

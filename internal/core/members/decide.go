@@ -16,14 +16,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// maxStandingLearners is etcd's default limit. Those on their way to a vote do not count.
+// maxStandingLearners is etcd's default limit. Standbys, and those on their way to a vote, do not count.
 const maxStandingLearners = 1
 
 var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
 
 // Changes reports whether op asks for a change of the roster.
 func Changes(op api.Op) bool {
-	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE || op == api.Op_OP_FINALIZE_UPGRADE
+	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE || op == api.Op_OP_FINALIZE_UPGRADE || needsStandbys(op)
 }
 
 // A View is what the leader knows of the members just now.
@@ -80,7 +80,7 @@ func Check(op api.Op, body []byte) error {
 
 func parse(op api.Op, body []byte) (r request, err error) {
 	switch op {
-	case api.Op_OP_MEMBER_ADD:
+	case api.Op_OP_MEMBER_ADD, api.Op_OP_STANDBY_ADD:
 		m := new(pb.MemberAddRequest)
 		err = proto.Unmarshal(body, m)
 		r = request{peerURLs: m.PeerURLs, learner: m.IsLearner}
@@ -119,6 +119,9 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	if err != nil {
 		return d, err
 	}
+	if err := CheckVersion(op, roster); err != nil {
+		return d, err
+	}
 	if op == api.Op_OP_FINALIZE_UPGRADE {
 		return finalize(roster, r.atLeast, view)
 	}
@@ -126,8 +129,9 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	m := Find(next, r.id)
 	var response proto.Message
 	switch {
-	case op == api.Op_OP_MEMBER_ADD:
-		m = &wire.Member{Id: unusedID(next, view.Rand), PeerUrls: r.peerURLs, Learner: true, WantsVote: !r.learner}
+	case op == api.Op_OP_MEMBER_ADD, op == api.Op_OP_STANDBY_ADD:
+		standby := op == api.Op_OP_STANDBY_ADD
+		m = &wire.Member{Id: unusedID(next, view.Rand), PeerUrls: r.peerURLs, Learner: true, Standby: standby, WantsVote: !r.learner && !standby}
 		err = add(next, m)
 		response = &pb.MemberAddResponse{Header: header, Member: describe(m), Members: list(next)}
 	case m == nil:
@@ -160,16 +164,18 @@ func unusedID(r *wire.Roster, random *rand.Rand) uint64 {
 // add cannot cost the quorum, whether or not the newcomer ever starts.
 func add(r *wire.Roster, m *wire.Member) error {
 	r.Members = append(r.Members, m)
-	standing := 0
+	standing, standbys := 0, len(Standbys(r))
 	for _, other := range r.Members {
-		if other.Learner && !other.WantsVote {
+		if other.Learner && !other.WantsVote && !other.Standby {
 			standing++
 		}
 	}
 	switch {
 	case taken(r, m):
 		return rpctypes.ErrGRPCPeerURLExist
-	case standing > maxStandingLearners, len(r.Members) > MaxMembers:
+	case standbys > MaxStandbys:
+		return errTooManyStandbys
+	case standing > maxStandingLearners, len(r.Members)-standbys > MaxMembers-MaxStandbys:
 		return rpctypes.ErrGRPCTooManyLearners
 	}
 	return nil
@@ -209,7 +215,7 @@ func Promote(next *wire.Roster, m *wire.Member, view View) error {
 	case !view.InStep(m.Id):
 		return rpctypes.ErrGRPCLearnerNotReady
 	}
-	if m.Learner, m.WantsVote = false, false; !hasQuorum(next, view.Active) {
+	if m.Learner, m.Standby, m.WantsVote = false, false, false; !hasQuorum(next, view.Active) {
 		return rpctypes.ErrGRPCUnhealthy
 	}
 	return nil

@@ -13,14 +13,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// cluster has a letter for each member, from ID 1: a voter or a learner, in capitals if it is working.
+// cluster has a letter for each member, from ID 1: a voter, a learner or a standby, in capitals if it is working.
 func cluster(letters string) (*wire.Roster, View) {
-	roster := &wire.Roster{Version: Founders}
+	roster := &wire.Roster{Version: Founders, ClusterVersion: version.Fourth}
 	for i, letter := range strings.ToLower(letters) {
-		roster.Members = append(roster.Members, &wire.Member{Id: uint64(i + 1), PeerUrls: urls(i + 1), Learner: letter == 'l'})
+		roster.Members = append(roster.Members, &wire.Member{Id: uint64(i + 1), PeerUrls: urls(i + 1), Learner: letter != 'v', Standby: letter == 's'})
 	}
 	working := func(id uint64) bool { return letters[id-1] < 'a' }
 	return roster, View{Active: working, InStep: working, Rand: rand.New(rand.NewPCG(1, 2))}
@@ -43,6 +44,12 @@ func TestDecide(t *testing.T) {
 		{"VVVVVVVVV", add, &pb.MemberAddRequest{PeerURLs: urls(20)}, rpctypes.ErrGRPCTooManyLearners, 0},
 		{"VVV", add, &pb.MemberAddRequest{PeerURLs: urls(2)}, rpctypes.ErrGRPCPeerURLExist, 0},
 		{"VVV", add, &pb.MemberAddRequest{PeerURLs: []string{"unix://host:1"}}, rpctypes.ErrGRPCMemberBadURLs, 0},
+		{"VVVLSSS", api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: urls(20)}, nil, 3},
+		{"VVVVVVVVVSSS", api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: urls(20)}, nil, 9},
+		{"VVVSSSS", api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: urls(20)}, errTooManyStandbys, 0},
+		{"VVVS", api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: urls(4)}, rpctypes.ErrGRPCPeerURLExist, 0},
+		{"VVVSSSS", add, &pb.MemberAddRequest{PeerURLs: urls(20), IsLearner: true}, nil, 3},
+		{"VVVS", promote, &pb.MemberPromoteRequest{ID: 4}, nil, 4},
 		{"VVv", remove, &pb.MemberRemoveRequest{ID: 3}, nil, 2},
 		{"VVv", remove, &pb.MemberRemoveRequest{ID: 2}, rpctypes.ErrGRPCUnhealthy, 0},
 		{"VVvL", remove, &pb.MemberRemoveRequest{ID: 2}, rpctypes.ErrGRPCUnhealthy, 0},
@@ -68,6 +75,19 @@ func TestDecide(t *testing.T) {
 		if !proto.Equal(roster, before) {
 			t.Errorf("%s, %v %v modified the roster", c.cluster, c.op, c.request)
 		}
+	}
+}
+
+func TestAStandbyNeedsVersionFour(t *testing.T) {
+	roster, view := cluster("VVV")
+	request := encode(&pb.MemberAddRequest{PeerURLs: urls(20)})
+	d, err := Decide(roster, api.Op_OP_STANDBY_ADD, request, view)
+	if added := d.Roster.GetMembers(); err != nil || !added[3].Standby || !added[3].Learner || added[3].WantsVote {
+		t.Errorf("at version 4: %v, %v", added, err)
+	}
+	roster.ClusterVersion = version.Third
+	if _, err := Decide(roster, api.Op_OP_STANDBY_ADD, request, view); !errors.Is(err, errNoStandbysYet) {
+		t.Errorf("at version 3: %v", err)
 	}
 }
 

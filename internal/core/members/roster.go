@@ -8,14 +8,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 const (
 	// Founders is the version of the roster that a cluster begins with.
 	Founders = 1
-	// MaxMembers lets the largest cluster, of seven, replace two at once.
-	MaxMembers = 9
+	// MaxStandbys lets a cluster of five outlast two slow voters, twice over.
+	MaxStandbys = 4
+	// MaxMembers lets the largest cluster, of seven, replace two at once, beside its standbys.
+	MaxMembers = 9 + MaxStandbys
 	// MaxMemberBytes bounds one member's name and URLs, and so the roster.
 	MaxMemberBytes = 4 << 10
 	// maxRemoved is how many former members are remembered. An earlier one that returns is
@@ -38,7 +41,7 @@ func Find(r *wire.Roster, id uint64) *wire.Member {
 // Voters returns the IDs of the members that are not learners.
 func Voters(r *wire.Roster) []uint64 { return idsOf(r, false) }
 
-// Learners returns those of the rest.
+// Learners returns those of the rest, standbys included.
 func Learners(r *wire.Roster) []uint64 { return idsOf(r, true) }
 
 func idsOf(r *wire.Roster, learners bool) (ids []uint64) {
@@ -52,7 +55,9 @@ func idsOf(r *wire.Roster, learners bool) (ids []uint64) {
 
 // WellFormed reports whether some leader could have made r.
 func WellFormed(r *wire.Roster) bool {
-	odd := func(m *wire.Member) bool { return m.Id == 0 || m.Id > maxID || Find(r, m.Id) != m }
+	odd := func(m *wire.Member) bool {
+		return m.Id == 0 || m.Id > maxID || Find(r, m.Id) != m || m.Standby && !m.Learner
+	}
 	return r.GetVersion() >= Founders && r.Version < 1<<62 && len(r.Members) <= MaxMembers &&
 		!slices.ContainsFunc(r.Members, odd) && len(Voters(r)) > 0
 }
@@ -83,9 +88,13 @@ func Next(r *wire.Roster) *wire.Roster {
 	return next
 }
 
-// ListResponse returns r as an encoded MemberListResponse.
-func ListResponse(r *wire.Roster) []byte {
-	return encode(&pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: list(r)})
+// ListResponse returns r as the encoded answer to an encoded MemberListRequest, which may have an api.MemberListExtension.
+func ListResponse(r *wire.Roster, request []byte) []byte {
+	response := encode(&pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: list(r)})
+	if asked := new(api.MemberListExtension); proto.Unmarshal(request, asked) == nil && asked.Standbys != nil {
+		return append(response, encode(&api.MemberListExtension{Standbys: &api.Standbys{Ids: Standbys(r)}})...)
+	}
+	return response
 }
 
 func list(r *wire.Roster) (members []*pb.Member) {

@@ -141,7 +141,7 @@ type Report struct {
 type Member struct {
 	Name     string `json:"name"`
 	Endpoint string `json:"endpoint"`
-	// Role is "leader", "follower", "learner", "waiting", or "unknown" for any other of which there is no news.
+	// Role is "leader", "follower", "standby", "learner", "waiting", or "unknown" for any other of which there is no news.
 	Role string `json:"role"`
 	// Slow is the verdict, as in api.Member.
 	Slow     string  `json:"slow,omitempty"`
@@ -313,6 +313,8 @@ func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 		m.Role = "waiting"
 	} else if seen.Id == witness.Leader {
 		m.Role = "leader"
+	} else if seen.Standby {
+		m.Role = "standby"
 	} else if seen.Learner {
 		m.Role = "learner"
 	}
@@ -432,7 +434,7 @@ func (r *Report) verdict(m Member) string {
 		return "slow: " + m.Slow
 	case m.Error != "":
 		return "no answer"
-	case !m.Answered && (m.Unheard != 0 || m.Role == "learner" && m.Figures == nil):
+	case !m.Answered && (m.Unheard != 0 || (m.Role == "learner" || m.Role == "standby") && m.Figures == nil):
 		return "no news"
 	case m.Waiting != "" || len(m.Troubles) > 0 || r.Leader == "":
 		return "-"

@@ -120,7 +120,7 @@ func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 }
 
 func sameAddress(a, b service.Member) bool {
-	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && slices.Equal(a.ClientURLs, b.ClientURLs)
+	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && a.Standby == b.Standby && slices.Equal(a.ClientURLs, b.ClientURLs)
 }
 
 func slowMembers(s *service.Status) []uint64 {
@@ -224,7 +224,7 @@ func noticeOf(s *service.Status) *api.Notice {
 }
 
 func wireMember(m service.Member) *api.Member {
-	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner}
+	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner, Standby: m.Standby}
 }
 
 // Describe returns a status as operators are sent it.

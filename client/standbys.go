@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// AddStandby adds a member that has no vote until a voter is slow or silent. To etcd's API it is a learner.
+// The client must be from New, and be root's if authentication is on.
+func AddStandby(ctx context.Context, cli *clientv3.Client, peerURLs []string) (*clientv3.MemberAddResponse, error) {
+	out, err := ownCommand[pb.MemberAddResponse](ctx, cli, api.Op_OP_STANDBY_ADD, write, &pb.MemberAddRequest{PeerURLs: peerURLs})
+	return (*clientv3.MemberAddResponse)(out), err
+}
+
+// ListMembers is a linearizable MemberList that also says which learners are standbys. The client must be from New.
+func ListMembers(ctx context.Context, cli *clientv3.Client) ([]*pb.Member, *api.Standbys, error) {
+	extension, in := &api.MemberListExtension{Standbys: new(api.Standbys)}, &pb.MemberListRequest{Linearizable: true}
+	asked, _ := proto.Marshal(extension) // it cannot fail
+	in.ProtoReflect().SetUnknown(asked)
+	out, err := ownCommand[pb.MemberListResponse](ctx, cli, api.Op_OP_MEMBER_LIST, read, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = proto.Unmarshal(out.ProtoReflect().GetUnknown(), extension)
+	return out.Members, extension.Standbys, err
+}
