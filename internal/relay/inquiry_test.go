@@ -16,6 +16,14 @@ import (
 )
 
 // A contender's first write gets no answer until its token has expired. Its first copy ran before the next, or runs after it.
+func TestARelayThatStopsAnswersAJoinThatAwaitsItsOutcome(t *testing.T) {
+	p := passJoin(t)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	p.Run(stopped)
+	p.expect(service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+}
+
 func TestTheOutcomeOfAJoinIsLearnedAfterItsTokenHasExpired(t *testing.T) {
 	key := []byte("lock/1f")
 	body, _ := proto.Marshal(&pb.TxnRequest{

@@ -187,6 +187,9 @@ func (r *Relay) Run(ctx context.Context) {
 	r.handle(events)
 	r.watches.EndAll()
 	r.dispatch()
+	for _, c := range r.calls { // These would wait for a voter, or for room.
+		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	}
 	r.running.Wait()
 }
 
