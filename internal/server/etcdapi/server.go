@@ -45,6 +45,10 @@ type Server struct {
 	callGate *callGate
 	lines    *locks.Service
 	ended    sync.Once // the waits in lines
+
+	withdrawn  <-chan struct{} // set by ended, as is withdrawBy
+	withdrawBy time.Time
+
 	// streamLeader is leader for streams of watches and renewals, and for logins.
 	streamLeader *leaderMonitor
 	// inquiries never retires, and has no connections. It answers a local call for the status.
@@ -182,12 +186,11 @@ func (s *Server) Dismissals() []func() {
 // EndWaits sends away the calls that wait for a lock or an election, and any that come later. It gives them
 // withdrawGrace to withdraw their keys, for which the backend must still be serving.
 func (s *Server) EndWaits() {
-	s.ended.Do(func() {
-		select {
-		case <-s.lines.Stop(errTryElsewhere):
-		case <-time.After(withdrawGrace):
-		}
-	})
+	s.ended.Do(func() { s.withdrawn, s.withdrawBy = s.lines.Stop(errTryElsewhere), time.Now().Add(withdrawGrace) })
+	select {
+	case <-s.withdrawn:
+	case <-time.After(time.Until(s.withdrawBy)):
+	}
 }
 
 // Close sends all clients away as Shedding does, and waits until they are gone.

@@ -107,7 +107,7 @@ type Log struct {
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
-	filing     sync.Mutex
+	filing     ioLock
 	resumed    bool
 	nextNumber uint64
 	pool       pool
