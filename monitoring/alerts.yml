@@ -131,6 +131,13 @@ groups:
           summary: "{{ $labels.instance }} has restarted itself because its memory was damaged"
           description: It has mended itself. Test the machine's memory, or move the replica. An ordinary restart ends this alert.
 
+      - alert: SteadyhandInvariantBroken
+        expr: steadyhand_broken_invariants_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a bug in itself, and goes on"
+          description: Save a backup, keep the earlier ones, and report what steadyhand status says.
+
       - alert: SteadyhandRelayUnwell
         # A frozen relay cannot be scraped, so go by most of the replicas.
         expr: avg by (job, relay, verdict) (steadyhand_relay_verdict) > 0.5

@@ -98,6 +98,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="SteadyhandMemoryDamaged"}', value: 1}
 
+  - name: a replica finds a broken invariant
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_broken_invariants_total{job="steadyhand", instance="a"}', values: 0x3 1x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 45s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="SteadyhandInvariantBroken"}', value: 1}
+
   - name: one relay freezes, another is cut off and fails its calls, and a third is silent to one replica only
     interval: 15s
     input_series:

@@ -114,6 +114,7 @@ func (n *node) shareFigures(ctx context.Context) {
 	recent := []snapshot{{new(service.Figures), n.now()}}
 	space := newSpaceLog(n.log)
 	var shared *api.Vitals
+	var broken brokenInvariants
 	share := func(v *api.Vitals, status *service.Status) {
 		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
 		if v.OpenPeerPort = n.openPeerPort != ""; v.OpenPeerPort && status.AuthEnabled {
@@ -127,6 +128,9 @@ func (n *node) shareFigures(ctx context.Context) {
 		}
 		if damage := n.describeDamage(); damage != "" {
 			v.Troubles = append(slices.Clip(v.Troubles), damage)
+		}
+		if broken.trouble != "" {
+			v.Troubles = append(slices.Clip(v.Troubles), broken.trouble)
 		}
 		m.heard(status.MemberID, v, n.now())
 		for _, member := range status.Members {
@@ -154,6 +158,7 @@ func (n *node) shareFigures(ctx context.Context) {
 			f.NativeClients, f.EtcdClients = s.native.Clients(), s.etcd.Clients()
 		}
 		f.MemoryDamages = n.cfg.Damage.Times
+		f.BrokenInvariants = broken.look(n.log)
 		m.latest.Store(f)
 
 		now := n.now()

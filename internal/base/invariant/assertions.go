@@ -2,4 +2,4 @@
 
 package invariant
 
-func init() { Enabled = true }
+func init() { Strict = true }

@@ -49,7 +49,8 @@ type Figures struct {
 	CopiedBytes                   int64
 	NativeClients, EtcdClients    int
 
-	MemoryDamages uint64 // for which the replica has restarted itself
+	MemoryDamages    uint64 // for which the replica has restarted itself
+	BrokenInvariants uint64 // that did not stop it
 
 	Queues []Queue
 }

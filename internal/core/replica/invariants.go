@@ -7,7 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// This file holds the assertions. They run only if invariant.Enabled, and change nothing.
+// This file holds the assertions. They change nothing, and run in servers too: see package invariant.
 
 // assertStepped checks what is true at the end of every Step.
 func (r *Replica) assertStepped() {
@@ -28,7 +28,7 @@ func (r *Replica) assertStepped() {
 	invariant.Holds("only a confirmed replica with a whole store serves",
 		!r.gate.Serving() || r.rejoin.Current() && r.summary.Whole)
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.rejoin.Confirmed() || onDisk.Whole)
-	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
+	invariant.ExpectOrdered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
 	r.walQueue.AssertInvariants()
 }
 

@@ -61,7 +61,7 @@ type script struct {
 	unanswered map[*replica.Replica]int
 }
 
-func newScript(t *testing.T) *script {
+func newScript(t testing.TB) *script {
 	s := &script{unanswered: map[*replica.Replica]int{}}
 	s.rand = rand.New(rand.NewPCG(*scriptSeed, 0))
 	s.limits = replica.DefaultLimits()

@@ -133,6 +133,7 @@ func (s scrape) traffic() {
 	s.gauge("steadyhand_disk_delay_seconds", "The latest sync of the log, or the one in progress if that is longer.", f.DiskDelay.Seconds())
 	s.gauge("steadyhand_loop_delay_seconds", "The most that the loop has lately been kept waiting.", f.LoopDelay.Seconds())
 	s.counter("steadyhand_memory_damage_restarts_total", "Times that this replica has restarted itself because its memory was damaged.", f.MemoryDamages)
+	s.counter("steadyhand_broken_invariants_total", "Failures of this replica's checks of itself that did not stop it.", f.BrokenInvariants)
 	s.gauge("steadyhand_copied_bytes", "State copied from a peer so far, while catching up that way.", float64(f.CopiedBytes))
 }
 

@@ -190,7 +190,7 @@ func (q *Queue) MarkRetiming() { q.retiming = q.written }
 // AssertInvariants panics if one is broken.
 func (q *Queue) AssertInvariants() {
 	invariant.Holds("each unsynced record is counted", q.synced+uint64(len(q.unsynced)) == q.written)
-	invariant.Holds("the backlog is the unsynced records", (q.backlog == 0) == (len(q.unsynced) == 0))
+	invariant.Expect("the backlog is the unsynced records", (q.backlog == 0) == (len(q.unsynced) == 0))
 	if n := len(q.held); n > 0 {
 		invariant.Ordered("held messages wait for unsynced records",
 			q.synced+1, q.held[0].after, q.held[n-1].after, q.written)
