@@ -22,7 +22,7 @@ const module = "github.com/quarrystone/steadyhand/"
 var layers = []string{
 	"cmd model",
 	"etcdflags demo attack rollout",
-	"lab sim local",
+	"lab sim local wholenode",
 	"node",
 	"console metrics ports heap logqueue cpuquota runrecord forward",
 	"explain",

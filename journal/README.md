@@ -164,6 +164,8 @@ Their code is kept, in one of two places. The entry that links each has its figu
 
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
+- [whole-nodes](whole-nodes.md): real replicas, relays and clients run under faults in virtual time, and catch what the simulator cannot reach.
+- [assertions-in-servers](assertions-in-servers.md): servers check their invariants, and only those of one replica's own state stop it.
 - [simulated-load](simulated-load.md): with processors and links of limited capacity, the simulator shows a fault at peak and a noisy machine.
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [lab-clocks](lab-clocks.md): the offsets between machines' clocks are measured from the record, which replaces a fixed allowance.
@@ -746,3 +748,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1751](bugs/b1750-misleading-stages.md#b1751-a-pause-that-left-no-trace): the last minute did not show a pause during which no call was read.
 - [B1752](bugs/b1750-misleading-stages.md#open-b1752): at a paused replica, a later request hides how long an earlier one has waited. Open.
 - [B1760](bugs/b1760-replaced-acknowledgement.md): the simulator took a lawful replacement of an entry for a forgotten acknowledgement.
+- [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

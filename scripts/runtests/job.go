@@ -106,7 +106,7 @@ func (j *job) execute(cmd *exec.Cmd) (output string, err error) {
 
 // culprit matches the lines of a failed command's output that say what failed: a test, a package or a fuzz
 // target, a crash, a test that was running at the timeout, a planted bug, or a place in the source.
-var culprit = regexp.MustCompile(`(?m)^(?: *--- FAIL: .*|FAIL[ \t].*|panic: .*|\t\tTest\S+ \(\S+\)|.*: (?:NOT CAUGHT|DOES NOT APPLY)|\S+\.go:\d+:\d+: .*)$`)
+var culprit = regexp.MustCompile(`(?m)^(?: *--- FAIL: .*|FAIL[ \t].*|panic: .*|\t\tTest\S+ \(\S+\)|.*: (?:NOT CAUGHT|WITHIN THE SIMULATOR.S REACH|DOES NOT APPLY)|\S+\.go:\d+:\d+: .*)$`)
 
 // mostCulprits keeps the summary short when one fault fails many subtests.
 const mostCulprits = 25

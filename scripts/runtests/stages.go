@@ -45,6 +45,7 @@ var everything = []*stage{
 	// Its tests write gigabytes, which would delay the other stages' syncs.
 	{name: "memory", about: "real replicas' use of memory", run: memory, weight: realTimeCapacity, needs: needs(plainTests, plainProgram)},
 	{name: "sim", about: "the simulator's tests, scenarios and seeds", run: sim, lane: compute},
+	{name: "wholenode", about: "whole replicas, relays and clients under faults, in virtual time", run: wholeNode, lane: compute},
 	{name: "planted", about: "the checks catch each planted bug", run: planted, lane: compute},
 	{name: "model", about: "the protocol's model, in spin", run: model, lane: compute},
 	{name: "fuzz", about: "each fuzz target, for 3 s", run: fuzz, lane: exclusive, needs: needs(fuzzers)},
@@ -59,6 +60,7 @@ var quick = []*stage{
 	{name: "quick-unit", about: "unit, without its two slowest packages", run: quickUnit},
 	{name: "smoke", about: "a real cluster serves, and survives faults", run: smoke, needs: needs(plainProgram)},
 	{name: "quick-sim", about: "a few fixed seeds of each kind", run: quickSim, lane: compute},
+	{name: "quick-wholenode", about: "a few fixed seeds of wholenode", run: quickWholeNode, lane: compute},
 	{name: "patches", about: "the planted bugs' patches apply", run: patches, lane: compute},
 	ceilingsStage,
 	lintStage,
@@ -94,7 +96,7 @@ func testAllBut(j *job, module, except string, flags ...string) {
 }
 
 // notUnit matches the packages that have stages of their own.
-const notUnit = "cmd/steadyhand|client|model|internal/harness/(local|lab|sim|sim/scenario)"
+const notUnit = "cmd/steadyhand|client|model|internal/harness/(local|lab|sim|sim/scenario|wholenode)"
 
 // packagesAtOnce is a flag that leaves most cores to the other real-time stages, if there may be any.
 func packagesAtOnce(j *job) string {
@@ -172,6 +174,13 @@ func sim(j *job) {
 }
 
 func quickSim(j *job) { j.goTest(".", simulator, "-run=^TestSeeds", "-short") }
+
+const wholeNodes = "./internal/harness/wholenode"
+
+// A seed takes 5 to 15 s of one core, by how busy the machine is.
+func wholeNode(j *job) { j.goTest(".", "-count=1", wholeNodes, "-fresh", "-seeds=20") }
+
+func quickWholeNode(j *job) { j.goTest(".", wholeNodes) }
 
 func planted(j *job) { j.run(".", "scripts/planted-bugs") }
 

@@ -1,0 +1,244 @@
+package wholenode
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/harness/wholenode/memnet"
+	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
+	"github.com/quarrystone/steadyhand/internal/observe/explain"
+	"github.com/quarrystone/steadyhand/internal/relay"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+const (
+	// serverUserTimeout is the TCP_USER_TIMEOUT that peer.TuneSocket sets on a real socket.
+	serverUserTimeout = 3 * time.Second
+	// stopTime is how long a process may take to stop when it is asked to.
+	stopTime = 20 * time.Second
+	// operatorHost is where statuses are asked from. No fault touches it.
+	operatorHost = "10.0.9.1"
+)
+
+// A machine runs a replica or a relay. Only the run's own goroutine uses it.
+type machine struct {
+	name, host string
+	process    *process // nil while it is down
+
+	// A relay has none of these.
+	disk       *disk
+	olderDisk  *vfs.Mem // a copy from some earlier moment
+	dataDir    string   // a real folder, for the few files that do not go through vfs
+	runtimeDir string   // a real folder in memory, with the run record
+	lostDisk   bool     // it was given an old or empty disk, and has not been seen confirmed since
+}
+
+func (m *machine) clientURL() string { return "http://" + m.host + ":2379" }
+func (m *machine) peerURL() string   { return "http://" + m.host + ":2380" }
+
+// A process is one call of node.Run or node.RunRelay.
+type process struct {
+	sockets *memnet.Process
+	mount   *mount // nil for a relay
+	cancel  context.CancelFunc
+	ended   chan struct{}
+	killed  atomic.Bool
+}
+
+// A cluster is the machines of a run.
+type cluster struct {
+	*report
+	shape            shape
+	rand             *rand.Rand
+	network          *memnet.Network
+	replicas, relays []*machine
+	operator         context.Context
+	scratch          string // a real folder in memory
+	processes        []*process
+}
+
+func newCluster(ctx context.Context, r *report, s shape, seed uint64, scratch string) *cluster {
+	c := &cluster{report: r, shape: s, rand: rand.New(rand.NewPCG(seed, 1)), scratch: scratch}
+	c.network = memnet.New(ctx, seed, s.Latency, s.WindowBytes)
+	c.operator = dial.WithFunc(ctx, c.network.Start(operatorHost, 0).Dial)
+	for i := 1; i <= s.Replicas; i++ {
+		c.replicas = append(c.replicas, &machine{
+			name: fmt.Sprint("replica", i), host: fmt.Sprint("10.0.0.", i),
+			disk: newDisk(s.SyncTime), dataDir: c.newFolder(), runtimeDir: c.newFolder(),
+		})
+	}
+	for i := 1; i <= relays; i++ {
+		c.relays = append(c.relays, &machine{name: fmt.Sprint("relay", i), host: fmt.Sprint("10.0.1.", i)})
+	}
+	return c
+}
+
+func (c *cluster) servers() []*machine { return slices.Concat(c.replicas, c.relays) }
+
+func (c *cluster) newFolder() string {
+	dir, err := os.MkdirTemp(c.scratch, "")
+	if err != nil {
+		panic(err)
+	}
+	return dir
+}
+
+func clientURLs(machines []*machine) (urls []string) {
+	for _, m := range machines {
+		urls = append(urls, m.clientURL())
+	}
+	return urls
+}
+
+// start runs a machine's program, unless it is running.
+func (c *cluster) start(m *machine) {
+	if m.process != nil {
+		return
+	}
+	p := &process{sockets: c.network.Start(m.host, serverUserTimeout), ended: make(chan struct{})}
+	m.process, c.processes = p, append(c.processes, p)
+	ctx, cancel := context.WithCancel(dial.WithFunc(context.Background(), p.sockets.Dial))
+	p.cancel = cancel
+	cfg := node.Config{
+		Name: m.name, ListenClientURLs: []string{m.clientURL()}, Listen: p.sockets.Listen,
+		Idle: new(idle.Gate), Log: c.logger(m.name, &p.killed), Explaining: node.Explaining{WarnAfter: explain.DefaultWarnAfter},
+	}
+	run := func() error {
+		return node.RunRelay(ctx, cfg, relay.Config{Endpoints: clientURLs(c.replicas), RequestBytes: service.DefaultRequestBytes})
+	}
+	if m.disk != nil {
+		p.mount = &mount{FS: m.disk.mem, disk: m.disk}
+		c.configureReplica(&cfg, m)
+		run = func() error { return node.Run(ctx, cfg) }
+	}
+	go func() {
+		defer close(p.ended)
+		if err := run(); ctx.Err() == nil {
+			c.failf("%s ended by itself: %v", m.name, err)
+		}
+	}()
+}
+
+func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
+	var founders []string
+	for _, founder := range c.replicas {
+		founders = append(founders, founder.name+"="+founder.peerURL())
+	}
+	cfg.InitialCluster, cfg.InitialClusterToken = strings.Join(founders, ","), node.DefaultToken
+	cfg.AdvertiseClientURLs, cfg.ListenPeerURLs = cfg.ListenClientURLs, []string{m.peerURL()}
+	cfg.DataDir, cfg.RuntimeDir = m.dataDir, m.runtimeDir
+	cfg.Security.TrustPeerNetwork, cfg.Security.AuthToken = true, "simple"
+	cfg.WatchProgressEvery = time.Second
+	mount := m.process.mount
+	cfg.WrapFolder = func(real vfs.FS) vfs.FS {
+		_ = real.Close() // Otherwise a killed process would keep its lock.
+		return mount
+	}
+	plan, err := budget.Share(budget.Wishes{Total: budget.Least})
+	if err != nil {
+		panic(err)
+	}
+	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
+		plan.Limits.TailBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
+	}
+	cfg.Budget = plan
+}
+
+// stop is SIGTERM. It returns once the process has ended.
+func (c *cluster) stop(m *machine) {
+	if p := m.process; p != nil {
+		p.cancel()
+		c.awaitEnd(p, m.name)
+		c.kill(m)
+	}
+}
+
+func (c *cluster) awaitEnd(p *process, name string) {
+	select {
+	case <-p.ended:
+	case <-time.After(stopTime):
+		c.failf("%s is still running %v after it was told to stop", name, stopTime)
+		c.wantStacks.Store(true)
+	}
+}
+
+// kill is SIGKILL: unsynced writes and the run record stay.
+func (c *cluster) kill(m *machine) { c.end(m, (*memnet.Process).Kill) }
+
+// powerOff loses some or all of the unsynced writes, and the run record.
+func (c *cluster) powerOff(m *machine) {
+	if c.end(m, (*memnet.Process).PowerOff); m.disk != nil {
+		m.disk.mem.Crash(c.rand)
+		m.runtimeDir = c.newFolder()
+	}
+}
+
+// end takes a process's network, disk and run record away in one instant. Its goroutines, which cannot be killed,
+// then stop as for SIGTERM, with no effect on anything else.
+func (c *cluster) end(m *machine, endSockets func(*memnet.Process)) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	synctest.Wait()
+	p.killed.Store(true)
+	if m.disk != nil {
+		next := c.newFolder()
+		c.copyFiles(m.runtimeDir, next)
+		m.runtimeDir = next
+		m.disk.mem.Kill()
+		p.mount.kill()
+	}
+	p.cancel()
+	endSockets(p.sockets)
+	m.process = nil
+}
+
+func (c *cluster) copyFiles(from, to string) {
+	paths, _ := filepath.Glob(filepath.Join(from, "*")) // The pattern is valid.
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(to, filepath.Base(path)), data, 0o600)
+		}
+		if err != nil {
+			panic(err)
+		}
+	}
+}
+
+// status returns nil if the machine does not answer.
+func (c *cluster) status(m *machine) *api.Status {
+	ctx, cancel := context.WithTimeout(c.operator, 50*time.Millisecond)
+	defer cancel()
+	status, _ := client.Inspect(ctx, m.clientURL(), nil)
+	return status
+}
+
+// leader returns the replica that leads in the latest term, or nil.
+func (c *cluster) leader() (leader *machine) {
+	var term uint64
+	for _, m := range c.replicas {
+		if m.process == nil {
+			continue
+		}
+		if s := c.status(m); s != nil && s.Leader != 0 && s.Leader == s.MemberId && s.Term > term {
+			leader, term = m, s.Term
+		}
+	}
+	return leader
+}

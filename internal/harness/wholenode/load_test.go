@@ -1,0 +1,288 @@
+package wholenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"github.com/quarrystone/steadyhand/internal/harness/checker"
+)
+
+const (
+	// Each client begins a call about every callEvery, unless it has mostOpenCalls.
+	callEvery     = 40 * ms
+	mostOpenCalls = 8
+	// The leases that are kept alive last as long as their clients may need to leave a dead machine, with a renewal
+	// a third of the TTL old: 5 s for Steadyhand's, and for etcd's the 12 s of its keep-alive.
+	nativeTTL, stockTTL = 10 * time.Second, 30 * time.Second
+	abandonedTTL        = 2 * time.Second
+	// keptRevisions is what a compaction leaves. It is several seconds of writes.
+	keptRevisions = 600
+	locks         = 2
+)
+
+// A load is the work of all the clients of a run.
+type load struct {
+	*report
+	mild  bool
+	users []*user
+
+	lastID    atomic.Uint64           // of a value or a watch
+	modified  [endOfKeys]atomic.Int64 // as last seen, for a swap to expect
+	compacted atomic.Int64            // the highest revision that a compaction has been asked for
+
+	stopWorking, stopWatching context.CancelFunc
+	working, watching         sync.WaitGroup
+	watchers                  []*watcher
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func startLoad(c *cluster) *load {
+	l := &load{report: c.report, mild: c.shape.Mild}
+	var work, watch context.Context
+	work, l.stopWorking = context.WithCancel(context.Background())
+	watch, l.stopWatching = context.WithCancel(context.Background())
+	for i, kind := range clientKinds {
+		u := l.connect(i, kind, c)
+		l.users = append(l.users, u)
+		l.working.Go(func() { u.makeCalls(work) })
+		l.working.Go(func() { u.abandonLeases(work) })
+		l.working.Go(func() { u.holdSessions(work, len(kind.endpoints(c)) > 1) })
+		for _, w := range []*watcher{{user: u, from: registers, to: deletable}, {user: u, from: counters, to: counters + 1, restless: true}} {
+			l.watchers = append(l.watchers, w)
+			l.watching.Go(func() { w.run(watch) })
+		}
+	}
+	l.working.Go(func() { l.users[0].compact(work) })
+	return l
+}
+
+func keyIn(from, end checker.Key) checker.Key { return from + rand.N(end-from) }
+
+func (u *user) makeCalls(ctx context.Context) {
+	open := make(chan struct{}, mostOpenCalls)
+	for sleep(ctx, rand.N(2*callEvery)) {
+		select {
+		case open <- struct{}{}:
+			u.working.Go(func() { u.makeCall(); <-open })
+		default:
+		}
+	}
+}
+
+func (u *user) makeCall() {
+	switch dice := rand.N(20); {
+	case dice < 4:
+		_, _ = u.put(keyIn(registers, counters), 0)
+	case dice < 7:
+		u.swap(keyIn(registers, counters))
+	case dice < 11:
+		u.increment(keyIn(counters, deletable))
+	case dice < 12:
+		_, _ = u.put(keyIn(deletable, resources), 0)
+	case dice < 13:
+		u.delete(keyIn(deletable, resources))
+	case dice < 14:
+		_, _ = u.read(registers, endOfKeys)
+	default:
+		key := keyIn(registers, resources)
+		_, _ = u.read(key, key+1)
+	}
+}
+
+func (u *user) compact(ctx context.Context) {
+	for sleep(ctx, 3*time.Second) {
+		if resp, err := u.read(registers, registers+1); err == nil && resp.Header.Revision-keptRevisions > u.compacted.Load() {
+			u.compacted.Store(resp.Header.Revision - keptRevisions)
+			limited, cancel := context.WithTimeout(ctx, callTimeout)
+			_, _ = u.cli.Compact(limited, u.compacted.Load()) // The watches show its effect.
+			cancel()
+		}
+	}
+}
+
+// abandonLeases renews a lease a few times, and reads its key until that is gone. The checker judges when it went.
+func (u *user) abandonLeases(ctx context.Context) {
+	key := abandonedKeys + checker.Key(u.index)
+	for sleep(ctx, 200*ms) {
+		if resp, err := u.read(key, key+1); err != nil || len(resp.Kvs) > 0 {
+			continue
+		}
+		if lease := u.grant(abandonedTTL); lease != 0 {
+			_, _ = u.put(key, lease)
+			for n := rand.N(4); n > 0 && sleep(ctx, abandonedTTL/2); n-- {
+				u.renew(lease)
+			}
+		}
+	}
+}
+
+// holdSessions keeps a lease alive with the library's own KeepAlive, and takes locks with it.
+func (u *user) holdSessions(ctx context.Context, hasOtherEndpoints bool) {
+	ttl := stockTTL
+	if u.native {
+		ttl = nativeTTL
+	}
+	for sleep(ctx, 100*ms) {
+		lease := u.grant(ttl)
+		if lease == 0 {
+			continue
+		}
+		session, err := concurrency.NewSession(u.cli, concurrency.WithLease(lease))
+		if err != nil {
+			u.failf("%s cannot keep a lease alive: %v", u.name, err)
+			return
+		}
+		lost := u.holdSession(ctx, session)
+		session.Orphan()
+		if lost {
+			u.count("sessions lost")
+			u.logf("%s lost its session, %x", u.name, lease)
+		}
+		if lost && u.mild && hasOtherEndpoints {
+			u.failf("%s lost its lease %x, although it could reach a sound majority", u.name, lease)
+		}
+	}
+}
+
+// holdSession returns when ctx ends, or the session is lost.
+func (u *user) holdSession(ctx context.Context, s *concurrency.Session) (lost bool) {
+	// The checker is not told of these renewals, so it must allow for one at any time.
+	u.record(checker.Op{Kind: checker.Renew, Lease: int64(s.Lease()), Outcome: checker.Unknown, Sent: u.now()})
+	key := keptKeys + checker.Key(u.index)
+	_, err := u.put(key, s.Lease())
+	attached := err == nil
+	for running := true; running; {
+		running = sleep(ctx, rand.N(time.Second))
+		if resp, err := u.read(key, key+1); s.Ctx().Err() != nil || attached && err == nil && len(resp.Kvs) == 0 {
+			return true
+		}
+		if running {
+			u.writeUnderLock(ctx, s, rand.N(checker.Key(locks)))
+		}
+	}
+	return false
+}
+
+// writeUnderLock takes a lock by etcd's recipe or, with etcd's client, sometimes by the Lock service.
+// Whenever the write goes through, its author must be first in the lock's queue.
+func (u *user) writeUnderLock(ctx context.Context, s *concurrency.Session, n checker.Key) {
+	name := fmt.Sprint("lock", n)
+	mine := fmt.Sprintf("%s/%x", name, s.Lease())
+	defer u.release(ctx, mine)
+	limited, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	var err error
+	if !u.native && rand.N(2) == 0 {
+		_, err = v3lockpb.NewLockClient(u.cli.ActiveConnection()).Lock(limited, &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(s.Lease())})
+	} else {
+		err = concurrency.NewMutex(s, name).Lock(limited)
+	}
+	if err != nil {
+		return
+	}
+	held, err := u.cli.Get(limited, mine)
+	if err != nil || len(held.Kvs) == 0 {
+		return
+	}
+	token := held.Kvs[0].CreateRevision
+	o := checker.Op{Kind: checker.Fenced, Key: resources + n, Modified: token}
+	succeeded, first, err := u.txn(&o, clientv3.OpGet(name+"/", clientv3.WithFirstCreate()...), clientv3.Compare(clientv3.CreateRevision(mine), "=", token))
+	if err != nil || succeeded {
+		u.record(o)
+	}
+	if succeeded && string(first[0].Key) != mine {
+		u.failf("%s was given %s with the key %s of revision %d, but at revision %d the first key was %s of revision %d",
+			u.name, name, mine, token, o.Revision, first[0].Key, first[0].CreateRevision)
+	}
+}
+
+// release insists, since a key that stayed would hold the lock for as long as its session lasts.
+func (u *user) release(ctx context.Context, key string) {
+	for released := false; !released; released = released || !sleep(ctx, 100*ms) {
+		limited, cancel := context.WithTimeout(context.Background(), time.Second)
+		_, err := u.cli.Delete(limited, key)
+		released = err == nil
+		cancel()
+	}
+}
+
+// A watcher follows a range of keys for the whole run, through as many watches as it takes.
+type watcher struct {
+	*user
+	from, to checker.Key
+	restless bool // it ends each watch soon, and starts the next where that stopped
+
+	position atomic.Int64 // the revision up to which it has had every change, or an excuse
+	owed     atomic.Int64 // set at the end: the revision that it should have reached
+}
+
+func (w *watcher) run(ctx context.Context) {
+	for resume := false; ctx.Err() == nil; {
+		if !resume {
+			resp, err := w.read(w.from, w.to)
+			if err != nil {
+				sleep(ctx, 100*ms)
+				continue
+			}
+			w.position.Store(resp.Header.Revision)
+		}
+		resume = w.watch(ctx)
+	}
+}
+
+// watch records one watch. It reports whether the next can start where this one stopped.
+func (w *watcher) watch(ctx context.Context) (resume bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id, from := w.lastID.Add(1), w.position.Load()+1
+	w.record(checker.Op{Kind: checker.WatchStart, Watch: id, Key: w.from, KeyEnd: w.to, Revision: from, Sent: w.now(), Note: w.name})
+	w.logf("%s: watch %x begins at revision %d", w.name, id, from)
+	end := checker.Op{Kind: checker.WatchEnd, Watch: id, Note: w.name}
+	defer func() { w.record(end) }()
+	for resp := range w.cli.Watch(ctx, keyName(w.from), clientv3.WithRange(keyName(w.to)), clientv3.WithRev(from), clientv3.WithProgressNotify()) {
+		if err := resp.Err(); err != nil && ctx.Err() == nil {
+			if end.Outcome = checker.Refused; !errors.Is(err, rpctypes.ErrCompacted) || w.position.Load() >= w.compacted.Load() {
+				w.failf("%s: watch %x ended after revision %d, with nothing compacted beyond %d: %v (%d)",
+					w.name, id, w.position.Load(), w.compacted.Load(), err, resp.CompactRevision)
+			}
+			return false
+		}
+		for _, e := range resp.Events {
+			revision := e.Kv.ModRevision
+			if reached := w.position.Swap(revision); revision <= reached {
+				w.failf("%s: watch %x got revision %d after it was told that it had all up to %d", w.name, id, revision, reached)
+			}
+			w.record(checker.Op{Kind: checker.WatchEvent, Watch: id, Key: keyNumber(e.Kv.Key), Revision: revision, Value: w.idOf(e.Kv), Done: w.now(), Note: w.name})
+		}
+		if resp.IsProgressNotify() {
+			w.count("progress notices")
+			w.position.Store(max(w.position.Load(), resp.Header.Revision))
+		}
+		if w.restless && rand.N(30) == 0 {
+			end.Revision = w.position.Load()
+			return true
+		}
+	}
+	if end.Revision = w.owed.Load(); ctx.Err() == nil {
+		end.Outcome = checker.Unknown
+	}
+	return false
+}
