@@ -65,6 +65,11 @@ const (
 	Op_OP_AUTH_ROLE_DELETE            Op = 65 // AuthRoleDeleteRequest
 	Op_OP_AUTH_ROLE_GRANT_PERMISSION  Op = 66 // AuthRoleGrantPermissionRequest
 	Op_OP_AUTH_ROLE_REVOKE_PERMISSION Op = 67 // AuthRoleRevokePermissionRequest
+	// These are for root. Their messages are in quota.proto.
+	Op_OP_QUOTA_SET        Op = 260 // Quota; the response is empty
+	Op_OP_QUOTA_REMOVE     Op = 261 // Quota, with only the prefix or the user; the response is empty
+	Op_OP_QUOTA_LIST       Op = 262 // no request; QuotaList
+	Op_OP_LARGEST_PREFIXES Op = 263 // no request; LargestPrefixes
 )
 
 // Enum value maps for Op.
@@ -109,6 +114,10 @@ var (
 		65:  "OP_AUTH_ROLE_DELETE",
 		66:  "OP_AUTH_ROLE_GRANT_PERMISSION",
 		67:  "OP_AUTH_ROLE_REVOKE_PERMISSION",
+		260: "OP_QUOTA_SET",
+		261: "OP_QUOTA_REMOVE",
+		262: "OP_QUOTA_LIST",
+		263: "OP_LARGEST_PREFIXES",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED":                 0,
@@ -150,6 +159,10 @@ var (
 		"OP_AUTH_ROLE_DELETE":            65,
 		"OP_AUTH_ROLE_GRANT_PERMISSION":  66,
 		"OP_AUTH_ROLE_REVOKE_PERMISSION": 67,
+		"OP_QUOTA_SET":                   260,
+		"OP_QUOTA_REMOVE":                261,
+		"OP_QUOTA_LIST":                  262,
+		"OP_LARGEST_PREFIXES":            263,
 	}
 )
 
@@ -403,7 +416,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\bat_least\x18\x01 \x01(\rR\aatLeast\"<\n" +
 	"\x10FinalizeResponse\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xd1\x06\n" +
+	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xa8\a\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -448,7 +461,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x11OP_AUTH_ROLE_LIST\x10@\x12\x17\n" +
 	"\x13OP_AUTH_ROLE_DELETE\x10A\x12!\n" +
 	"\x1dOP_AUTH_ROLE_GRANT_PERMISSION\x10B\x12\"\n" +
-	"\x1eOP_AUTH_ROLE_REVOKE_PERMISSION\x10CB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x1eOP_AUTH_ROLE_REVOKE_PERMISSION\x10C\x12\x11\n" +
+	"\fOP_QUOTA_SET\x10\x84\x02\x12\x14\n" +
+	"\x0fOP_QUOTA_REMOVE\x10\x85\x02\x12\x12\n" +
+	"\rOP_QUOTA_LIST\x10\x86\x02\x12\x18\n" +
+	"\x13OP_LARGEST_PREFIXES\x10\x87\x02B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once

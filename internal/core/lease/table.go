@@ -43,12 +43,16 @@ type Table struct {
 	wanted wanted
 
 	keyed, owned    int
+	byOwner         map[uint32]int // has no zeros
 	hash, grantHash uint64
 }
 
 // NewTable returns an empty table at a time.
 func NewTable(clock int64) *Table {
-	return &Table{clock: clock, slots: idmap.New[int32](), wheel: map[int64][]int32{}, next: clock/bucketMillis + 1, queue: newQueue()}
+	return &Table{
+		clock: clock, slots: idmap.New[int32](), wheel: map[int64][]int32{}, next: clock/bucketMillis + 1, queue: newQueue(),
+		byOwner: map[uint32]int{},
+	}
 }
 
 // Len is the number of leases.
@@ -62,6 +66,9 @@ func (t *Table) Keyed() int { return t.keyed }
 
 // Owned is the number that have an owner.
 func (t *Table) Owned() int { return t.owned }
+
+// OwnedBy is the number that one user was granted.
+func (t *Table) OwnedBy(user uint32) int { return t.byOwner[user] }
 
 // Hash summarises the leases.
 func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() + t.holders.hash + t.stalls.hash() }
@@ -150,6 +157,9 @@ func (t *Table) count(r *record, sign int) {
 	}
 	if r.Owner != 0 {
 		t.owned += sign
+		if t.byOwner[r.Owner] += sign; t.byOwner[r.Owner] == 0 {
+			delete(t.byOwner, r.Owner)
+		}
 	}
 }
 

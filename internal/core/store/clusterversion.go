@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 )
 
 // The store follows the cluster version of the last roster that it applied, and keeps that through a restore.
@@ -54,6 +55,9 @@ func (s *Store) versionedStages() codec.Stages {
 	}
 	head := codec.AppendNumbers(nil, int64(s.clusterVersion))
 	head = s.locks.AppendRecords(head, s.lockRules())
+	if s.runs(version.Fourth) {
+		head = s.reserve.Append(s.quotas.Append(head))
+	}
 	return append(codec.Stages{codec.BytesStage(&head)}, s.leases.HoldersStages()...)
 }
 
@@ -63,7 +67,13 @@ func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
 	if versioned {
 		s.clusterVersion = uint32(d.Uint())
 	}
-	if s.locks.ImportRecords(d, format); versioned {
+	s.locks.ImportRecords(d, format)
+	s.quotas, s.reserve, s.quotaReport = quota.NewTable(s.table.eachSize), quota.Reserve{}, nil
+	if format >= version.FourthState {
+		s.quotas.Import(d)
+		s.reserve.Import(d)
+	}
+	if versioned {
 		s.leases.ImportHolders(d)
 	}
 	return !d.Short()

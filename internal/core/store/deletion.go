@@ -167,6 +167,7 @@ func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
 	w.byKey.ClearLive(o.Key, o.End)
 	w.s.locks.NoteRangeDetached(o.Key, o.End)
 	w.s.locks.NoteDelete(o.Key, o.End)
+	tenants{w.s}.noteRangeDeleted(o.Key, o.End)
 	w.liveKeys -= count
 	w.s.rev, w.s.nextSeq, w.s.spent = d.rev, d.max, d.spentThrough(d.max-1)
 	w.s.written += count * (usualRecordPrefix + int64(len(o.Key)))

@@ -54,9 +54,9 @@ func (r Renewed) Cost(from, to int) int64 {
 // Leases is the number of leases.
 func (s *Store) Leases() int { return s.leases.Len() }
 
-// OverdueAfter reports whether expired leases, or a deletion, are waiting for a tick that spares leases for so many milliseconds.
+// OverdueAfter reports whether expired leases, a deletion or a quota's count are waiting for a tick that spares leases for so many milliseconds.
 func (s *Store) OverdueAfter(spared int64) bool {
-	return s.leases.AnyDue(s.clock-spared) || len(s.table.deletions) > 0
+	return s.leases.AnyDue(s.clock-spared) || len(s.table.deletions) > 0 || s.quotas.Counting()
 }
 
 // WantKeys is told of a key or range that a client is watching. The store itself notices those that are read or compared.
@@ -84,14 +84,15 @@ func (r *Reading) Expecting(ceiling int64) *Reading {
 	return r
 }
 
-func (w *writer) grant(owner uint32, id, ttl int64) error {
+func (w *writer) grant(id, ttl int64) error {
 	switch {
 	case ttl > maxLeaseSeconds:
 		return rpctypes.ErrGRPCLeaseTTLTooLarge
 	case w.leases.Has(id):
 		return rpctypes.ErrGRPCLeaseExist
 	}
-	if err := w.s.checkQuota(int64(w.s.Leases()+1) * leaseBytes); err != nil {
+	fromReserve, err := w.admitGrant()
+	if err != nil {
 		return err
 	}
 	chosen := id != 0
@@ -100,6 +101,10 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 		id = w.s.drawLeaseID(draw)
 	}
 	ttl = max(ttl, minLeaseSeconds)
+	if fromReserve {
+		w.s.reserve.TakeLease(w.user, id)
+	}
+	owner := w.user
 	if w.s.rules < 2 {
 		owner = 0
 	}
@@ -122,13 +127,13 @@ func (s *Store) drawLeaseID(draw uint64) int64 {
 }
 
 // renew runs a renewal that is logged as a command. Of several leases, it renews only the first.
-func (w *writer) renew(user uint32, id int64) {
+func (w *writer) renew(id int64) {
 	var stamp lease.Stamp
 	// A door's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
 	if c := w.s.running; w.s.rules >= 3 && !w.s.lent && c.GetSession() != 0 {
-		stamp = lease.NewStamp(c.Session, c.Sequence, user)
+		stamp = lease.NewStamp(c.Session, c.Sequence, w.user)
 	} else if session, sequence := service.StampOfRenewal(c.GetBody()); session != 0 && w.s.runs(version.Third) {
-		stamp = lease.NewStamp(session, sequence, user)
+		stamp = lease.NewStamp(session, sequence, w.user)
 	}
 	ttl := w.leases.Renew(id, stamp, w.s.rules >= 3)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.s.rev), 2, id), 3, ttl)
@@ -219,6 +224,7 @@ func (s *Store) revoke(id int64) error {
 func (s *Store) endLease(id int64) {
 	s.leases.Remove(id)
 	s.locks.NoteEndOf(id)
+	s.reserve.ReturnLease(id)
 	s.writeRev = s.rev + 1
 	entries := s.table.attachedTo(id)
 	delete(s.table.largeLeases, id) // rather than take them out of it one by one

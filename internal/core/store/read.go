@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -50,9 +51,10 @@ type longRead struct {
 	size     int   // of the response, once they are prepared
 	buffer   bufferState
 	out      []byte
-	undoing  *undoing // in place of the ranges, for a hash
-	listing  *listing // likewise, for leases or a lease's keys
-	pinned   bool     // listed in Store.readings
+	undoing  *undoing      // in place of the ranges, for a hash
+	listing  *listing      // likewise, for leases or a lease's keys
+	census   *quota.Census // likewise, for the largest prefixes
+	pinned   bool          // listed in Store.readings
 }
 
 // Read begins a command that Check found to be a read. The body must stay unchanged until
@@ -94,6 +96,11 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 		r.undo(max(budget, 1))
 	case r.long.listing != nil:
 		r.list(max(budget, 1))
+	case r.long.census != nil:
+		if r.long.census.Step(r.s.table.eachSize, max(budget, 1)) {
+			r.finish(responseWith(r.s.rev, r.long.census.Result()))
+		}
+		return r.result, r.done // It reads each key as it then is, so no version is held for it.
 	default:
 		r.advance(max(budget, 1))
 	}
@@ -200,6 +207,10 @@ func (r *Reading) start() {
 		r.finish(Result{Body: s.get(req.Op.Key, detailOf(&req.Op.RangeOptions))})
 	case r.op == api.Op_OP_ALARM:
 		r.finish(Result{Body: s.listAlarms(pb.AlarmType(req.Third))})
+	case r.op == api.Op_OP_QUOTA_LIST:
+		r.finish(responseWith(s.rev, tenants{s}.list().Message()))
+	case r.op == api.Op_OP_LARGEST_PREFIXES:
+		r.long = &longRead{census: new(quota.Census)}
 	case r.op == api.Op_OP_HASH:
 		r.finish(Result{Body: s.contentHash()})
 	case r.op == api.Op_OP_HASH_KV:

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -65,6 +66,8 @@ type Store struct {
 	skipped     skips
 
 	locks          lockqueue.Queues
+	quotas         quota.Table
+	reserve        quota.Reserve
 	clusterVersion uint32
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
@@ -89,6 +92,8 @@ type Store struct {
 	renewed   func(*wire.Batch, []Renewed)
 
 	longestKeys longestKeys
+	quotaReport *quota.Report // nil if it is out of date
+	trial       quota.Trial
 
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
@@ -177,6 +182,7 @@ func (s *Store) Reset() {
 	s.leases.Clear(0)
 	s.sessions.Reset()
 	s.locks = lockqueue.New(lockKeys{&s.table})
+	s.quotas = quota.NewTable(s.table.eachSize)
 }
 
 // Close empties the store and returns its memory to the system.
@@ -265,6 +271,9 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
 		return s.writeOnce(c, lent, user, refusal) // whatever its body
 	}
+	if quota.IsCommand(c.GetOp()) && !s.runs(version.Fourth) {
+		return Result{Err: quota.ErrNeedsUpgrade} // An older program refuses it here too, before it has a session.
+	}
 	kind, err := s.request.Parse(c.GetOp(), c.GetBody(), request.Limits(HighestRequestLimits))
 	if err != nil {
 		return Result{Err: err}
@@ -299,6 +308,7 @@ func (s *Store) tick(t *wire.Tick) {
 	s.expireLeases(t)
 	s.tickLocks(t)
 	s.noteRoom()
+	tenants{s}.tick()
 	s.sessions.Expire(s.clock)
 	s.exporter.expire(s.clock)
 	s.trimTo(t.TrimTo)
@@ -323,7 +333,7 @@ func (s *Store) Bytes() int64 { return s.table.liveBytes }
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
 	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.table.deletionsHash()
-	parts += uint64(s.jump) + s.locks.Hash()
+	parts += uint64(s.jump) + s.locks.Hash() + s.quotas.Hash() + s.reserve.Hash()
 	return parts + mix(s.table.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),

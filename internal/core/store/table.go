@@ -147,6 +147,13 @@ func (t *table) eachLive(key, end []byte, visit func(e ref) bool) {
 	}
 }
 
+// eachSize is a quota.Keys.
+func (t *table) eachSize(from []byte, visit func(key []byte, bytes int64) bool) {
+	t.byKey.AscendLive(from, []byte{0}, func(e ref) bool {
+		return visit(t.entry(e).Key(), t.entry(e).Size()+t.live(e).Size())
+	})
+}
+
 // countLive is how many keys eachLive would visit. It takes about as long as finding two keys.
 func (t *table) countLive(key, end []byte) int64 {
 	if len(end) == 0 {

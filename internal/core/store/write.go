@@ -25,6 +25,7 @@ const (
 type writer struct {
 	s *Store
 	*table
+	user     uint32
 	out      []byte
 	overflow bool
 	nesting  nesting
@@ -44,7 +45,7 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 		return Result{Err: rpctypes.ErrGRPCNoSpace}
 	}
 	s.writeRev = s.rev + 1
-	w := writer{s: s, table: &s.table, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
+	w := writer{s: s, table: &s.table, user: user, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
 	var err error
 	switch op {
 	case api.Op_OP_PUT:
@@ -57,17 +58,20 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 		err = s.compact(r.First)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_GRANT:
-		err = w.grant(user, r.Second, r.First)
+		err = w.grant(r.Second, r.First)
 	case api.Op_OP_LEASE_REVOKE:
 		err = s.revoke(r.First)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_RENEW:
-		w.renew(user, r.First)
+		w.renew(r.First)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE, api.Op_OP_FINALIZE_UPGRADE,
 		api.Op_OP_STANDBY_ADD:
 		return s.changeMembers()
 	case api.Op_OP_ALARM:
 		err = w.alarm(r)
+	case api.Op_OP_QUOTA_SET, api.Op_OP_QUOTA_REMOVE:
+		err = tenants{s}.change(op, s.running.GetBody())
+		w.out = appendHeader(w.out, s.rev)
 	}
 	s.nested = w.nesting.fields
 	switch {
@@ -127,6 +131,9 @@ func (s *Store) change(e ref, r record, value []byte) {
 	s.rev = s.writeRev
 	r.Entry, r.Rev, r.Seq, r.PrevRev = e, s.rev, s.nextSeq, s.gc.forgotten.rev
 	cost := int64(len(value))
+	if s.quotas.HasPrefixes() || s.reserve.HasKeys() {
+		tenants{s}.noteChange(e, &r, value)
+	}
 	if head := s.table.entry(e).Head; head != 0 {
 		old := s.table.record(head)
 		if d := s.table.hiddenBy(old, latest); d != nil {
@@ -146,12 +153,16 @@ func (s *Store) change(e ref, r record, value []byte) {
 	s.table.addRecord(&r, value)
 }
 
-func (s *Store) checkQuota(growth int64) error {
-	if growth > 0 && (s.noSpace || s.table.liveBytes+growth > s.quotaLimit) {
+// noteUnlessRoom raises the store's own alarm unless it has room for a write.
+func (s *Store) noteUnlessRoom(growth int64) {
+	if !s.hasRoomFor(growth) {
 		s.noteFull(growth)
-		return rpctypes.ErrGRPCNoSpace
 	}
-	return nil
+}
+
+// hasRoomFor reports whether the store as a whole may grow by so many bytes.
+func (s *Store) hasRoomFor(growth int64) bool {
+	return growth <= 0 || !s.noSpace && s.table.liveBytes+growth <= s.quotaLimit
 }
 
 // checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0. When it is
@@ -187,10 +198,14 @@ func (w *writer) checkedPut(o *request.Operation) error {
 		return err
 	}
 	growth, err := w.s.checkPut(o, e)
-	if err = cmp.Or(err, w.s.checkQuota(growth)); err == nil {
-		w.put(o, e)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := w.admitPut(o, e, growth); err != nil {
+		return err
+	}
+	w.put(o, e)
+	return nil
 }
 
 func (w *writer) put(o *request.Operation, e ref) {
@@ -268,7 +283,11 @@ func (w *writer) checkedTxn(t *request.Txn) error {
 	if overrun := w.s.meter.err(); overrun != nil {
 		return overrun
 	}
-	if err = cmp.Or(err, w.s.checkQuota(growth)); err != nil {
+	if err != nil {
+		w.s.noteUnlessRoom(growth)
+		return err
+	}
+	if err := w.admitTxn(t, growth); err != nil {
 		return err
 	}
 	rules := w.s.lockRules()

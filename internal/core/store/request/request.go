@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 )
 
 // A Kind says how a command must be run.
@@ -177,9 +178,12 @@ func (r *Request) parseAnySize(op api.Op, body []byte, limits Limits) (Kind, err
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE, api.Op_OP_FINALIZE_UPGRADE,
 		api.Op_OP_STANDBY_ADD:
 		return Write, members.Check(op, body)
-	case api.Op_OP_MEMBER_LIST:
+	case api.Op_OP_QUOTA_SET, api.Op_OP_QUOTA_REMOVE:
+		_, err := quota.Parse(op, body)
+		return Write, err
+	case api.Op_OP_MEMBER_LIST, api.Op_OP_QUOTA_LIST:
 		return Read, r.parseNumbers(body)
-	case api.Op_OP_HASH, api.Op_OP_HASH_KV:
+	case api.Op_OP_HASH, api.Op_OP_HASH_KV, api.Op_OP_LARGEST_PREFIXES:
 		return StaleRead, r.parseNumbers(body)
 	case api.Op_OP_ALARM:
 		return r.parseAlarm(body)
