@@ -84,6 +84,7 @@ type Activity struct {
 	Expired         []*LeaseReport         `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`                                    // newest first
 	Locks           []*LockReport          `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
 	LocksIncomplete bool                   `protobuf:"varint,11,opt,name=locks_incomplete,json=locksIncomplete,proto3" json:"locks_incomplete,omitempty"` // there may be others
+	Quotas          *QuotaList             `protobuf:"bytes,260,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *Activity) GetLocksIncomplete() bool {
 		return x.LocksIncomplete
 	}
 	return false
+}
+
+func (x *Activity) GetQuotas() *QuotaList {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 // A SampledCall is one call that a replica has answered or refused.
@@ -819,9 +827,9 @@ var File_api_activity_proto protoreflect.FileDescriptor
 
 const file_api_activity_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/activity.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"%\n" +
+	"\x12api/activity.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x0fapi/quota.proto\"%\n" +
 	"\x0fActivityRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\fR\x04lock\"\x98\x04\n" +
+	"\x04lock\x18\x01 \x01(\fR\x04lock\"\xcc\x04\n" +
 	"\bActivity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -838,7 +846,8 @@ const file_api_activity_proto_rawDesc = "" +
 	"\aexpired\x18\t \x03(\v2\x1b.steadyhand.api.LeaseReportR\aexpired\x120\n" +
 	"\x05locks\x18\n" +
 	" \x03(\v2\x1a.steadyhand.api.LockReportR\x05locks\x12)\n" +
-	"\x10locks_incomplete\x18\v \x01(\bR\x0flocksIncomplete\"\xe1\x03\n" +
+	"\x10locks_incomplete\x18\v \x01(\bR\x0flocksIncomplete\x122\n" +
+	"\x06quotas\x18\x84\x02 \x01(\v2\x19.steadyhand.api.QuotaListR\x06quotas\"\xe1\x03\n" +
 	"\vSampledCall\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05relay\x18\x02 \x01(\tR\x05relay\x12\x12\n" +
@@ -924,7 +933,8 @@ var file_api_activity_proto_goTypes = []any{
 	(*Second)(nil),          // 5: steadyhand.api.Second
 	(*LeaseReport)(nil),     // 6: steadyhand.api.LeaseReport
 	(*LockReport)(nil),      // 7: steadyhand.api.LockReport
-	(Op)(0),                 // 8: steadyhand.api.Op
+	(*QuotaList)(nil),       // 8: steadyhand.api.QuotaList
+	(Op)(0),                 // 9: steadyhand.api.Op
 }
 var file_api_activity_proto_depIdxs = []int32{
 	2,  // 0: steadyhand.api.Activity.samples:type_name -> steadyhand.api.SampledCall
@@ -932,17 +942,18 @@ var file_api_activity_proto_depIdxs = []int32{
 	2,  // 2: steadyhand.api.Activity.costly:type_name -> steadyhand.api.SampledCall
 	6,  // 3: steadyhand.api.Activity.expired:type_name -> steadyhand.api.LeaseReport
 	7,  // 4: steadyhand.api.Activity.locks:type_name -> steadyhand.api.LockReport
-	8,  // 5: steadyhand.api.SampledCall.op:type_name -> steadyhand.api.Op
-	3,  // 6: steadyhand.api.SampledCall.explanation:type_name -> steadyhand.api.Explanation
-	4,  // 7: steadyhand.api.Explanation.stages:type_name -> steadyhand.api.StageTime
-	3,  // 8: steadyhand.api.Second.slowest:type_name -> steadyhand.api.Explanation
-	4,  // 9: steadyhand.api.Second.means:type_name -> steadyhand.api.StageTime
-	6,  // 10: steadyhand.api.LockReport.queue:type_name -> steadyhand.api.LeaseReport
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: steadyhand.api.Activity.quotas:type_name -> steadyhand.api.QuotaList
+	9,  // 6: steadyhand.api.SampledCall.op:type_name -> steadyhand.api.Op
+	3,  // 7: steadyhand.api.SampledCall.explanation:type_name -> steadyhand.api.Explanation
+	4,  // 8: steadyhand.api.Explanation.stages:type_name -> steadyhand.api.StageTime
+	3,  // 9: steadyhand.api.Second.slowest:type_name -> steadyhand.api.Explanation
+	4,  // 10: steadyhand.api.Second.means:type_name -> steadyhand.api.StageTime
+	6,  // 11: steadyhand.api.LockReport.queue:type_name -> steadyhand.api.LeaseReport
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_activity_proto_init() }
@@ -951,6 +962,7 @@ func file_api_activity_proto_init() {
 		return
 	}
 	file_api_command_proto_init()
+	file_api_quota_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -91,6 +91,22 @@ groups:
           summary: "{{ $labels.queue }} on {{ $labels.instance }} is over 80% full"
           description: docs/queues.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
 
+      - alert: SteadyhandQuotaNearlyUsed
+        expr: max by (job, limit) (steadyhand_quota_fullest_ratio) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A prefix or a user has used over 80% of its quota of {{ $labels.limit }}"
+          description: "`steadyhand quota list` says which. Its growth is refused at the limit, unless the quota only warns."
+
+      - alert: SteadyhandUserOverRate
+        expr: sum by (job) (rate(steadyhand_throttled_requests_total{outcome!="delayed"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A user keeps making more calls than its quota allows
+          description: "`steadyhand top` shows the busiest users, and their failed calls."
+
       - alert: SteadyhandWritesRefused
         expr: max by (job, type) (steadyhand_alarm) == 1
         labels: {severity: critical}

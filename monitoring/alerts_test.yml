@@ -139,3 +139,18 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="SteadyhandBackupsFailing", instance="a"}', value: 1}
+
+  - name: a prefix nears its quota of keys, one user's calls are refused, and another's are only delayed
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_quota_fullest_ratio{job="steadyhand", instance="a", limit="keys"}', values: 0.5x3 0.9x20}
+      - {series: 'steadyhand_quota_fullest_ratio{job="steadyhand", instance="a", limit="bytes"}', values: 0.7x24}
+      - {series: 'steadyhand_throttled_requests_total{job="steadyhand", instance="a", outcome="delayed"}', values: 0+100x24}
+      - {series: 'steadyhand_throttled_requests_total{job="steadyhand", instance="a", outcome="refused"}', values: 0x3 0+10x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 45s, exp_samples: []}
+      - expr: count by (alertname, limit) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SteadyhandQuotaNearlyUsed", limit="keys"}', value: 1}
+          - {labels: '{alertname="SteadyhandUserOverRate"}', value: 1}

@@ -11,11 +11,15 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
+	"github.com/quarrystone/steadyhand/internal/observe/top"
 )
 
 var errMixed = errors.New("the endpoints belong to different clusters")
@@ -83,6 +87,36 @@ func (c *clusterFlags) config(endpoints ...string) clientv3.Config {
 	return clientv3.Config{
 		Endpoints: endpoints, DialTimeout: c.timeout, TLS: c.tls, Username: c.user, Password: c.password, Logger: zap.NewNop(),
 	}
+}
+
+// connect returns Steadyhand's client, unless the endpoints belong to several clusters: it would use whichever answered first.
+func (c *clusterFlags) connect(ctx context.Context) (*clientv3.Client, error) {
+	if len(c.endpoints) > 1 && survey.Mixed(survey.Glance(ctx, c.endpoints, c.access(), c.timeout/5)) {
+		return nil, errMixed
+	}
+	return client.New(c.config())
+}
+
+// callAsRoot gives calls a client and the timeout, and words the cluster's refusal for an operator.
+func (c *clusterFlags) callAsRoot(ctx context.Context, calls func(context.Context, *clientv3.Client) error) error {
+	cli, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer cli.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	err = calls(ctx, cli)
+	refusal, isStatus := status.FromError(err)
+	switch {
+	case errors.Is(err, rpctypes.ErrUserEmpty), errors.Is(err, rpctypes.ErrPermissionDenied):
+		return top.ErrNotRoot
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("no answer within %v: `steadyhand status` says why", c.timeout)
+	case err != nil && isStatus:
+		return errors.New(strings.TrimPrefix(refusal.Message(), "steadyhand: "))
+	}
+	return err
 }
 
 // ask asks every endpoint for its status.

@@ -16,8 +16,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 func init() {
@@ -56,11 +54,7 @@ func memberCommand(use, short string, args int, run func(*roster, context.Contex
 			if err := target.check(); err != nil {
 				return err
 			}
-			// The client would use whichever cluster answered first.
-			if len(target.endpoints) > 1 && survey.Mixed(survey.Glance(cmd.Context(), target.endpoints, target.access(), target.timeout/5)) {
-				return errMixed
-			}
-			cli, err := client.New(target.config())
+			cli, err := target.connect(cmd.Context())
 			if err != nil {
 				return err
 			}

@@ -52,8 +52,22 @@ type Figures struct {
 	MemoryDamages    uint64 // for which the replica has restarted itself
 	BrokenInvariants uint64 // that did not stop it
 
+	Quotas    QuotaFigures
+	Throttled Throttled
+
 	Queues []Queue
 }
+
+// QuotaFigures sum up the quotas, and the reserve that a full store keeps for leases and locks.
+type QuotaFigures struct {
+	Quotas int
+	// These are the largest parts of any limit that are used. One is over 1 if its quota only warns, or was set below its usage.
+	FullestBytes, FullestKeys, FullestLeases float64
+	ReserveUsed, ReserveBytes                int64
+}
+
+// Throttled counts the calls that were over their users' rates. Those of a quota that only warns went on at once.
+type Throttled struct{ Delayed, Refused, Warned uint64 }
 
 // Traffic is the part of Figures that the loop adds to as it works.
 type Traffic struct {

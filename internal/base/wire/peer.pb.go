@@ -123,7 +123,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -369,6 +369,7 @@ type Message struct {
 	Copy           *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want           *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
 	Detour         *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	UserCalls      *UserCalls             `protobuf:"bytes,262,opt,name=user_calls,json=userCalls,proto3" json:"user_calls,omitempty"`           // only users with quotas are in one, so it needs cluster version 4
 	Arriving       bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
 	BulkArriving   bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
 	Padding        *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -553,6 +554,13 @@ func (x *Message) GetDetour() *Detour {
 	return nil
 }
 
+func (x *Message) GetUserCalls() *UserCalls {
+	if x != nil {
+		return x.UserCalls
+	}
+	return nil
+}
+
 func (x *Message) GetArriving() bool {
 	if x != nil {
 		return x.Arriving
@@ -658,6 +666,59 @@ func (x *Message) GetHeardIndex() uint64 {
 	return 0
 }
 
+// UserCalls says how many calls the sender has let through since its last, for each user whose rate is limited.
+type UserCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []uint32               `protobuf:"varint,1,rep,packed,name=users,proto3" json:"users,omitempty"` // their IDs
+	Calls         []uint32               `protobuf:"varint,2,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserCalls) Reset() {
+	*x = UserCalls{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserCalls) ProtoMessage() {}
+
+func (x *UserCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserCalls.ProtoReflect.Descriptor instead.
+func (*UserCalls) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UserCalls) GetUsers() []uint32 {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *UserCalls) GetCalls() []uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 // Padding only loads the sender's link, to show what that can carry.
 type Padding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +729,7 @@ type Padding struct {
 
 func (x *Padding) Reset() {
 	*x = Padding{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +741,7 @@ func (x *Padding) String() string {
 func (*Padding) ProtoMessage() {}
 
 func (x *Padding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +754,7 @@ func (x *Padding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Padding.ProtoReflect.Descriptor instead.
 func (*Padding) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Padding) GetData() []byte {
@@ -716,7 +777,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +789,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +802,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Detour) GetFrom() uint64 {
@@ -795,7 +856,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +868,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +881,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Raft) GetType() int32 {
@@ -919,7 +980,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +992,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1005,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -989,7 +1050,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1062,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1075,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetAt() uint32 {
@@ -1064,7 +1125,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1137,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1150,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Copy) GetIncarnation() uint64 {
@@ -1124,7 +1185,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1197,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1210,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Want) GetIndex() uint64 {
@@ -1179,7 +1240,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1252,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1265,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -1242,7 +1303,7 @@ type Durable struct {
 
 func (x *Durable) Reset() {
 	*x = Durable{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1315,7 @@ func (x *Durable) String() string {
 func (*Durable) ProtoMessage() {}
 
 func (x *Durable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1328,7 @@ func (x *Durable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Durable.ProtoReflect.Descriptor instead.
 func (*Durable) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Durable) GetTerm() uint64 {
@@ -1394,7 +1455,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1467,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1480,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -1956,7 +2017,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2029,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2042,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -2051,7 +2112,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2124,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2137,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -2102,7 +2163,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2175,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2188,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -2153,7 +2214,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2226,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2239,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -2248,7 +2309,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2321,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2334,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -2359,7 +2420,7 @@ type TokenUses struct {
 
 func (x *TokenUses) Reset() {
 	*x = TokenUses{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2432,7 @@ func (x *TokenUses) String() string {
 func (*TokenUses) ProtoMessage() {}
 
 func (x *TokenUses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2445,7 @@ func (x *TokenUses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUses.ProtoReflect.Descriptor instead.
 func (*TokenUses) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TokenUses) GetRun() uint64 {
@@ -2425,7 +2486,7 @@ type TokenUse struct {
 
 func (x *TokenUse) Reset() {
 	*x = TokenUse{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2498,7 @@ func (x *TokenUse) String() string {
 func (*TokenUse) ProtoMessage() {}
 
 func (x *TokenUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2511,7 @@ func (x *TokenUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
 func (*TokenUse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TokenUse) GetToken() []byte {
@@ -2480,7 +2541,7 @@ type RightPasswords struct {
 
 func (x *RightPasswords) Reset() {
 	*x = RightPasswords{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2553,7 @@ func (x *RightPasswords) String() string {
 func (*RightPasswords) ProtoMessage() {}
 
 func (x *RightPasswords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[20]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2566,7 @@ func (x *RightPasswords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RightPasswords.ProtoReflect.Descriptor instead.
 func (*RightPasswords) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RightPasswords) GetRun() uint64 {
@@ -2547,7 +2608,7 @@ type RightPassword struct {
 
 func (x *RightPassword) Reset() {
 	*x = RightPassword{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2620,7 @@ func (x *RightPassword) String() string {
 func (*RightPassword) ProtoMessage() {}
 
 func (x *RightPassword) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[21]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2633,7 @@ func (x *RightPassword) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RightPassword.ProtoReflect.Descriptor instead.
 func (*RightPassword) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RightPassword) GetUser() uint32 {
@@ -2624,7 +2685,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\v\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xaf\f\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2649,7 +2710,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"invitation\x12)\n" +
 	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
-	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12\x1a\n" +
+	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12:\n" +
+	"\n" +
+	"user_calls\x18\x86\x02 \x01(\v2\x1a.steadyhand.wire.UserCallsR\tuserCalls\x12\x1a\n" +
 	"\barriving\x18e \x01(\bR\barriving\x12$\n" +
 	"\rbulk_arriving\x18\xd4\x02 \x01(\bR\fbulkArriving\x122\n" +
 	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x125\n" +
@@ -2666,7 +2729,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x122\n" +
 	"\bprogress\x18\x85\x02 \x01(\v2\x15.steadyhand.wire.MarkR\bprogress\x12\x1f\n" +
 	"\vheard_index\x18} \x01(\x04R\n" +
-	"heardIndex\"\x1d\n" +
+	"heardIndex\"7\n" +
+	"\tUserCalls\x12\x14\n" +
+	"\x05users\x18\x01 \x03(\rR\x05users\x12\x14\n" +
+	"\x05calls\x18\x02 \x03(\rR\x05calls\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +
@@ -2896,85 +2962,87 @@ func file_internal_base_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_base_wire_peer_proto_goTypes = []any{
 	(Standing)(0),          // 0: steadyhand.wire.Standing
 	(Piece_End)(0),         // 1: steadyhand.wire.Piece.End
 	(*Hello)(nil),          // 2: steadyhand.wire.Hello
 	(*Endorsement)(nil),    // 3: steadyhand.wire.Endorsement
 	(*Message)(nil),        // 4: steadyhand.wire.Message
-	(*Padding)(nil),        // 5: steadyhand.wire.Padding
-	(*Detour)(nil),         // 6: steadyhand.wire.Detour
-	(*Raft)(nil),           // 7: steadyhand.wire.Raft
-	(*LogEntry)(nil),       // 8: steadyhand.wire.LogEntry
-	(*Gap)(nil),            // 9: steadyhand.wire.Gap
-	(*Copy)(nil),           // 10: steadyhand.wire.Copy
-	(*Want)(nil),           // 11: steadyhand.wire.Want
-	(*ReadRound)(nil),      // 12: steadyhand.wire.ReadRound
-	(*Durable)(nil),        // 13: steadyhand.wire.Durable
-	(*Report)(nil),         // 14: steadyhand.wire.Report
-	(*Accusation)(nil),     // 15: steadyhand.wire.Accusation
-	(*Invitation)(nil),     // 16: steadyhand.wire.Invitation
-	(*Echo)(nil),           // 17: steadyhand.wire.Echo
-	(*Fetch)(nil),          // 18: steadyhand.wire.Fetch
-	(*Piece)(nil),          // 19: steadyhand.wire.Piece
-	(*TokenUses)(nil),      // 20: steadyhand.wire.TokenUses
-	(*TokenUse)(nil),       // 21: steadyhand.wire.TokenUse
-	(*RightPasswords)(nil), // 22: steadyhand.wire.RightPasswords
-	(*RightPassword)(nil),  // 23: steadyhand.wire.RightPassword
-	(*Roster)(nil),         // 24: steadyhand.wire.Roster
-	(*api.Vitals)(nil),     // 25: steadyhand.api.Vitals
-	(*Lineage)(nil),        // 26: steadyhand.wire.Lineage
-	(*RejoinMarks)(nil),    // 27: steadyhand.wire.RejoinMarks
-	(*Mark)(nil),           // 28: steadyhand.wire.Mark
-	(*Member)(nil),         // 29: steadyhand.wire.Member
+	(*UserCalls)(nil),      // 5: steadyhand.wire.UserCalls
+	(*Padding)(nil),        // 6: steadyhand.wire.Padding
+	(*Detour)(nil),         // 7: steadyhand.wire.Detour
+	(*Raft)(nil),           // 8: steadyhand.wire.Raft
+	(*LogEntry)(nil),       // 9: steadyhand.wire.LogEntry
+	(*Gap)(nil),            // 10: steadyhand.wire.Gap
+	(*Copy)(nil),           // 11: steadyhand.wire.Copy
+	(*Want)(nil),           // 12: steadyhand.wire.Want
+	(*ReadRound)(nil),      // 13: steadyhand.wire.ReadRound
+	(*Durable)(nil),        // 14: steadyhand.wire.Durable
+	(*Report)(nil),         // 15: steadyhand.wire.Report
+	(*Accusation)(nil),     // 16: steadyhand.wire.Accusation
+	(*Invitation)(nil),     // 17: steadyhand.wire.Invitation
+	(*Echo)(nil),           // 18: steadyhand.wire.Echo
+	(*Fetch)(nil),          // 19: steadyhand.wire.Fetch
+	(*Piece)(nil),          // 20: steadyhand.wire.Piece
+	(*TokenUses)(nil),      // 21: steadyhand.wire.TokenUses
+	(*TokenUse)(nil),       // 22: steadyhand.wire.TokenUse
+	(*RightPasswords)(nil), // 23: steadyhand.wire.RightPasswords
+	(*RightPassword)(nil),  // 24: steadyhand.wire.RightPassword
+	(*Roster)(nil),         // 25: steadyhand.wire.Roster
+	(*api.Vitals)(nil),     // 26: steadyhand.api.Vitals
+	(*Lineage)(nil),        // 27: steadyhand.wire.Lineage
+	(*RejoinMarks)(nil),    // 28: steadyhand.wire.RejoinMarks
+	(*Mark)(nil),           // 29: steadyhand.wire.Mark
+	(*Member)(nil),         // 30: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
-	24, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	25, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
-	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	12, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	12, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	12, // 5: steadyhand.wire.Message.poll:type_name -> steadyhand.wire.ReadRound
-	13, // 6: steadyhand.wire.Message.durable:type_name -> steadyhand.wire.Durable
-	14, // 7: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	17, // 8: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	18, // 9: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	19, // 10: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	25, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	20, // 12: steadyhand.wire.Message.token_uses:type_name -> steadyhand.wire.TokenUses
-	22, // 13: steadyhand.wire.Message.right_passwords:type_name -> steadyhand.wire.RightPasswords
-	16, // 14: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	10, // 15: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	11, // 16: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	6,  // 17: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	5,  // 18: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	17, // 19: steadyhand.wire.Message.link_probe:type_name -> steadyhand.wire.Echo
-	17, // 20: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
-	24, // 21: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	26, // 22: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	27, // 23: steadyhand.wire.Message.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
-	28, // 24: steadyhand.wire.Message.progress:type_name -> steadyhand.wire.Mark
-	4,  // 25: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 26: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	27, // 27: steadyhand.wire.Raft.newcomers:type_name -> steadyhand.wire.RejoinMarks
-	9,  // 28: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 29: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 30: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	28, // 31: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	27, // 32: steadyhand.wire.Report.attestation:type_name -> steadyhand.wire.RejoinMarks
-	15, // 33: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	28, // 34: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	29, // 35: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 36: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 37: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	21, // 38: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
-	23, // 39: steadyhand.wire.RightPasswords.passwords:type_name -> steadyhand.wire.RightPassword
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	13, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	13, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	13, // 5: steadyhand.wire.Message.poll:type_name -> steadyhand.wire.ReadRound
+	14, // 6: steadyhand.wire.Message.durable:type_name -> steadyhand.wire.Durable
+	15, // 7: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	18, // 8: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	19, // 9: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	20, // 10: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	26, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	21, // 12: steadyhand.wire.Message.token_uses:type_name -> steadyhand.wire.TokenUses
+	23, // 13: steadyhand.wire.Message.right_passwords:type_name -> steadyhand.wire.RightPasswords
+	17, // 14: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	11, // 15: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	12, // 16: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	7,  // 17: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 18: steadyhand.wire.Message.user_calls:type_name -> steadyhand.wire.UserCalls
+	6,  // 19: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	18, // 20: steadyhand.wire.Message.link_probe:type_name -> steadyhand.wire.Echo
+	18, // 21: steadyhand.wire.Message.link_echo:type_name -> steadyhand.wire.Echo
+	25, // 22: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	27, // 23: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	28, // 24: steadyhand.wire.Message.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
+	29, // 25: steadyhand.wire.Message.progress:type_name -> steadyhand.wire.Mark
+	4,  // 26: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	9,  // 27: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	28, // 28: steadyhand.wire.Raft.newcomers:type_name -> steadyhand.wire.RejoinMarks
+	10, // 29: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	10, // 30: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 31: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	29, // 32: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	28, // 33: steadyhand.wire.Report.attestation:type_name -> steadyhand.wire.RejoinMarks
+	16, // 34: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	29, // 35: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	30, // 36: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 37: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	9,  // 38: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	22, // 39: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
+	24, // 40: steadyhand.wire.RightPasswords.passwords:type_name -> steadyhand.wire.RightPassword
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }
@@ -2989,7 +3057,7 @@ func file_internal_base_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_peer_proto_rawDesc), len(file_internal_base_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,7 +89,7 @@ func (f *Frontend) forward() {
 			}
 			batch.Commands = append(batch.Commands, c.Command)
 			calls = append(calls, c)
-			bytes[class] += callBytes(c.Call)
+			bytes[class] += CallBytes(c.Call)
 		}
 		free -= bytes[class]
 	}

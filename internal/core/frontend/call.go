@@ -42,7 +42,8 @@ type call struct {
 
 func answered(c *call) bool { return c.Call == nil }
 
-func callBytes(c *service.Call) int { return len(c.Command.Body) + callOverhead }
+// CallBytes is the memory that a call is charged for.
+func CallBytes(c *service.Call) int { return len(c.Command.Body) + callOverhead }
 
 func classOf(c *service.Call) admission.Class {
 	if service.IsRenewal(c.Command) {

@@ -92,7 +92,7 @@ func (f *Frontend) stepCostly() {
 	default:
 		f.number++
 		batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Commands: []*api.Command{c.Command}, CostAllowance: allowance}
-		f.sendBatch(batch, []*call{c}, admission.Bytes{admission.Ordinary: callBytes(c.Call)})
+		f.sendBatch(batch, []*call{c}, admission.Bytes{admission.Ordinary: CallBytes(c.Call)})
 	}
 }
 

@@ -173,9 +173,9 @@ func (f *Frontend) admit(c *service.Call) (admission.Ticket, error) {
 		return admission.Ticket{}, api.ErrNotServing
 	}
 	if c.HeldBack > 0 {
-		f.admission.HeldBack(c.Holder(), c.HeldBack, callBytes(c), f.view.Now)
+		f.admission.HeldBack(c.Holder(), c.HeldBack, CallBytes(c), f.view.Now)
 	}
-	ticket, admitted := f.admission.Admit(classOf(c), c.Holder(), callBytes(c), f.view.Now)
+	ticket, admitted := f.admission.Admit(classOf(c), c.Holder(), CallBytes(c), f.view.Now)
 	if !admitted {
 		return admission.Ticket{}, rpctypes.ErrGRPCRequestTooManyRequests
 	}

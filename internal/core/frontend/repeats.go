@@ -19,7 +19,7 @@ type repeat struct {
 
 // lookUp asks whether a write has run, and reports whether there was room to ask.
 func (f *Frontend) lookUp(c *service.Call, now time.Duration) bool {
-	if !f.view.Serving || !f.admission.Borrow(classOf(c), c.Holder(), callBytes(c)) {
+	if !f.view.Serving || !f.admission.Borrow(classOf(c), c.Holder(), CallBytes(c)) {
 		return false
 	}
 	f.cfg.Effects.LookUp(state.Lookup{Caller: repeat{c, now}, Command: c.Command})
@@ -30,7 +30,7 @@ func (f *Frontend) lookUp(c *service.Call, now time.Duration) bool {
 func (f *Frontend) TakeLookup(v View, lookup state.Lookup) {
 	f.view = v
 	asked := lookup.Caller.(repeat)
-	f.admission.Repay(classOf(asked.call), asked.call.Holder(), callBytes(asked.call))
+	f.admission.Repay(classOf(asked.call), asked.call.Holder(), CallBytes(asked.call))
 	if !lookup.Ran || !f.view.Serving {
 		f.takeCall(asked.call, store.Write, asked.cameAt)
 		return

@@ -25,6 +25,7 @@ func (r *Replica) Figures() *service.Figures {
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
+		Quotas: r.summary.QuotaFigures, Throttled: r.throttle.Counts(),
 		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
 	}
 	if r.fetcher.Phase() >= catchup.Receiving {
@@ -55,6 +56,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Items("read_rounds", r.leaderState.readRounds.InProgress(), readindex.MaxRounds),
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,
+		r.throttle.Queue(),
 	}
 	if r.raft.Leads() {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

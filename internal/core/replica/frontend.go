@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/throttle"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -20,6 +21,7 @@ import (
 func (r *Replica) startFrontend() {
 	l := &r.limits
 	r.timing = timing.New(r.cfg.ID, r.group.Roster, r.now)
+	r.throttle = throttle.New(l.FrontendBytes / throttle.RoomPart)
 	r.frontend = frontend.New(frontend.Config{
 		Incarnation:  r.incarnation,
 		Room:         admission.Bytes{admission.Ordinary: l.FrontendBytes, admission.Renewal: l.RenewalBytes},
@@ -63,6 +65,13 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if request.RelayWait > 0 {
 		r.clock.Relayed(request.RelayWait, r.now)
 	}
+	if !r.throttles(request, kind) {
+		r.take(request, kind, now)
+	}
+}
+
+// take is Submit for a call that is within its user's rate.
+func (r *Replica) take(request *service.Call, kind store.Kind, now time.Duration) {
 	if kind == store.Write && r.gate.Serving() && r.disks.PutsRefused(r.view()) {
 		if refusal, refused := r.disks.Ration(r.view(), r.unfit(), request); refused {
 			r.frontend.TurnAway(r.frontendView(), request, refusal)
@@ -73,6 +82,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 }
 
 func (r *Replica) stepFrontend() {
+	r.stepThrottle(r.now)
 	if r.frontend.Sweep(r.frontendView()) {
 		saturated := r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.raft.Leader())
 		r.frontend.SetConditions(r.view().QuorumSyncTime(r.limits.CallTimeout), saturated, r.now)

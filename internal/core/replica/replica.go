@@ -22,6 +22,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,6 +37,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/limits/throttle"
 	"github.com/quarrystone/steadyhand/internal/core/reconfig"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
@@ -110,6 +112,7 @@ type Replica struct {
 	// Clients, and the state loop that serves them.
 	gate             *serving.Gate
 	frontend         *frontend.Frontend
+	throttle         *throttle.Throttle
 	timing           *timing.Tracker
 	stateLoop        *state.Loop // only stateloop.go uses it
 	handoff          handoff
@@ -261,6 +264,8 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Copy != nil:
 		r.filler.Keep(m.Copy)
 		r.releaseAppends()
+	case m.UserCalls != nil:
+		r.throttle.Charge(r.throttleView(), m.UserCalls)
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
@@ -347,7 +352,7 @@ func (r *Replica) Stop() {
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.frontend.HeldBytes() == 0 && (r.group.Quorum() == 1 || !r.raft.Leads())
+	return r.frontend.HeldBytes() == 0 && r.throttle.Idle() && (r.group.Quorum() == 1 || !r.raft.Leads())
 }
 
 // Close ends every call and watch. The replica must not be used afterwards. An owner that runs the
@@ -357,6 +362,7 @@ func (r *Replica) Close() {
 	r.Stop()
 	r.updateServing()
 	r.postRequests()
+	r.stepThrottle(math.MaxInt64)
 	r.now += r.limits.CallTimeout
 	r.frontend.ExpireWrites(r.frontendView())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 )
 
 // A Summary describes the store as it was after one entry. Nothing that it refers to ever
@@ -31,6 +32,9 @@ type Summary struct {
 	Roster       *wire.Roster
 	Auth         *auth.State
 	Alarms       []service.Alarm
+
+	UserQuotas   quota.Users
+	QuotaFigures service.QuotaFigures
 
 	ClusterVersion uint32
 	HasTokenSecret bool
@@ -86,7 +90,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), ShortJumpDue: s.ShortJumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
-		HasTokenSecret: s.HasTokenSecret(),
+		HasTokenSecret: s.HasTokenSecret(), UserQuotas: s.UserQuotas(), QuotaFigures: s.QuotaFigures(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis), MissedTurns: s.MissedTurns(),
 

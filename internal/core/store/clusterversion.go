@@ -68,7 +68,7 @@ func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
 		s.clusterVersion = uint32(d.Uint())
 	}
 	s.locks.ImportRecords(d, format)
-	s.quotas, s.reserve, s.quotaReport = quota.NewTable(s.table.eachSize), quota.Reserve{}, nil
+	s.quotas, s.reserve, s.quotaFiguresFresh = quota.NewTable(s.table.eachSize), quota.Reserve{}, false
 	if format >= version.FourthState {
 		s.quotas.Import(d)
 		s.reserve.Import(d)

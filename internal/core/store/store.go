@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -92,8 +93,10 @@ type Store struct {
 	renewed   func(*wire.Batch, []Renewed)
 
 	longestKeys longestKeys
-	quotaReport *quota.Report // nil if it is out of date
-	trial       quota.Trial
+
+	trial             quota.Trial
+	quotaFigures      service.QuotaFigures
+	quotaFiguresFresh bool
 
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/quota"
@@ -15,13 +16,16 @@ import (
 
 // This file joins package quota to the keys, the leases, the users and the log.
 
-// Quotas describes the quotas as of the latest tick or change of one. The result never changes.
-func (s *Store) Quotas() *quota.Report {
-	if s.quotaReport == nil {
-		s.quotaReport = tenants{s}.list()
+// QuotaFigures sums up the quotas, as of the latest tick or change of one.
+func (s *Store) QuotaFigures() service.QuotaFigures {
+	if !s.quotaFiguresFresh && s.Whole() {
+		s.quotaFigures, s.quotaFiguresFresh = tenants{s}.list().Figures(), true
 	}
-	return s.quotaReport
+	return s.quotaFigures
 }
+
+// Quotas describes them as they are now.
+func (v LeaseView) Quotas() *quota.Report { return tenants(v).list() }
 
 // UserQuotas returns the quotas of users, as they are now.
 func (s *Store) UserQuotas() quota.Users { return s.quotas.Users() }
@@ -42,7 +46,7 @@ func (t tenants) change(op api.Op, body []byte) error {
 		err = t.s.quotas.Set(q)
 		t.count()
 	}
-	t.s.quotaReport = nil
+	t.s.quotaFiguresFresh = false
 	return err
 }
 
@@ -61,7 +65,7 @@ func (t tenants) tick() {
 	if s.reserve.Used() > 0 && s.hasRoomFor(int64(s.Leases()+1)*leaseBytes) {
 		s.reserve = quota.Reserve{} // All that was drawn now fits in the store itself.
 	}
-	s.quotaReport = nil
+	s.quotaFiguresFresh = false
 }
 
 func (t tenants) list() *quota.Report {

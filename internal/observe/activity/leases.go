@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 )
 
 const (
@@ -31,13 +32,14 @@ type State interface {
 	Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error)
 }
 
-// AddLeases adds the expired leases, and the named lock or else those with the longest queues. It says in the Activity what it could not read.
+// AddLeases adds the expired leases, the quotas, and the named lock or else those with the longest queues. It says in the Activity what it could not read.
 func AddLeases(ctx context.Context, a *api.Activity, state State, lock []byte) {
 	var expired []*api.LeaseReport
-	if state.Look(ctx, func(v store.LeaseView) { expired = v.Expired() }) != nil {
+	var quotas *quota.Report
+	if state.Look(ctx, func(v store.LeaseView) { expired, quotas = v.Expired(), v.Quotas() }) != nil {
 		return
 	}
-	a.HasState, a.Expired = true, expired
+	a.HasState, a.Expired, a.Quotas = true, expired, quotas.Message()
 
 	names := []string{string(lock)}
 	if len(lock) == 0 {

@@ -23,3 +23,21 @@ func (s scrape) activity() {
 		s.gauge("steadyhand_busiest_calls_per_second", "The calls of the same.", first.Calls, "kind", kind)
 	}
 }
+
+// quotas names no prefix or user either.
+func (s scrape) quotas() {
+	const (
+		fullest   = "The largest part of any quota's limit that is used. `steadyhand quota list` names it."
+		throttled = "Calls that were over their users' rates."
+	)
+	q, calls := s.figures.Quotas, s.figures.Throttled
+	s.gauge("steadyhand_quotas", "Prefixes and users that have quotas.", float64(q.Quotas))
+	s.gauge("steadyhand_quota_fullest_ratio", fullest, q.FullestBytes, "limit", "bytes")
+	s.gauge("steadyhand_quota_fullest_ratio", fullest, q.FullestKeys, "limit", "keys")
+	s.gauge("steadyhand_quota_fullest_ratio", fullest, q.FullestLeases, "limit", "leases")
+	s.counter("steadyhand_throttled_requests_total", throttled, calls.Delayed, "outcome", "delayed")
+	s.counter("steadyhand_throttled_requests_total", throttled, calls.Refused, "outcome", "refused")
+	s.counter("steadyhand_throttled_requests_total", throttled, calls.Warned, "outcome", "warned")
+	s.gauge("steadyhand_reserve_used_bytes", "What a full store has given to leases and locks from its reserve.", float64(q.ReserveUsed))
+	s.gauge("steadyhand_reserve_bytes", "The size of that reserve.", float64(q.ReserveBytes))
+}

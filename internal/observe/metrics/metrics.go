@@ -63,6 +63,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	s.stages("steadyhand_", cmp.Or(figures.Stages, new(service.StageFigures)))
 	s.activity()
 	s.alarms()
+	s.quotas()
 	s.backups()
 	s.members()
 	s.queues()

@@ -34,6 +34,7 @@ func (r *Report) Tables() []Table {
 		costlyTable(r.Costly),
 		expiredTable(r.Expired),
 		lockTable(r.Locks),
+		quotaTable("Fullest quotas", r.Quotas),
 	})
 }
 

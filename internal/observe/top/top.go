@@ -28,7 +28,8 @@ type Answer struct {
 	Err      error
 }
 
-var errNotRoot = errors.New("permission denied: authentication is on, so give the --user or --cert of one with the root role")
+// ErrNotRoot words the refusal of a caller who is not root.
+var ErrNotRoot = errors.New("permission denied: authentication is on, so give the --user or --cert of one with the root role")
 
 // Ask asks all the endpoints at once, and returns within the timeout. The lock's name may be empty.
 func Ask(ctx context.Context, endpoints []string, access survey.Access, lock string, timeout time.Duration) []Answer {
@@ -43,7 +44,7 @@ func Ask(ctx context.Context, endpoints []string, access survey.Access, lock str
 			case errors.Is(err, context.DeadlineExceeded):
 				err = fmt.Errorf("no answer within %v", timeout)
 			case errors.Is(err, rpctypes.ErrGRPCUserEmpty), errors.Is(err, rpctypes.ErrGRPCPermissionDenied):
-				err = errNotRoot
+				err = ErrNotRoot
 			}
 			answers[i] = Answer{endpoint, activity, err}
 		})
@@ -66,6 +67,7 @@ type Report struct {
 	Costly  []Request `json:"costly"`
 	Expired []Lease   `json:"expired"`
 	Locks   []Lock    `json:"locks"`
+	Quotas  []Quota   `json:"quotas"`
 }
 
 // Summarize makes a report with up to limit rows in each list.
@@ -84,6 +86,7 @@ func Summarize(answers []Answer, limit int) *Report {
 	r.Expired = expiredOf(expired, limit)
 	newest := r.newestState(activities)
 	r.Locks = locksOf(newest.GetLocks(), limit)
+	r.Quotas = fullestOf(newest.GetQuotas(), limit)
 	switch {
 	case newest == nil && len(activities) > 0:
 		r.Notes = append(r.Notes, "No replica could read its leases and locks.")

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
@@ -116,7 +117,7 @@ type Standing struct {
 	Counting   bool
 }
 
-// A Report describes a Table and a Reserve at one moment. It is never modified.
+// A Report describes a Table and a Reserve at one moment.
 type Report struct {
 	Quotas                    []Standing
 	ReserveUsed, ReserveBytes int64
@@ -131,4 +132,20 @@ func (r *Report) Message() *api.QuotaList {
 		})
 	}
 	return m
+}
+
+// Figures sums up the report without naming any prefix or user.
+func (r *Report) Figures() service.QuotaFigures {
+	f := service.QuotaFigures{Quotas: len(r.Quotas), ReserveUsed: r.ReserveUsed, ReserveBytes: r.ReserveBytes}
+	raise := func(fullest *float64, used, limit int64) {
+		if limit > 0 {
+			*fullest = max(*fullest, float64(used)/float64(limit))
+		}
+	}
+	for _, s := range r.Quotas {
+		raise(&f.FullestBytes, s.Used.Bytes, s.Limit.Bytes)
+		raise(&f.FullestKeys, s.Used.Keys, s.Limit.Keys)
+		raise(&f.FullestLeases, s.UsedLeases, s.Leases)
+	}
+	return f
 }
