@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
@@ -32,6 +33,8 @@ type attack struct {
 	prepare func(context.Context, *attacker) error // before the load begins; it may be nil
 	run     func(context.Context, *attacker)
 	target  target
+	flags   []string     // for the replicas
+	quotas  []*api.Quota // set before it prepares
 	// expected, if not empty, is what the attacker must meet with, or the trial shows nothing.
 	expected string
 }
@@ -50,6 +53,9 @@ var attacks = []attack{
 	{name: "watch-fan-out", prepare: storeLarge, run: fanOut},
 	{name: "sessions", run: openSessions},
 	{name: "kept-results", prepare: storeLarge, run: hoardResults},
+	{name: "greedy-team", run: takeAll, quotas: teamQuotas},
+	{name: "greedy-team-relay", run: takeAll, quotas: teamQuotas, target: aRelay},
+	{name: "full-store", run: fillAndTakeAll, flags: []string{"--quota-backend-bytes", "64MiB"}},
 	{name: "forged-headers", run: forgeHeaders},
 	{name: "anon-wide-txns", run: checkDuplicates},
 	{name: "anon-repeated-fields", run: repeatFields},

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,7 +53,7 @@ func try(ctx context.Context, a attack, o Options, out io.Writer) (_ outcome, er
 	defer os.RemoveAll(t.dir)
 	t.cluster, err = local.Start(local.Config{
 		Binary: o.Program, Replicas: o.Load.Replicas, Dir: t.dir,
-		Flags: append([]string{"--memory-budget", fmt.Sprint(o.BudgetBytes)}, o.Load.ServeFlags...),
+		Flags: slices.Concat([]string{"--memory-budget", fmt.Sprint(o.BudgetBytes)}, o.Load.ServeFlags, a.flags),
 	})
 	if err != nil {
 		return outcome{}, err
@@ -105,6 +106,9 @@ func (t *trial) run(ctx context.Context, a attack) error {
 		return err
 	}
 	defer operator.Close()
+	if err := setQuotas(ctx, attacked, a.quotas); err != nil {
+		return fmt.Errorf("setting the quotas: %w", err)
+	}
 	if a.target == aRelay {
 		address, stop, err := t.startRelay(ctx)
 		if err != nil {
