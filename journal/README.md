@@ -149,6 +149,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
 - [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.
 - [robustness](robustness.md): etcd's robustness validators all run, on the committed requests exported from our own log.
+- [quotas](quotas.md): a prefix is counted in slices, a full store keeps a reserve, and every replica keeps a user's whole schedule.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [access-that-lasts](access-that-lasts.md): why a cut-off replica, a token in use and an open connection outlast a revocation or an expiry.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.

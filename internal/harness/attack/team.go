@@ -19,6 +19,9 @@ var teamQuotas = []*api.Quota{
 	{User: []byte(writer), Rate: 500, Leases: 1000},
 }
 
+// mixWithoutGrowth is what others can still do in a full store: it makes no key but those of locks.
+var mixWithoutGrowth = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "lock": 20}
+
 func setQuotas(ctx context.Context, endpoint string, quotas []*api.Quota) error {
 	cli, err := client.New(clientv3.Config{Endpoints: []string{endpoint}, Username: string(root), Password: string(root), Logger: zap.NewNop()})
 	if err != nil {
