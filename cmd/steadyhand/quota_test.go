@@ -87,7 +87,9 @@ func TestAQuotaIsEnforcedShownAndKept(t *testing.T) {
 	must(t, failure(c.login(client.New, "b", c.Endpoints()...).Put(ctx, "/b/1", strings.Repeat("x", 5000))))
 	c.root("top", "Fullest quotas", "prefix /a/ 900 B")
 	c.root("top --prefixes", "/a/ 900 B 15.2% 1", "/b/ 4.9 KiB 84.8% 1")
-	eventually(t, func() error { return pageHas(c.MetricsURL(0)+"/metrics", `steadyhand_quota_fullest_ratio{limit="bytes"} 0.9`) })
+	eventually(t, func() error {
+		return pageHas(c.MetricsURL(0)+"/metrics", `steadyhand_quota_fullest_ratio{limit="bytes"} 0.9`)
+	})
 
 	for want, args := range map[string][]string{
 		"root role":                c.by("a", "quota", "remove", "/a/"),

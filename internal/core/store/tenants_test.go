@@ -218,7 +218,7 @@ func TestAWriteThatWouldPassAQuotaIsRefusedWhole(t *testing.T) {
 		revision := s.Revision()
 		_, err := run(t, s, each.request)
 		switch {
-		case each.refusal == "" && err != nil, each.refusal != "" && !(exceeds(err) && strings.Contains(err.Error(), each.refusal)):
+		case each.refusal == "" && err != nil, each.refusal != "" && (!exceeds(err) || !strings.Contains(err.Error(), each.refusal)):
 			t.Errorf("%s: got %v, want %q", name, err, each.refusal)
 		case err != nil && (s.Revision() != revision || len(s.Alarms()) > 0):
 			t.Errorf("%s: the refusal changed the store, or raised %v", name, s.Alarms())
@@ -331,7 +331,9 @@ func TestBeforeTheFourthVersionThereIsNoQuotaAndNoReserve(t *testing.T) {
 
 func TestAUserHoldsNoMoreLeasesThanItsQuota(t *testing.T) {
 	s := withTeams(storeWithQuotas(t))
-	grant := func(user string, id int64) error { return runBy(s, user, command(&pb.LeaseGrantRequest{ID: id, TTL: 5})) }
+	grant := func(user string, id int64) error {
+		return runBy(s, user, command(&pb.LeaseGrantRequest{ID: id, TTL: 5}))
+	}
 	err := errors.Join(grant("a", 1), runBy(s, "root", quotaCommand(api.Op_OP_QUOTA_SET, &api.Quota{User: []byte("a"), Leases: 2})), grant("a", 2))
 	if s = transferred(t, s); err != nil || !exceeds(grant("a", 3)) || grant("b", 3) != nil {
 		t.Fatalf("the limit is not two, for that user alone: %v", err)

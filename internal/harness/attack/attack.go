@@ -33,9 +33,9 @@ type attack struct {
 	prepare func(context.Context, *attacker) error // before the load begins; it may be nil
 	run     func(context.Context, *attacker)
 	target  target
-	flags   []string           // for the replicas
-	quotas  []*api.Quota       // set before it prepares
-	mix     map[string]float64 // unless nil, in place of the load's own
+	flags   []string                 // for the replicas
+	quotas  []*api.Quota             // set before it prepares
+	adjust  func(*scenario.Scenario) // changes a copy of the load; it may be nil
 	// expected, if not empty, is what the attacker must meet with, or the trial shows nothing.
 	expected string
 }
@@ -56,7 +56,7 @@ var attacks = []attack{
 	{name: "kept-results", prepare: storeLarge, run: hoardResults},
 	{name: "greedy-team", run: takeAll, quotas: teamQuotas},
 	{name: "greedy-team-relay", run: takeAll, quotas: teamQuotas, target: aRelay},
-	{name: "full-store", run: fillAndTakeAll, flags: []string{"--quota-backend-bytes", "64MiB"}, mix: mixWithoutGrowth},
+	{name: "full-store", run: fillAndTakeAll, flags: []string{"--quota-backend-bytes", "64MiB"}, adjust: withoutGrowth},
 	{name: "forged-headers", run: forgeHeaders},
 	{name: "anon-wide-txns", run: checkDuplicates},
 	{name: "anon-repeated-fields", run: repeatFields},

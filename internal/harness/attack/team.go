@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
 )
 
 // This file has a team that shares the cluster, and takes all that it is let.
@@ -19,8 +20,11 @@ var teamQuotas = []*api.Quota{
 	{User: []byte(writer), Rate: 500, Leases: 1000},
 }
 
-// mixWithoutGrowth is what others can still do in a full store: it makes no key but those of locks.
-var mixWithoutGrowth = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "lock": 20}
+// withoutGrowth leaves what others can still do in a full store. Once the attack has begun, the load makes no key without a lease.
+func withoutGrowth(load *scenario.Scenario) {
+	load.Mix = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "lock": 20}
+	load.Watchers, load.Updates = 0, 0
+}
 
 func setQuotas(ctx context.Context, endpoint string, quotas []*api.Quota) error {
 	cli, err := client.New(clientv3.Config{Endpoints: []string{endpoint}, Username: string(root), Password: string(root), Logger: zap.NewNop()})

@@ -45,9 +45,9 @@ type trial struct {
 func try(ctx context.Context, a attack, o Options, out io.Writer) (_ outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience+o.Load.Seconds.Duration())
 	defer cancel()
-	if a.mix != nil {
-		mixed := *o.Load
-		mixed.Mix, o.Load = a.mix, &mixed
+	if a.adjust != nil {
+		o.Load = new(*o.Load)
+		a.adjust(o.Load)
 	}
 	t := &trial{Options: o, out: out}
 	t.dir, err = os.MkdirTemp(o.Dir, "steadyhand-attack-")
