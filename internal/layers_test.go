@@ -39,7 +39,7 @@ var layers = []string{
 	"proposer",
 	"standstill disklimit leaseclock forks handover gossip router fanout direct raftnode",
 	"group",
-	"frontend readindex catchup checkpointer walqueue",
+	"frontend readindex catchup checkpointer walqueue throttle",
 	"state timing replacement memlog",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",

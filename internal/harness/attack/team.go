@@ -23,7 +23,7 @@ var teamQuotas = []*api.Quota{
 // withoutGrowth leaves what others can still do in a full store. Once the attack has begun, the load makes no key without a lease.
 func withoutGrowth(load *scenario.Scenario) {
 	load.Mix = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "lock": 20}
-	load.Watchers, load.Updates = 0, 0
+	load.StoreAllKeys = true
 }
 
 func setQuotas(ctx context.Context, endpoint string, quotas []*api.Quota) error {

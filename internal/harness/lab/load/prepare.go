@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,12 @@ func (g *Generator) setUp(ctx context.Context) error {
 		return c.fill(checker.Key(i*batch), checker.Key(min((i+1)*batch, keys)))
 	}); err != nil {
 		return fmt.Errorf("storing the keys: %w", err)
+	}
+	if g.Scenario.StoreAllKeys && g.Part == 1 {
+		c := g.background(0)
+		if err := errors.Join(c.fill(resourceKeys, resourceKeys+locks), c.fill(watchedKeys, watchedKeys+watched)); err != nil {
+			return fmt.Errorf("storing the other keys: %w", err)
+		}
 	}
 	if err := g.each(ctx, len(g.clients), 64, func(c caller, _ int) error {
 		_, err := c.read(watchedKeys, 1)

@@ -49,16 +49,18 @@ type Scenario struct {
 	ValueBytes int                `json:"value_bytes"`
 	Zipf       float64            `json:"zipf"`
 	Mix        map[string]float64 `json:"mix"`
-	Leases     int                `json:"leases"`
-	LeaseTTL   int64              `json:"lease_ttl_s"`
-	OwnLeases  bool               `json:"own_leases"` // each client holds one, and renews it on top of Rate
-	Watchers   int                `json:"watchers"`
-	Updates    float64            `json:"watched_updates_per_s"`
-	Timeout    Millis             `json:"timeout_ms"`
-	Retries    int                `json:"retries"`
-	Bursts     []Burst            `json:"bursts"`
-	Hogs       []Hog              `json:"hogs"`
-	Reconnects []Span             `json:"reconnects"` // every client's connections are cut as each begins
+	// StoreAllKeys also stores the locks' resources and the watched keys beforehand, for a store that will be full.
+	StoreAllKeys bool    `json:"-"`
+	Leases       int     `json:"leases"`
+	LeaseTTL     int64   `json:"lease_ttl_s"`
+	OwnLeases    bool    `json:"own_leases"` // each client holds one, and renews it on top of Rate
+	Watchers     int     `json:"watchers"`
+	Updates      float64 `json:"watched_updates_per_s"`
+	Timeout      Millis  `json:"timeout_ms"`
+	Retries      int     `json:"retries"`
+	Bursts       []Burst `json:"bursts"`
+	Hogs         []Hog   `json:"hogs"`
+	Reconnects   []Span  `json:"reconnects"` // every client's connections are cut as each begins
 
 	Window      Seconds   `json:"window_s"` // if not 0, figures are also given for each stretch this long
 	Ramp        []float64 `json:"ramp"`     // for each window, the share of Rate that is offered
