@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -70,25 +69,40 @@ type user struct {
 	cli   *clientv3.Client
 }
 
-func (l *load) connect(index int, kind clientKind, c *cluster) *user {
+// connect returns a client on a host of its own. It logs in if it is given a user's name.
+func (c *cluster) connect(index int, kind clientKind, userName string) *clientv3.Client {
 	sockets := c.network.Start(clientHost(index), 0)
 	cfg := clientv3.Config{
-		Context: dial.WithFunc(context.Background(), sockets.Dial), Endpoints: clientURLs(kind.endpoints(c)), Logger: zap.NewNop(),
+		Context: dial.WithFunc(context.Background(), sockets.Dial), Endpoints: clientURLs(kind.endpoints(c)),
+		TLS: c.clientTLS, Username: userName, Password: userName, Logger: zap.NewNop(),
 		// Without these, etcd's client never finds out that a machine has lost power.
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, target string) (net.Conn, error) {
-			return sockets.Dial(ctx, target)
-		})},
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(sockets.Dial)},
 	}
-	newClient := clientv3.New
 	if kind.native {
-		newClient = client.New
+		return must(client.New(cfg))
 	}
-	cli, err := newClient(cfg)
-	if err != nil {
-		panic(err)
+	return must(clientv3.New(cfg))
+}
+
+// addUsers turns authentication on, and returns a user for each client. The first is root.
+func (c *cluster) addUsers() []string {
+	names := []string{"root"}
+	for _, kind := range clientKinds[1:] {
+		names = append(names, kind.name)
 	}
-	return &user{l, kind, index, cli}
+	ctx, admin := context.Background(), c.connect(len(clientKinds), clientKind{endpoints: allReplicas}, "")
+	defer admin.Close()
+	must(admin.RoleAdd(ctx, "worker"))
+	must(admin.RoleGrantPermission(ctx, "worker", "k", "m", clientv3.PermissionType(clientv3.PermReadWrite))) // The keys and the locks.
+	for _, name := range names {
+		must(admin.UserAdd(ctx, name, name))
+		must(admin.UserGrantRole(ctx, name, "worker"))
+	}
+	must(admin.UserGrantRole(ctx, "root", "root"))
+	must(admin.AuthEnable(ctx))
+	time.Sleep(time.Second) // The relays hear of it.
+	return names
 }
 
 func keyName(k checker.Key) string { return fmt.Sprintf("k/%02d", k) }
@@ -171,8 +185,7 @@ func (u *user) see(o checker.Op, end checker.Key, kvs []*mvccpb.KeyValue) {
 	}
 }
 
-func (u *user) read(from, end checker.Key) (resp *clientv3.GetResponse, err error) {
-	var options []clientv3.OpOption
+func (u *user) read(from, end checker.Key, options ...clientv3.OpOption) (resp *clientv3.GetResponse, err error) {
 	if end > from+1 {
 		options = append(options, clientv3.WithRange(keyName(end)))
 	}
@@ -182,6 +195,9 @@ func (u *user) read(from, end checker.Key) (resp *clientv3.GetResponse, err erro
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	if clientv3.OpGet("", options...).IsSerializable() {
+		o.Sent = 0 // It may be from any earlier time, but must agree with the revision that it names.
 	}
 	o.Revision = resp.Header.Revision
 	u.see(o, end, resp.Kvs)

@@ -2,6 +2,7 @@ package wholenode
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,10 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/crypto/bcrypt"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/wholenode/memnet"
 	"github.com/quarrystone/steadyhand/internal/node"
@@ -37,6 +42,8 @@ const (
 // A machine runs a replica or a relay. Only the run's own goroutine uses it.
 type machine struct {
 	name, host string
+	scheme     string
+	tls        secure.Settings
 	process    *process // nil while it is down
 
 	// A relay has none of these.
@@ -47,8 +54,8 @@ type machine struct {
 	lostDisk   bool     // it was given an old or empty disk, and has not been seen confirmed since
 }
 
-func (m *machine) clientURL() string { return "http://" + m.host + ":2379" }
-func (m *machine) peerURL() string   { return "http://" + m.host + ":2380" }
+func (m *machine) clientURL() string { return m.scheme + m.host + ":2379" }
+func (m *machine) peerURL() string   { return m.scheme + m.host + ":2380" }
 
 // A process is one call of node.Run or node.RunRelay.
 type process struct {
@@ -57,6 +64,7 @@ type process struct {
 	cancel  context.CancelFunc
 	ended   chan struct{}
 	killed  atomic.Bool
+	mayExit atomic.Bool // its disk has failed
 }
 
 // A cluster is the machines of a run.
@@ -69,6 +77,7 @@ type cluster struct {
 	operator         context.Context
 	scratch          string // a real folder in memory
 	processes        []*process
+	clientTLS        *tls.Config // nil without TLS
 }
 
 func newCluster(ctx context.Context, r *report, s shape, seed uint64, scratch string) *cluster {
@@ -84,18 +93,35 @@ func newCluster(ctx context.Context, r *report, s shape, seed uint64, scratch st
 	for i := 1; i <= relays; i++ {
 		c.relays = append(c.relays, &machine{name: fmt.Sprint("relay", i), host: fmt.Sprint("10.0.1.", i)})
 	}
+	for _, m := range c.servers() {
+		m.scheme = "http://"
+	}
+	if s.TLS {
+		c.issueCertificates()
+	}
 	return c
+}
+
+// must is for the test's own set-up, which no fault touches.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (c *cluster) issueCertificates() {
+	authority := must(pki.New(c.newFolder()))
+	c.clientTLS = authority.Trusting()
+	for _, m := range c.servers() {
+		own := must(authority.Issue(m.name, m.host))
+		m.scheme, m.tls = "https://", secure.Settings{CertFile: own.CertFile, KeyFile: own.KeyFile, TrustedCAFile: authority.File}
+	}
 }
 
 func (c *cluster) servers() []*machine { return slices.Concat(c.replicas, c.relays) }
 
-func (c *cluster) newFolder() string {
-	dir, err := os.MkdirTemp(c.scratch, "")
-	if err != nil {
-		panic(err)
-	}
-	return dir
-}
+func (c *cluster) newFolder() string { return must(os.MkdirTemp(c.scratch, "")) }
 
 func clientURLs(machines []*machine) (urls []string) {
 	for _, m := range machines {
@@ -117,8 +143,13 @@ func (c *cluster) start(m *machine) {
 		Name: m.name, ListenClientURLs: []string{m.clientURL()}, Listen: p.sockets.Listen,
 		Idle: new(idle.Gate), Log: c.logger(m.name, &p.killed), Explaining: node.Explaining{WarnAfter: explain.DefaultWarnAfter},
 	}
+	cfg.Security.Clients = secure.Settings{CertFile: m.tls.CertFile, KeyFile: m.tls.KeyFile}
 	run := func() error {
-		return node.RunRelay(ctx, cfg, relay.Config{Endpoints: clientURLs(c.replicas), RequestBytes: service.DefaultRequestBytes})
+		upstream := relay.Config{Endpoints: clientURLs(c.replicas), RequestBytes: service.DefaultRequestBytes}
+		if c.shape.TLS {
+			upstream.TLS = must(secure.Load(m.tls, cfg.Log))
+		}
+		return node.RunRelay(ctx, cfg, upstream)
 	}
 	if m.disk != nil {
 		p.mount = &mount{FS: m.disk.mem, disk: m.disk}
@@ -127,7 +158,7 @@ func (c *cluster) start(m *machine) {
 	}
 	go func() {
 		defer close(p.ended)
-		if err := run(); ctx.Err() == nil {
+		if err := run(); ctx.Err() == nil && !p.mayExit.Load() {
 			c.failf("%s ended by itself: %v", m.name, err)
 		}
 	}()
@@ -142,16 +173,14 @@ func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
 	cfg.AdvertiseClientURLs, cfg.ListenPeerURLs = cfg.ListenClientURLs, []string{m.peerURL()}
 	cfg.DataDir, cfg.RuntimeDir = m.dataDir, m.runtimeDir
 	cfg.Security.TrustPeerNetwork, cfg.Security.AuthToken = true, "simple"
+	cfg.Security.Peers, cfg.Login.BcryptCost = m.tls, bcrypt.MinCost
 	cfg.WatchProgressEvery = time.Second
 	mount := m.process.mount
 	cfg.WrapFolder = func(real vfs.FS) vfs.FS {
 		_ = real.Close() // Otherwise a killed process would keep its lock.
 		return mount
 	}
-	plan, err := budget.Share(budget.Wishes{Total: budget.Least})
-	if err != nil {
-		panic(err)
-	}
+	plan := must(budget.Share(budget.Wishes{Total: budget.Least}))
 	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
 		plan.Limits.TailBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
 	}
@@ -225,7 +254,7 @@ func (c *cluster) copyFiles(from, to string) {
 func (c *cluster) status(m *machine) *api.Status {
 	ctx, cancel := context.WithTimeout(c.operator, 50*time.Millisecond)
 	defer cancel()
-	status, _ := client.Inspect(ctx, m.clientURL(), nil)
+	status, _ := client.Inspect(ctx, m.clientURL(), c.clientTLS)
 	return status
 }
 

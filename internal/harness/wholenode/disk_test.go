@@ -39,8 +39,9 @@ func (d *disk) slow(by time.Duration) (mend func()) {
 // A mount is one process's use of a disk. A killed process takes a while to notice, and must change nothing meanwhile.
 type mount struct {
 	vfs.FS
-	disk   *disk
-	killed atomic.Bool
+	disk     *disk
+	killed   atomic.Bool
+	failSync atomic.Bool // the next of a file
 }
 
 func (m *mount) awaitSync() {
@@ -105,6 +106,9 @@ type mountedFile struct {
 
 func (f mountedFile) Sync() error {
 	f.mount.awaitSync()
+	if !f.mount.killed.Load() && f.mount.failSync.Swap(false) {
+		f.mount.disk.mem.FailNextSync()
+	}
 	return f.File.Sync()
 }
 

@@ -27,6 +27,7 @@ type shape struct {
 	Latency, SyncTime time.Duration
 	WindowBytes       int
 	ShortLog          bool
+	TLS, Users        bool
 }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -34,7 +35,7 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 func drawShape(r *rand.Rand) shape {
 	return shape{
 		Mild: r.IntN(3) == 0, Replicas: pick(r, 3, 5), Latency: pick(r, ms/10, ms/10, ms), SyncTime: pick(r, ms/5, 2*ms),
-		WindowBytes: pick(r, 128<<10, 4<<20), ShortLog: r.IntN(3) > 0,
+		WindowBytes: pick(r, 128<<10, 4<<20), ShortLog: r.IntN(3) > 0, TLS: r.IntN(4) == 0, Users: r.IntN(3) == 0,
 	}
 }
 
@@ -86,6 +87,8 @@ var (
 	diskFaults = []fault{
 		{"slow disk", slowDisk},
 		{"slow disk", slowDisk},
+		{"full disk", fullDisk},
+		{"failed sync", failedSync},
 		{"empty disk", loseDisk(false)},
 		{"old disk", loseDisk(true)},
 	}
@@ -182,6 +185,24 @@ func slowDisk(c *cluster, m *machine, r *rand.Rand) func() {
 	slowness := pick(r, 30*ms, 400*ms, time.Hour)
 	c.notef("  by %v", slowness)
 	return m.disk.slow(slowness)
+}
+
+func fullDisk(_ *cluster, m *machine, _ *rand.Rand) func() {
+	mem := m.disk.mem
+	mem.SetCapacity(mem.Used() + 1)
+	return func() { mem.SetCapacity(0) }
+}
+
+// failedSync may make the replica exit. It is then started again, as by a supervisor.
+func failedSync(c *cluster, m *machine, _ *rand.Rand) func() {
+	if p := m.process; p != nil {
+		p.mayExit.Store(true)
+		p.mount.failSync.Store(true)
+	}
+	return func() {
+		c.kill(m)
+		c.start(m)
+	}
 }
 
 // loseDisk is a mere power cut if a minority's disks are lost already, since the promises end there.
