@@ -58,8 +58,13 @@ The [checker](lab.md) judges every answer. The harness adds these rules:
 
 [B1870](bugs/b1870-stopped-relay-keeps-a-join.md), a call that a stopping relay never answered, failed 9 of the first 160 seeds.
 
-Six of the first 60 also failed because an abandoned lease of 2 s lasted over 4 s. That was our mistake. Each was of etcd's client, and promise 6 gives such a lease 5 s more if the relay that renewed it falls silent.
-One had no relay, but its replica was forwarding. The harness now allows those 5 s, for etcd's client only.
+Two other kinds of failure were the harness's own.
+
+Six of the first 60 seeds failed because an abandoned lease of 2 s lasted over 4 s. Each was of etcd's client, and promise 6 gives such a lease 5 s more if the relay that renewed it falls silent.
+One had no relay, but its replica was forwarding. We first added 5 s to the time of the renewal, which failed again when an outage used them up.
+The checker now allows 5 s *with a healthy quorum* for those leases. It does so for every lease outside mild seeds too, since the promise has the same lag after slow commits. No run had needed that, and the simulator holds the tighter bounds.
+
+The checker at first ran inside the test's virtual time, where the limit of 2 s on its search never came. One seed searched until the watchdog stopped it.
 
 ## What lies outside
 

@@ -150,6 +150,11 @@ func TestOutagesExcuseAnOverstayByNoMoreThanTheirLength(t *testing.T) {
 			t.Errorf("with the outage %v: %v", outage, v.Examples)
 		}
 	}
+	for lease, excused := range map[int64]bool{7: true, 8: false} {
+		if v := Check(History{Ops: slices.Values(ops), ExpiryLag: map[int64]time.Duration{lease: 400 * ms}}); (v.Violations == 0) != excused {
+			t.Errorf("with a lag for lease %d: %v", lease, v.Examples)
+		}
+	}
 }
 
 func TestClockErrorExcusesOnlyWhatItCan(t *testing.T) {

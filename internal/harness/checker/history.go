@@ -101,6 +101,8 @@ type History struct {
 	// Outages are the times, if known, when a majority was not running. They must not overlap.
 	// Without them, one that is over within a slot of 100 ms counts against abandoned leases.
 	Outages []Outage
+	// ExpiryLag has, for some leases, how far beyond ExpiryGrace the promise lets their expiry lag in this history.
+	ExpiryLag map[int64]time.Duration
 }
 
 // An Outage is a stretch of time without a quorum.

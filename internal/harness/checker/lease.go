@@ -89,7 +89,7 @@ func (c *checker) checkOverstay(o *Op, value uint64) {
 	if !leased || l.ttl == 0 || l.reported {
 		return
 	}
-	if lived := c.leases.healthyTime(l.abandoned, o.Sent, c.Outages); lived > l.ttl+ExpiryGrace+c.ClockError {
+	if lived := c.leases.healthyTime(l.abandoned, o.Sent, c.Outages); lived > l.ttl+ExpiryGrace+c.ExpiryLag[c.leases.ofValue[value]]+c.ClockError {
 		l.reported = true
 		c.fail(Leases, "%v found the key of a %v lease that was abandoned %v earlier, %v of it with a healthy quorum",
 			o, l.ttl, o.Sent-l.abandoned, lived)

@@ -31,13 +31,8 @@ const (
 	endOfKeys     checker.Key = 56
 )
 
-const (
-	// callTimeout is twice the 5 s in which a slow minority must be left behind.
-	callTimeout = 10 * time.Second
-	// frozenRelayGrace is what promise 6 adds to a lease that a relay, or a replica that was forwarding, last renewed
-	// for etcd's client, if that relay then falls silent.
-	frozenRelayGrace = 5 * time.Second
-)
+// callTimeout is twice the 5 s in which a slow minority must be left behind.
+const callTimeout = 10 * time.Second
 
 // A clientKind is a library and its endpoints.
 type clientKind struct {
@@ -302,8 +297,5 @@ func (u *user) renew(lease clientv3.LeaseID) {
 		}
 		return err
 	})
-	if !u.native && o.Outcome == checker.OK {
-		o.Done += frozenRelayGrace // from when the lease counts as abandoned
-	}
 	u.record(o)
 }

@@ -23,10 +23,11 @@ type report struct {
 	story      io.Writer
 	wantStacks atomic.Bool
 
-	mu       sync.Mutex
-	ops      []checker.Op
-	failures int
-	counts   map[string]int
+	mu        sync.Mutex
+	ops       []checker.Op
+	expiryLag map[int64]time.Duration
+	failures  int
+	counts    map[string]int
 }
 
 // These begin the lines of the story that the parent process picks out.
@@ -75,12 +76,19 @@ func (r *report) record(o checker.Op) {
 	r.ops = append(r.ops, o)
 }
 
-// judge has the checker read the history. If the run has failed, the story ends with that history.
+func (r *report) allowExpiryLag(lease int64, lag time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expiryLag[lease] = lag
+}
+
+// judge has the checker read the history. It is called once the run is over. If that has failed, the story ends with that history.
 func (r *report) judge() {
-	verdict := checker.Check(checker.History{Ops: slices.Values(r.ops)})
+	verdict := checker.Check(checker.History{Ops: slices.Values(r.ops), ExpiryLag: r.expiryLag})
 	for _, v := range verdict.Examples {
-		r.failf("%s: %s", v.Promise, v.Detail)
+		fmt.Fprintf(r.story, "%schecker: %s: %s\n", failureMark, v.Promise, v.Detail)
 	}
+	r.failures += verdict.Violations
 	r.add("acknowledged writes", verdict.Writes)
 	r.add("unknown writes", verdict.UnknownWrites)
 	r.add("watch events", verdict.WatchEvents)

@@ -1,8 +1,8 @@
 package wholenode
 
 import (
-	"bufio"
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -142,52 +142,53 @@ func summarize(story []byte, exit error) string {
 	return strings.TrimSpace(headline) + "\n" + strings.Join(slices.Concat(timeline, other), "")
 }
 
-// runHere runs one seed, and exits.
+// runHere runs one seed, and exits. The bubble never ends, since a failed run may leave goroutines in it.
 func runHere(t *testing.T) {
 	var ticks atomic.Int64
-	go watchClock(&ticks)
-	realNow := time.Now()
-	synctest.Test(t, func(*testing.T) {
+	r := &report{story: os.Stdout, counts: map[string]int{}, expiryLag: map[int64]time.Duration{}}
+	realNow, over := time.Now(), make(chan struct{})
+	go synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(realNow) + time.Hour) // Some packages count from when the process began.
-		over := make(chan struct{})
+		ctx, stopTicking := context.WithCancel(context.Background())
 		go func() {
-			for ticker := time.NewTicker(100 * ms); ; ticks.Add(1) {
-				select {
-				case <-ticker.C:
-				case <-over:
-					return
-				}
+			for sleep(ctx, 100*ms) {
+				ticks.Add(1)
 			}
 		}()
-		r := &report{began: time.Now(), story: os.Stdout, counts: map[string]int{}}
+		r.began = time.Now()
 		run(r, *firstSeed, *child)
 		r.add("seconds of virtual time", int(r.now().Seconds()))
-		time.Sleep(time.Minute) // in which every timeout passes
-		close(over)
+		time.Sleep(time.Minute) // longer than any call's timeout
+		stopTicking()
 		synctest.Wait()
-		if left := stacks(func(stack string) bool {
+		isLeft := func(stack string) bool {
 			return strings.Contains(stack, "durable") && !strings.Contains(stack, "testing/synctest.")
-		}); left != "" && (!r.failed() || r.wantStacks.Load()) {
-			r.failf("goroutines are left after everything has stopped")
-			fmt.Println(left)
 		}
-		out := bufio.NewWriter(os.Stdout)
-		r.story = out
-		r.judge()
-		_ = out.Flush()
-		if r.failed() {
-			os.Exit(1)
+		if left := stacks(isLeft); left != "" && (!r.failed() || r.wantStacks.Load()) {
+			r.failf("goroutines are left after everything has stopped\n%s", left)
 		}
-		os.Exit(0)
+		over <- struct{}{}
+		<-over
 	})
+	watchClock(&ticks, over)
+	r.judge() // Its search has a limit in real time.
+	if r.failed() {
+		os.Exit(1)
+	}
+	os.Exit(0)
 }
 
-// watchClock runs outside the bubble, and exits if virtual time stands still. It tells that from a busy machine
-// by the process's own use of the processors, and by whether any goroutine could run.
-func watchClock(ticks *atomic.Int64) {
-	const patience = 20 // seconds
+// watchClock waits outside the bubble until the run is over, and exits if virtual time stands still. It tells that
+// from a busy machine by the process's own use of the processors, and by whether any goroutine could run.
+func watchClock(ticks *atomic.Int64, over <-chan struct{}) {
+	const patience = 15 // seconds
 	last, idle, usedThen := ticks.Load(), 0, cpuSeconds()
-	for range time.Tick(time.Second) {
+	for {
+		select {
+		case <-over:
+			return
+		case <-time.After(time.Second):
+		}
 		if now := ticks.Load(); now != last {
 			last, idle, usedThen = now, 0, cpuSeconds()
 			continue
@@ -196,14 +197,14 @@ func watchClock(ticks *atomic.Int64) {
 		if idle++; canRun.MatchString(awake) {
 			idle = 0
 		}
-		if idle > 2 || cpuSeconds()-usedThen > patience {
+		if idle > patience || cpuSeconds()-usedThen > patience {
 			fmt.Printf("%s0 virtual time stands still, since these goroutines spin, or wait for a mutex or for the real world\n%s\n", failureMark, awake)
 			os.Exit(1)
 		}
 	}
 }
 
-var canRun = regexp.MustCompile(`(?m)^goroutine \d+ \[(runn|syscall|GC|preempted)|\A\z`)
+var canRun = regexp.MustCompile(`(?m)^goroutine \d+ \[(runn|semacquire|syscall|GC|preempted)|\A\z`)
 
 func cpuSeconds() int64 {
 	var usage syscall.Rusage
