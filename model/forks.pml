@@ -1,5 +1,6 @@
 /* Two logs with a common beginning: the cluster's, and that of former voters whose disks have gone back to a copy.
  * Each side writes, elects leaders and changes its voters, and remembers only its latest MARKS marks.
+ * A swap changes the voters, but not the pool of voters and standbys. swaps.pml shows that no fork begins within one pool.
  * They may meet in any state, and then compare as package lineage's compareTrails does. */
 
 #ifndef ENTRIES
@@ -13,7 +14,7 @@
 #define OLD 1
 
 typedef Log {
-	byte last, voters;
+	byte last, voters; /* the latter stands for the pool */
 	byte term[ENTRIES + 1];
 	byte mark[ENTRIES + 1] /* zero for none, or one that is forgotten */
 	byte marks, horizon
@@ -76,6 +77,13 @@ inline step(s) {
 		log[s].voters = UNIQUE(s);
 		outgrown = outgrown || copied && s == CLUSTER
 	}
+	:: d_step { /* a step of a swap */
+		LEADS(s) ->
+		append(s, 0, true);
+#ifdef BUG_SWAPS_OUTDATE_DISKS
+		log[s].voters = UNIQUE(s)
+#endif
+	}
 	fi
 }
 
@@ -103,7 +111,7 @@ inline meet(a, b) {
 		name[b] = (log[b].mark[i] -> log[b].mark[i] : name[b])
 	}
 	forkFollowed = forked && outgrown && AGREE(a, b);
-	oldDiskRefused = !forked && !FORGOTTEN(a, b) && !AGREE(a, b);
+	oldDiskRefused = !forked && !(FORGOTTEN(a, b) && outgrown) && !AGREE(a, b);
 	assert(!forkFollowed);
 	assert(!oldDiskRefused)
 }
