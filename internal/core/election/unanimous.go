@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 )
@@ -92,7 +94,8 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s%s",
-			strings.Join(missing, ", "), confirmed, len(v.Voters()), process.KnownLoss(v, voters), riskAdvice)
+			strings.Join(missing, ", "), confirmed, len(v.Voters()),
+			cmp.Or(process.KnownLoss(v, voters), standInAdvice(v, minority-len(missing)-len(emptied))), riskAdvice)
 	case process.FirstDoubt(v, voters) != "":
 		obstacle = "waiting for an operator, or to be called by a member that has the data: " + process.FirstDoubt(v, voters) + riskAdvice
 	case !founding && len(emptied) > minority:
@@ -105,6 +108,20 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 			strings.Join(census.Restored, ", "), strings.Join(census.Started, ", "), riskAdvice)
 	}
 	return voters, obstacle
+}
+
+// standInAdvice is a clause that offers empty replicas in the place of the missing voters, or "" where that would not end the wait.
+// Each counts as a lost disk, and spare is how many more may be lost beside them. model/swaps.pml has the bound.
+func standInAdvice(v group.View, spare int) string {
+	if spare < 0 || forks.ConflictingVoters(v) > 0 {
+		return ""
+	}
+	unless := "a disk that is present is old"
+	if spare > 0 {
+		unless = fmt.Sprintf("%d of the disks present are old", spare+1)
+	}
+	return "; for a machine that is gone for good, start an empty replica with its name, its peer URL and --initial-cluster-state existing, " +
+		"which loses nothing unless " + unless
 }
 
 // A Plan is a unanimous campaign that is about to begin.
