@@ -995,7 +995,10 @@ type Status struct {
 	// Zero from a relay, and from a replica that has yet to learn it.
 	ClusterVersion uint32 `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// If it was asked for: the seconds that had calls, oldest first. They are withheld with the members.
-	LastMinute    []*Second `protobuf:"bytes,150,rep,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
+	LastMinute []*Second `protobuf:"bytes,150,rep,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
+	// The roster's record of swaps, and why a voter that is due for one keeps its vote. They are withheld with the members.
+	Swaps         *Swaps `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	SwapObstacle  string `protobuf:"bytes,241,opt,name=swap_obstacle,json=swapObstacle,proto3" json:"swap_obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1178,20 @@ func (x *Status) GetLastMinute() []*Second {
 		return x.LastMinute
 	}
 	return nil
+}
+
+func (x *Status) GetSwaps() *Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return nil
+}
+
+func (x *Status) GetSwapObstacle() string {
+	if x != nil {
+		return x.SwapObstacle
+	}
+	return ""
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -1471,7 +1488,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xed\x05\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\xed\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1551,7 +1568,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\astandby\x18\xf0\x01 \x01(\bR\astandby\"2\n" +
 	"\x0eInspectRequest\x12 \n" +
 	"\vlast_minute\x18\x96\x01 \x01(\bR\n" +
-	"lastMinute\"\xc0\x05\n" +
+	"lastMinute\"\x94\x06\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1578,7 +1595,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06relays\x18\x9b\x03 \x03(\v2\x1b.steadyhand.api.RelayReportR\x06relays\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\vlast_minute\x18\x96\x01 \x03(\v2\x16.steadyhand.api.SecondR\n" +
-	"lastMinute\"\xc4\x02\n" +
+	"lastMinute\x12,\n" +
+	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12$\n" +
+	"\rswap_obstacle\x18\xf1\x01 \x01(\tR\fswapObstacle\"\xc4\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1657,6 +1676,7 @@ var file_api_frames_proto_goTypes = []any{
 	(*RelayReport)(nil),    // 14: steadyhand.api.RelayReport
 	(*Observation)(nil),    // 15: steadyhand.api.Observation
 	(*Second)(nil),         // 16: steadyhand.api.Second
+	(*Swaps)(nil),          // 17: steadyhand.api.Swaps
 }
 var file_api_frames_proto_depIdxs = []int32{
 	13, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
@@ -1668,12 +1688,13 @@ var file_api_frames_proto_depIdxs = []int32{
 	6,  // 6: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
 	14, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
 	16, // 8: steadyhand.api.Status.last_minute:type_name -> steadyhand.api.Second
-	4,  // 9: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 9: steadyhand.api.Status.swaps:type_name -> steadyhand.api.Swaps
+	4,  // 10: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_frames_proto_init() }
@@ -1683,6 +1704,7 @@ func file_api_frames_proto_init() {
 	}
 	file_api_activity_proto_init()
 	file_api_command_proto_init()
+	file_api_standbys_proto_init()
 	file_api_vitals_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SwapState int32
+
+const (
+	SwapState_SWAP_STATE_UNDER_WAY SwapState = 0
+	SwapState_SWAP_STATE_FINISHED  SwapState = 1
+	SwapState_SWAP_STATE_ABANDONED SwapState = 2
+)
+
+// Enum value maps for SwapState.
+var (
+	SwapState_name = map[int32]string{
+		0: "SWAP_STATE_UNDER_WAY",
+		1: "SWAP_STATE_FINISHED",
+		2: "SWAP_STATE_ABANDONED",
+	}
+	SwapState_value = map[string]int32{
+		"SWAP_STATE_UNDER_WAY": 0,
+		"SWAP_STATE_FINISHED":  1,
+		"SWAP_STATE_ABANDONED": 2,
+	}
+)
+
+func (x SwapState) Enum() *SwapState {
+	p := new(SwapState)
+	*p = x
+	return p
+}
+
+func (x SwapState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SwapState) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_standbys_proto_enumTypes[0].Descriptor()
+}
+
+func (SwapState) Type() protoreflect.EnumType {
+	return &file_api_standbys_proto_enumTypes[0]
+}
+
+func (x SwapState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SwapState.Descriptor instead.
+func (SwapState) EnumDescriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{0}
+}
+
 // A MemberListExtension is appended to etcd's MemberListRequest, with an empty standbys, to ask which learners
 // are standbys. It is then appended to the response, unless the replica is too old to have any.
 type MemberListExtension struct {
@@ -70,6 +119,7 @@ func (x *MemberListExtension) GetStandbys() *Standbys {
 type Standbys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Swaps         *Swaps                 `protobuf:"bytes,2,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,15 +161,419 @@ func (x *Standbys) GetIds() []uint64 {
 	return nil
 }
 
+func (x *Standbys) GetSwaps() *Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return nil
+}
+
+// Swaps is the roster's record of standbys taking the votes of voters.
+type Swaps struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *SwapSettings          `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	Recent   []*Swap                `protobuf:"bytes,2,rep,name=recent,proto3" json:"recent,omitempty"` // oldest first; only the last may be under way
+	// When the latest automatic swaps began, by the logged clock. The budget counts these.
+	SpentMs []int64 `protobuf:"varint,3,rep,packed,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
+	// How many have ended in each way, since the cluster was founded or restored.
+	Finished      uint64 `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	Abandoned     uint64 `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swaps) Reset() {
+	*x = Swaps{}
+	mi := &file_api_standbys_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swaps) ProtoMessage() {}
+
+func (x *Swaps) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swaps.ProtoReflect.Descriptor instead.
+func (*Swaps) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Swaps) GetSettings() *SwapSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Swaps) GetRecent() []*Swap {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *Swaps) GetSpentMs() []int64 {
+	if x != nil {
+		return x.SpentMs
+	}
+	return nil
+}
+
+func (x *Swaps) GetFinished() uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *Swaps) GetAbandoned() uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
+// SwapSettings are what an operator has chosen. They outlast a restore.
+type SwapSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paused        bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`                  // no swap begins unasked
+	DelayMs       int64                  `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // how long a voter must have been slow; zero means the default
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwapSettings) Reset() {
+	*x = SwapSettings{}
+	mi := &file_api_standbys_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapSettings) ProtoMessage() {}
+
+func (x *SwapSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapSettings.ProtoReflect.Descriptor instead.
+func (*SwapSettings) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SwapSettings) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *SwapSettings) GetDelayMs() int64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+// A Swap gives a standby the vote of a voter, which becomes a standby.
+type Swap struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"` // the voter
+	To       uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`     // the standby
+	FromName string                 `protobuf:"bytes,3,opt,name=from_name,json=fromName,proto3" json:"from_name,omitempty"`
+	ToName   string                 `protobuf:"bytes,4,opt,name=to_name,json=toName,proto3" json:"to_name,omitempty"`
+	// The verdict against the voter, as in Member.slow, or "operator".
+	Reason           string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Evidence         string    `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	BeganMs          int64     `protobuf:"varint,7,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`               // by the logged clock
+	BeganUnixMs      int64     `protobuf:"varint,8,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"` // by the leader's time of day; it is only shown to people
+	State            SwapState `protobuf:"varint,9,opt,name=state,proto3,enum=steadyhand.api.SwapState" json:"state,omitempty"`
+	AbandonedBecause string    `protobuf:"bytes,10,opt,name=abandoned_because,json=abandonedBecause,proto3" json:"abandoned_because,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Swap) Reset() {
+	*x = Swap{}
+	mi := &file_api_standbys_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swap) ProtoMessage() {}
+
+func (x *Swap) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swap.ProtoReflect.Descriptor instead.
+func (*Swap) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Swap) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Swap) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Swap) GetFromName() string {
+	if x != nil {
+		return x.FromName
+	}
+	return ""
+}
+
+func (x *Swap) GetToName() string {
+	if x != nil {
+		return x.ToName
+	}
+	return ""
+}
+
+func (x *Swap) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Swap) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *Swap) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *Swap) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *Swap) GetState() SwapState {
+	if x != nil {
+		return x.State
+	}
+	return SwapState_SWAP_STATE_UNDER_WAY
+}
+
+func (x *Swap) GetAbandonedBecause() string {
+	if x != nil {
+		return x.AbandonedBecause
+	}
+	return ""
+}
+
+// A SwapRequest changes the settings, or begins a swap, or both. It is for root.
+type SwapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"` // unless zero, the voter that is to become a standby
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`     // the standby that is to take its vote, or zero for the leader's choice
+	Paused        *bool                  `protobuf:"varint,3,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	DelayMs       int64                  `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // zero leaves it as it is
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwapRequest) Reset() {
+	*x = SwapRequest{}
+	mi := &file_api_standbys_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapRequest) ProtoMessage() {}
+
+func (x *SwapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapRequest.ProtoReflect.Descriptor instead.
+func (*SwapRequest) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SwapRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SwapRequest) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *SwapRequest) GetPaused() bool {
+	if x != nil && x.Paused != nil {
+		return *x.Paused
+	}
+	return false
+}
+
+func (x *SwapRequest) GetDelayMs() int64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+type SwapResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Swaps         *Swaps                 `protobuf:"bytes,2,opt,name=swaps,proto3" json:"swaps,omitempty"` // a swap that was asked for is the last, and has only begun
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwapResponse) Reset() {
+	*x = SwapResponse{}
+	mi := &file_api_standbys_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwapResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwapResponse) ProtoMessage() {}
+
+func (x *SwapResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwapResponse.ProtoReflect.Descriptor instead.
+func (*SwapResponse) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SwapResponse) GetSwaps() *Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return nil
+}
+
 var File_api_standbys_proto protoreflect.FileDescriptor
 
 const file_api_standbys_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/standbys.proto\x12\x0esteadyhand.api\"L\n" +
 	"\x13MemberListExtension\x125\n" +
-	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"\x1c\n" +
+	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"I\n" +
 	"\bStandbys\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03idsB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12+\n" +
+	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\xc4\x01\n" +
+	"\x05Swaps\x128\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1c.steadyhand.api.SwapSettingsR\bsettings\x12,\n" +
+	"\x06recent\x18\x02 \x03(\v2\x14.steadyhand.api.SwapR\x06recent\x12\x19\n" +
+	"\bspent_ms\x18\x03 \x03(\x03R\aspentMs\x12\x1a\n" +
+	"\bfinished\x18\x04 \x01(\x04R\bfinished\x12\x1c\n" +
+	"\tabandoned\x18\x05 \x01(\x04R\tabandoned\"A\n" +
+	"\fSwapSettings\x12\x16\n" +
+	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x03R\adelayMs\"\xb1\x02\n" +
+	"\x04Swap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x1b\n" +
+	"\tfrom_name\x18\x03 \x01(\tR\bfromName\x12\x17\n" +
+	"\ato_name\x18\x04 \x01(\tR\x06toName\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bevidence\x18\x06 \x01(\tR\bevidence\x12\x19\n" +
+	"\bbegan_ms\x18\a \x01(\x03R\abeganMs\x12\"\n" +
+	"\rbegan_unix_ms\x18\b \x01(\x03R\vbeganUnixMs\x12/\n" +
+	"\x05state\x18\t \x01(\x0e2\x19.steadyhand.api.SwapStateR\x05state\x12+\n" +
+	"\x11abandoned_because\x18\n" +
+	" \x01(\tR\x10abandonedBecause\"t\n" +
+	"\vSwapRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x1b\n" +
+	"\x06paused\x18\x03 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x19\n" +
+	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMsB\t\n" +
+	"\a_paused\"A\n" +
+	"\fSwapResponse\x12+\n" +
+	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swapsJ\x04\b\x01\x10\x02*X\n" +
+	"\tSwapState\x12\x18\n" +
+	"\x14SWAP_STATE_UNDER_WAY\x10\x00\x12\x17\n" +
+	"\x13SWAP_STATE_FINISHED\x10\x01\x12\x18\n" +
+	"\x14SWAP_STATE_ABANDONED\x10\x02B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_standbys_proto_rawDescOnce sync.Once
@@ -133,18 +587,30 @@ func file_api_standbys_proto_rawDescGZIP() []byte {
 	return file_api_standbys_proto_rawDescData
 }
 
-var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_standbys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_standbys_proto_goTypes = []any{
-	(*MemberListExtension)(nil), // 0: steadyhand.api.MemberListExtension
-	(*Standbys)(nil),            // 1: steadyhand.api.Standbys
+	(SwapState)(0),              // 0: steadyhand.api.SwapState
+	(*MemberListExtension)(nil), // 1: steadyhand.api.MemberListExtension
+	(*Standbys)(nil),            // 2: steadyhand.api.Standbys
+	(*Swaps)(nil),               // 3: steadyhand.api.Swaps
+	(*SwapSettings)(nil),        // 4: steadyhand.api.SwapSettings
+	(*Swap)(nil),                // 5: steadyhand.api.Swap
+	(*SwapRequest)(nil),         // 6: steadyhand.api.SwapRequest
+	(*SwapResponse)(nil),        // 7: steadyhand.api.SwapResponse
 }
 var file_api_standbys_proto_depIdxs = []int32{
-	1, // 0: steadyhand.api.MemberListExtension.standbys:type_name -> steadyhand.api.Standbys
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: steadyhand.api.MemberListExtension.standbys:type_name -> steadyhand.api.Standbys
+	3, // 1: steadyhand.api.Standbys.swaps:type_name -> steadyhand.api.Swaps
+	4, // 2: steadyhand.api.Swaps.settings:type_name -> steadyhand.api.SwapSettings
+	5, // 3: steadyhand.api.Swaps.recent:type_name -> steadyhand.api.Swap
+	0, // 4: steadyhand.api.Swap.state:type_name -> steadyhand.api.SwapState
+	3, // 5: steadyhand.api.SwapResponse.swaps:type_name -> steadyhand.api.Swaps
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_standbys_proto_init() }
@@ -152,18 +618,20 @@ func file_api_standbys_proto_init() {
 	if File_api_standbys_proto != nil {
 		return
 	}
+	file_api_standbys_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_standbys_proto_rawDesc), len(file_api_standbys_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_standbys_proto_goTypes,
 		DependencyIndexes: file_api_standbys_proto_depIdxs,
+		EnumInfos:         file_api_standbys_proto_enumTypes,
 		MessageInfos:      file_api_standbys_proto_msgTypes,
 	}.Build()
 	File_api_standbys_proto = out.File

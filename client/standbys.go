@@ -29,3 +29,18 @@ func ListMembers(ctx context.Context, cli *clientv3.Client) ([]*pb.Member, *api.
 	err = proto.Unmarshal(out.ProtoReflect().GetUnknown(), extension)
 	return out.Members, extension.Standbys, err
 }
+
+// Swap changes the settings for swaps, or begins to give a voter's vote to a standby, or both. It returns the record of
+// swaps, in which one that it has begun is the last. ListMembers shows how that ends.
+// The client must be from New, and be root's if authentication is on.
+func Swap(ctx context.Context, cli *clientv3.Client, request *api.SwapRequest) (*api.Swaps, error) {
+	out, err := ownCommand[swapResponse](ctx, cli, api.Op_OP_SWAP, write, request)
+	if err != nil {
+		return nil, err
+	}
+	return out.Swaps, nil
+}
+
+type swapResponse struct{ api.SwapResponse }
+
+func (*swapResponse) GetHeader() *pb.ResponseHeader { return nil }

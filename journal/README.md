@@ -46,6 +46,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [resume](resume.md): a restarted process votes by a record in its machine's memory, once a quorum knows of no later run (B307).
 - [evidence-of-a-later-cluster](evidence-of-a-later-cluster.md): old disks do not go on against a record, the flags or a call, and what no rule can do.
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
+- [standbys](standbys.md): a standby takes a slow voter's vote by a promotion and then a demotion, and the rules that keep former voters from electing a leader.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
 - [slow-links](slow-links.md): so do two whose link is only slow, and a leader that needs such a link hands over.

@@ -29,13 +29,29 @@ groups:
 
       - alert: SteadyhandNoReplicaToSpare
         expr: |
-          count by (job) (avg by (job, member) (sum without (resource) (steadyhand_member_slow)) > 0.5)
+          count by (job) (avg by (job, member) (sum without (resource) (steadyhand_member_slow)) > 0.5
+              unless avg by (job, member) (steadyhand_member_info{learner="true"}))
             >= floor(count by (job) (count by (job, member) (steadyhand_member_info{learner!="true"})) / 2)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: As many replicas are slow or silent as the cluster can do without
           description: If one more is, clients will feel it.
+
+      - alert: SteadyhandVoterSwapped
+        expr: time() - max by (job, member, standby, reason) (steadyhand_swap_timestamp_seconds{reason!="operator"}) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.standby }} has taken the vote of {{ $labels.member }}: {{ $labels.reason }}"
+          description: The cluster has its slack back. Mend that machine, which is now a standby.
+
+      - alert: SteadyhandSwapHeldBack
+        expr: avg by (job) (steadyhand_swap_held_back) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A slow voter keeps its vote, although the cluster has standbys
+          description: steadyhand status says why.
 
       - alert: SteadyhandSlowSyncs
         # A verdict compares replicas with each other. This also fires when every disk is slow.

@@ -154,3 +154,29 @@ tests:
         exp_samples:
           - {labels: '{alertname="SteadyhandQuotaNearlyUsed", limit="keys"}', value: 1}
           - {labels: '{alertname="SteadyhandUserOverRate"}', value: 1}
+
+  - name: r1's disk is slow, and the standby r4 takes its vote in the second minute; r2 is slow from the fifth, with no standby left
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r3", member="r1", learner="true"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r3", member="r2", learner="false"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r3", member="r3", learner="false"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r3", member="r4", learner="false"}', values: 1x40}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r3", member="r1", resource="disk"}', values: 1x40}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r3", member="r2", resource="disk"}', values: 0x19 1x20}
+      - {series: 'steadyhand_swap_timestamp_seconds{job="steadyhand", instance="r3", member="r1", standby="r4", reason="disk"}', values: _x4 60x300}
+      - {series: 'steadyhand_swap_held_back{job="steadyhand", instance="r3"}', values: 0x21 1x18}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"SteadyhandNoReplicaToSpare|SteadyhandSwapHeldBack"}', eval_time: 4m, exp_samples: []}
+      - {expr: 'ALERTS{alertname="SteadyhandVoterSwapped"}', eval_time: 65m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname=~"SteadyhandNoReplicaToSpare|SteadyhandSwapHeldBack", alertstate="firing"})'
+        eval_time: 9m
+        exp_samples: [{labels: '{}', value: 2}]
+    alert_rule_test:
+      - alertname: SteadyhandVoterSwapped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: steadyhand, member: r1, standby: r4, reason: disk}
+            exp_annotations:
+              summary: "r4 has taken the vote of r1: disk"
+              description: The cluster has its slack back. Mend that machine, which is now a standby.

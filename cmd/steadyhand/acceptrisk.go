@@ -49,7 +49,7 @@ func acceptRiskCommand() *cobra.Command {
 		Short: "Go on without the members that a restarted cluster is waiting for, at the risk of losing writes",
 		Long: `After most replicas have restarted, the cluster waits for every member, because a restarted
 replica cannot tell whether its disk is old. Bringing the missing members back loses nothing.
-If they cannot come back, first consider an empty replica in the place of each, as `+"`status`"+`
+If they cannot come back, first consider an empty replica in the place of each, as ` + "`status`" + `
 explains. Otherwise this command lets those present, who must be a majority, elect a
 leader. It does nothing unless the cluster is waiting for just that, or while a missing member
 is seen to be starting.

@@ -17,20 +17,21 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "member",
-		Short: "List, add, remove and replace the members",
-		Long: "List, add, remove and replace the members. A MEMBER is a name, or an ID in hexadecimal.\n" +
+		Short: "List, add, remove, replace and swap the members",
+		Long: "List, add, remove, replace and swap the members. A MEMBER is a name, or an ID in hexadecimal.\n" +
 			"A change that would leave too few working members for a quorum is refused.",
 	}
 	cmd.AddCommand(
 		memberCommand("list", "Show the members", 0, (*roster).list),
 		memberCommand("remove MEMBER", "Remove a member, once it has handed over and answered its clients", 1, (*roster).removeNamed),
 		memberCommand("promote MEMBER", "Give a learner its vote", 1, (*roster).promote),
-		addCommand(), replaceCommand(),
+		addCommand(), replaceCommand(), swapCommand(), swapsCommand(),
 	)
 	root.AddCommand(cmd)
 }
@@ -113,15 +114,20 @@ func (r *roster) list(context.Context, []string) error {
 	fmt.Fprintln(w, "ID\tNAME\tROLE\tPEER URLS\tCLIENT URLS")
 	for _, m := range r.members {
 		role := "voter"
-		if slices.Contains(r.standbys.GetIds(), m.ID) {
+		if r.isStandby(m) {
 			role = "standby"
 		} else if m.IsLearner {
 			role = "learner"
 		}
 		fmt.Fprintf(w, "%x\t%s\t%s\t%s\t%s\n", m.ID, cmp.Or(m.Name, "(not started)"), role, strings.Join(m.PeerURLs, ","), strings.Join(m.ClientURLs, ","))
 	}
+	if len(r.standbys.GetIds()) > 0 || r.standbys.GetSwaps() != nil {
+		fmt.Fprintf(w, "\n%s", survey.SwapsOf(r.standbys.Swaps))
+	}
 	return w.Flush()
 }
+
+func (r *roster) isStandby(m *pb.Member) bool { return slices.Contains(r.standbys.GetIds(), m.ID) }
 
 func (r *roster) find(word string) (*pb.Member, error) {
 	id, _ := strconv.ParseUint(word, 16, 64)

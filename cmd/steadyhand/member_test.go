@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -215,6 +216,17 @@ func TestOnlyRootChangesTheMembers(t *testing.T) {
 		added, err := root.MemberAdd(ctx, []string{"http://127.0.0.1:1"})
 		must(t, err)
 		ok(root.MemberRemove(ctx, added.Member.ID))
+	}
+	guest, pause := as(client.New, "guest"), &api.SwapRequest{Paused: new(true)}
+	if _, err := client.Swap(ctx, guest, pause); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("a guest's pause of swaps: %v", err)
+	}
+	if _, err := client.AddStandby(ctx, guest, []string{"http://127.0.0.1:1"}); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("a guest's standby: %v", err)
+	}
+	ok(client.Swap(ctx, as(client.New, "root"), pause))
+	if stranger := inspect(t, c, 2); stranger.Swaps != nil {
+		t.Errorf("a stranger is shown %v", stranger.Swaps)
 	}
 }
 

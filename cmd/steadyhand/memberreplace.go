@@ -22,6 +22,7 @@ func replaceCommand() *cobra.Command {
 	cmd.Long = `Swap a member, working or dead, for a new machine called NAME. This adds the new member, says how
 to start it, waits for as long as it takes to catch up and get its vote, and only then removes
 the old one. So the cluster never has fewer copies than before, and clients carry on.
+A standby is replaced by a standby.
 
 If it is interrupted, run it again. If the new member has taken the old one's name by then, give the
 old one's ID, since nothing else says which of the two is to go.`
@@ -34,6 +35,10 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	if err != nil {
 		return err
 	}
+	as := asVoter
+	if r.isStandby(old) {
+		as = asStandby
+	}
 	var next *pb.Member
 	for _, m := range r.members {
 		if slices.ContainsFunc(m.PeerURLs, func(u string) bool { return slices.Contains(peerURLs, u) }) {
@@ -45,7 +50,7 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 		return errors.New("a machine that takes over a member's peer URL needs no change of membership: " +
 			"switch the old one off, and start the new one with the same flags and an empty data folder")
 	case next == nil:
-		if next, err = r.add(ctx, name, peerURLs, asVoter); err != nil {
+		if next, err = r.add(ctx, name, peerURLs, as); err != nil {
 			return err
 		}
 	case next.Name == "":
@@ -53,11 +58,17 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	case next.Name != name:
 		return fmt.Errorf("%s already has that peer URL", describeMember(next))
 	}
+	if as == asStandby && (next.Name == "" || r.isStandby(next)) { // The old one has no vote to pass on.
+		return r.remove(ctx, old)
+	}
 	fmt.Fprintf(r.out, "Waiting for %s to start and catch up.\n", name)
 	if err := r.awaitVote(ctx, next.ID); err != nil {
 		return fmt.Errorf("%s has not been removed; the same command carries on from here: %w", describeMember(old), err)
 	}
 	fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
+	if r.isStandby(old) {
+		fmt.Fprintf(r.out, "%s has become a standby meanwhile, so the cluster now has one voter more, and will have one standby fewer.\n", describeMember(old))
+	}
 	return r.remove(ctx, old)
 }
 

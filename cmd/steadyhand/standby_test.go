@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,11 +26,75 @@ func TestAStandbyIsALearnerToEtcd(t *testing.T) {
 	must(t, err)
 	a, b := addStandby(t, c), addStandby(t, c)
 	requireValue(t, c, "v", a, b)
-	if list := member(t, c, a, "list"); strings.Count(list, " standby ") != 2 || strings.Count(list, " voter ") != 3 {
+	if list := member(t, c, a, "list"); strings.Count(list, "  standby  ") != 2 || strings.Count(list, "  voter  ") != 3 {
 		t.Errorf("the members are:\n%s", list)
 	}
 	list, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
 	if must(t, err); len(list.Members) != 5 || !list.Members[3].IsLearner || !list.Members[4].IsLearner {
 		t.Errorf("etcd's API lists %v", list.Members)
+	}
+}
+
+func TestAStandbyTakesTheVoteOfAFrozenLeader(t *testing.T) {
+	c := localtest.Start(t, 3)
+	standby := addStandby(t, c)
+	// Until then a voter might be swapped for the noise of other tests.
+	member(t, c, 0, "swaps", "--delay", "2s", "--pause")
+	stop := churn(t, connect(t, c.Endpoints()...))
+	frozen, err := c.Leader(patient(t))
+	must(t, err)
+	other := (frozen + 1) % 3
+	must(t, c.Pause(frozen))
+	statusSays := func(want string) {
+		t.Helper()
+		eventually(t, func() error {
+			if stdout, _, _ := steadyhand(t, "status", "--endpoints", c.Endpoints()[other]); !strings.Contains(stdout, want) {
+				return errors.New(stdout)
+			}
+			return nil
+		})
+	}
+	statusSays(c.Name(frozen) + " is slow and keeps its vote: an operator has paused swaps.")
+	member(t, c, other, "swaps", "--resume")
+	swapped := c.Name(standby) + " took the vote of " + c.Name(frozen) + ", because " + c.Name(frozen) + " was slow (silent: "
+	statusSays(swapped)
+	if list := member(t, c, other, "list"); !strings.Contains(list, swapped) {
+		t.Errorf("the list is:\n%s", list)
+	}
+	member(t, c, other, "swaps", "--pause")
+
+	c.Kill(other) // The cluster has its slack back.
+	_, err = connect(t, c.Endpoints()[standby]).Put(patient(t), "k", "v")
+	must(t, err)
+	stop()
+	must(t, c.Resume(frozen))
+	must(t, c.Restart(other))
+	requireValue(t, c, "v", frozen, other)
+	eventually(t, func() error {
+		stdout, stderr, _ := steadyhand(t, "member", "swap", c.Name(standby), c.Name(frozen), endpointsFlag(c))
+		if !strings.Contains(stdout, c.Name(frozen)+" now votes") {
+			return errors.New(stderr) // Its verdict has yet to run out.
+		}
+		return nil
+	})
+}
+
+func TestTheSettingsForSwapsOutlastARestore(t *testing.T) {
+	old := localtest.Start(t, 1)
+	if _, stderr, code := steadyhand(t, "member", "swaps", "--delay", "0", endpointsFlag(old)); code == 0 || !strings.Contains(stderr, "from 1s to 24h") {
+		t.Errorf("a delay of nothing: %q", stderr)
+	}
+	member(t, old, 0, "swaps", "--delay", "5m", "--pause")
+	file := filepath.Join(t.TempDir(), "backup")
+	snapshotJSON(t, "save", file, endpointsFlag(old))
+	restored := localtest.Found(t, 3, func(int) []string { return []string{"snapshot", "restore", file} })
+	eventually(t, func() error {
+		if said := member(t, restored, 0, "swaps"); !strings.Contains(said, "paused") {
+			return errors.New(said)
+		}
+		return nil
+	})
+	if said := member(t, restored, 0, "swaps", "--resume"); !strings.Contains(said, "slow for 5m") {
+		t.Errorf("it said %q", said)
 	}
 }

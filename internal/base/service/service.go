@@ -269,6 +269,10 @@ type Status struct {
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 
+	// Swaps is the roster's record of them, which may be nil. SwapObstacle says why a voter that is due for one keeps its vote.
+	Swaps        *api.Swaps
+	SwapObstacle string
+
 	Members []Member
 }
 

@@ -315,6 +315,7 @@ type Roster struct {
 	Token          uint64       `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                         // a digest of the founders' --initial-cluster-token, or zero if it is not known
 	ClusterVersion uint32       `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
 	RejoinMarks    *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`           // those of the leader that made it, from cluster version 3
+	Swaps          *api.Swaps   `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`                                          // from cluster version 4
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -398,6 +399,13 @@ func (x *Roster) GetRejoinMarks() *RejoinMarks {
 	return nil
 }
 
+func (x *Roster) GetSwaps() *api.Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return nil
+}
+
 // A Lineage identifies a history up to one entry. Package lineage explains it.
 type Lineage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -413,6 +421,7 @@ type Lineage struct {
 	MarkIndexes    []uint64               `protobuf:"varint,203,rep,packed,name=mark_indexes,json=markIndexes,proto3" json:"mark_indexes,omitempty"`
 	MarkNames      []uint64               `protobuf:"fixed64,204,rep,packed,name=mark_names,json=markNames,proto3" json:"mark_names,omitempty"`
 	Voteless       bool                   `protobuf:"varint,205,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	Pool           uint64                 `protobuf:"fixed64,240,opt,name=pool,proto3" json:"pool,omitempty"`
 	OwnClusterId   bool                   `protobuf:"varint,120,opt,name=own_cluster_id,json=ownClusterId,proto3" json:"own_cluster_id,omitempty"` // from cluster version 4: clients are given the history's ID as the cluster's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -532,6 +541,13 @@ func (x *Lineage) GetVoteless() bool {
 	return false
 }
 
+func (x *Lineage) GetPool() uint64 {
+	if x != nil {
+		return x.Pool
+	}
+	return 0
+}
+
 func (x *Lineage) GetOwnClusterId() bool {
 	if x != nil {
 		return x.OwnClusterId
@@ -601,14 +617,15 @@ func (x *Fork) GetLastTerm() uint64 {
 }
 
 type Member struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty, like client_urls, until an added member has started
-	PeerUrls   []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
-	ClientUrls []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
-	Learner    bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
-	WantsVote  bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"` // a learner that the leader promotes as soon as it has caught up
-	Standby    bool                   `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"`                    // a learner that may be given the vote of a slow voter, from cluster version 4
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty, like client_urls, until an added member has started
+	PeerUrls    []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
+	ClientUrls  []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
+	Learner     bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	WantsVote   bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"`         // a learner that the leader promotes as soon as it has caught up
+	Standby     bool                   `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"`                            // a learner that may be given the vote of a slow voter, from cluster version 4
+	MissedSwaps uint32                 `protobuf:"varint,241,opt,name=missed_swaps,json=missedSwaps,proto3" json:"missed_swaps,omitempty"` // how many swaps in a row were finished before this voter had acknowledged them
 	// A digest of the --initial-cluster and token that it last ran with. By this it knows its cluster
 	// when none of those that they name is left.
 	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
@@ -693,6 +710,13 @@ func (x *Member) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Member) GetMissedSwaps() uint32 {
+	if x != nil {
+		return x.MissedSwaps
+	}
+	return 0
 }
 
 func (x *Member) GetFlags() uint64 {
@@ -1439,7 +1463,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x8f\x06\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\x8f\x06\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1464,7 +1488,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa5\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd3\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -1472,7 +1496,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x12@\n" +
-	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\"\x9c\x03\n" +
+	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12,\n" +
+	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\xb1\x03\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1486,13 +1511,14 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\fmark_indexes\x18\xcb\x01 \x03(\x04R\vmarkIndexes\x12\x1e\n" +
 	"\n" +
 	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\x12\x1b\n" +
-	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\x12$\n" +
+	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\x12\x13\n" +
+	"\x04pool\x18\xf0\x01 \x01(\x06R\x04pool\x12$\n" +
 	"\x0eown_cluster_id\x18x \x01(\bR\fownClusterId\"V\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xd4\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xf8\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1502,7 +1528,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1d\n" +
 	"\n" +
 	"wants_vote\x18\x06 \x01(\bR\twantsVote\x12\x19\n" +
-	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\x14\n" +
+	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\"\n" +
+	"\fmissed_swaps\x18\xf1\x01 \x01(\rR\vmissedSwaps\x12\x14\n" +
 	"\x05flags\x18F \x01(\x06R\x05flags\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +
@@ -1599,7 +1626,8 @@ var file_internal_base_wire_log_proto_goTypes = []any{
 	(*RejoinMark)(nil),  // 12: steadyhand.wire.RejoinMark
 	(*RejoinMarks)(nil), // 13: steadyhand.wire.RejoinMarks
 	(*RunRecord)(nil),   // 14: steadyhand.wire.RunRecord
-	(*api.Command)(nil), // 15: steadyhand.api.Command
+	(*api.Swaps)(nil),   // 15: steadyhand.api.Swaps
+	(*api.Command)(nil), // 16: steadyhand.api.Command
 }
 var file_internal_base_wire_log_proto_depIdxs = []int32{
 	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
@@ -1610,24 +1638,25 @@ var file_internal_base_wire_log_proto_depIdxs = []int32{
 	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
 	3,  // 6: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
 	13, // 7: steadyhand.wire.Roster.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
-	4,  // 8: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
-	7,  // 9: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
-	2,  // 10: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	15, // 11: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	8,  // 12: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
-	10, // 13: steadyhand.wire.Tick.missed_turns:type_name -> steadyhand.wire.MissedTurn
-	11, // 14: steadyhand.wire.RejoinMark.at:type_name -> steadyhand.wire.Mark
-	12, // 15: steadyhand.wire.RejoinMarks.list:type_name -> steadyhand.wire.RejoinMark
-	3,  // 16: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
-	11, // 17: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
-	13, // 18: steadyhand.wire.RunRecord.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
-	11, // 19: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
-	11, // 20: steadyhand.wire.RunRecord.suspended:type_name -> steadyhand.wire.Mark
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 8: steadyhand.wire.Roster.swaps:type_name -> steadyhand.api.Swaps
+	4,  // 9: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
+	7,  // 10: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	2,  // 11: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	16, // 12: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	8,  // 13: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
+	10, // 14: steadyhand.wire.Tick.missed_turns:type_name -> steadyhand.wire.MissedTurn
+	11, // 15: steadyhand.wire.RejoinMark.at:type_name -> steadyhand.wire.Mark
+	12, // 16: steadyhand.wire.RejoinMarks.list:type_name -> steadyhand.wire.RejoinMark
+	3,  // 17: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
+	11, // 18: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
+	13, // 19: steadyhand.wire.RunRecord.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
+	11, // 20: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
+	11, // 21: steadyhand.wire.RunRecord.suspended:type_name -> steadyhand.wire.Mark
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }

@@ -1448,6 +1448,7 @@ type Report struct {
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
+	Overloaded    bool    `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only in a cluster with standbys
 	Drained       bool    `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1990,6 +1991,13 @@ func (x *Report) GetIntroduction() *Member {
 func (x *Report) GetYouAreLeaving() bool {
 	if x != nil {
 		return x.YouAreLeaving
+	}
+	return false
+}
+
+func (x *Report) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
 	}
 	return false
 }
@@ -2782,7 +2790,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaf\x13\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xd0\x13\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2877,7 +2885,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0enewest_version\x18\xef\x03 \x01(\rR\rnewestVersion\x12%\n" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
-	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
+	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x1f\n" +
+	"\n" +
+	"overloaded\x18\xf0\x01 \x01(\bR\n" +
+	"overloaded\x12\x18\n" +
 	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\xd8\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +

@@ -1549,6 +1549,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Overloaded {
+		i--
+		if m.Overloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.KeepAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
 		i--
@@ -3195,6 +3207,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.KeepAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
+	}
+	if m.Overloaded {
+		n += 3
 	}
 	if m.UnreadWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadWait))
@@ -7839,6 +7854,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overloaded = bool(v != 0)
 		case 246:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadWait", wireType)

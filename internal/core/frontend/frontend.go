@@ -124,8 +124,12 @@ func New(cfg Config) *Frontend {
 func (f *Frontend) Submit(v View, request *service.Call, kind store.Kind, cameAt time.Duration) {
 	f.view = v
 	f.tally.Received++
-	if err := members.CheckVersion(request.Command.Op, v.Roster); err != nil && v.Serving {
-		request.Done(service.Answer{Err: err, Index: v.Applied})
+	if err := members.CheckVersion(request.Command.Op, v.Roster); err != nil {
+		if v.Serving && v.Roster.Version > members.Founders {
+			request.Done(service.Answer{Err: err, Index: v.Applied})
+		} else { // This replica has yet to learn the cluster version.
+			f.refuse(request, api.ErrNotServing)
+		}
 		return
 	}
 	if request.Repeat && kind == store.Write && f.lookUp(request, cameAt) {

@@ -14,7 +14,6 @@ package group
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -92,9 +91,7 @@ func (g *Group) Rank(id uint64) int {
 }
 
 // Name is what operators call a member.
-func (g *Group) Name(id uint64) string {
-	return cmp.Or(members.Find(g.roster, id).GetName(), strconv.FormatUint(id, 16))
-}
+func (g *Group) Name(id uint64) string { return members.Name(g.roster, id) }
 
 // Adopt moves to a committed, well-formed roster, and keeps what is known of the peers that stay.
 // nextIndex is the index of the next entry in this replica's log.

@@ -37,6 +37,12 @@ type View struct {
 	// Unheard lists, for each member, those from whom it has no message but by way of a third.
 	Unheard map[uint64][]uint64
 	Rand    *rand.Rand
+
+	// Ready lists the standbys that are fit to take a vote, the best first.
+	Ready []uint64
+	// ClockMillis is the logged clock, and UnixMillis the time of day, for the record of a swap.
+	ClockMillis int64
+	UnixMillis  func() int64
 }
 
 func (v View) linked(a, b uint64) bool {
@@ -70,6 +76,7 @@ type request struct {
 	peerURLs []string
 	learner  bool
 	atLeast  uint32
+	swap     *api.SwapRequest
 }
 
 // Check does the validation of a change that needs no roster.
@@ -94,6 +101,9 @@ func parse(op api.Op, body []byte) (r request, err error) {
 			return r, errMalformed
 		}
 		return request{atLeast: m.AtLeast}, nil
+	case api.Op_OP_SWAP:
+		r.swap, err = parseSwap(body)
+		return r, err
 	default:
 		m := new(pb.MemberRemoveRequest) // a promotion looks the same
 		if proto.Unmarshal(body, m) != nil {
@@ -129,6 +139,11 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	m := Find(next, r.id)
 	var response proto.Message
 	switch {
+	case op == api.Op_OP_SWAP:
+		err = decideSwap(next, r.swap, view)
+		response = &api.SwapResponse{Swaps: next.Swaps}
+	case UnderWay(roster) != nil && op != api.Op_OP_MEMBER_ADD && op != api.Op_OP_MEMBER_UPDATE:
+		err = errSwapUnderWay // It relies on having the voters and the standbys to itself.
 	case op == api.Op_OP_MEMBER_ADD, op == api.Op_OP_STANDBY_ADD:
 		standby := op == api.Op_OP_STANDBY_ADD
 		m = &wire.Member{Id: unusedID(next, view.Rand), PeerUrls: r.peerURLs, Learner: true, Standby: standby, WantsVote: !r.learner && !standby}

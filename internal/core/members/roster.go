@@ -3,7 +3,9 @@
 package members
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -81,6 +83,11 @@ func WentOnWithout(theirs, own *wire.Roster, id uint64) bool {
 	return (slices.Contains(voters, id) || replaced) && slices.ContainsFunc(voters, isNew) && !mayBeAncient
 }
 
+// Name is what operators call a member, which may have yet to start, or have been removed.
+func Name(r *wire.Roster, id uint64) string {
+	return cmp.Or(Find(r, id).GetName(), strconv.FormatUint(id, 16))
+}
+
 // Next returns a copy of r to make a change in.
 func Next(r *wire.Roster) *wire.Roster {
 	next := proto.CloneOf(r)
@@ -92,7 +99,7 @@ func Next(r *wire.Roster) *wire.Roster {
 func ListResponse(r *wire.Roster, request []byte) []byte {
 	response := encode(&pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: list(r)})
 	if asked := new(api.MemberListExtension); proto.Unmarshal(request, asked) == nil && asked.Standbys != nil {
-		return append(response, encode(&api.MemberListExtension{Standbys: &api.Standbys{Ids: Standbys(r)}})...)
+		return append(response, encode(&api.MemberListExtension{Standbys: &api.Standbys{Ids: Standbys(r), Swaps: r.Swaps}})...)
 	}
 	return response
 }

@@ -27,7 +27,20 @@ func Standbys(r *wire.Roster) (ids []uint64) {
 	return ids
 }
 
-func needsStandbys(op api.Op) bool { return op == api.Op_OP_STANDBY_ADD }
+// Pool returns the voters and the standbys, among whom swaps move the votes. It is nil if the cluster has had no use for swaps.
+func Pool(r *wire.Roster) (ids []uint64) {
+	if r.Swaps == nil && Standbys(r) == nil {
+		return nil
+	}
+	for _, m := range r.Members {
+		if m.Standby || !m.Learner {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+func needsStandbys(op api.Op) bool { return op == api.Op_OP_STANDBY_ADD || op == api.Op_OP_SWAP }
 
 // CheckVersion refuses a command that the roster's cluster version lacks. A frontend must ask before it forwards one:
 // an older program would log it as unknown, and keep another result for it than this one does.

@@ -1,7 +1,6 @@
 package members
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -50,12 +49,12 @@ func SharedVersion(r *wire.Roster, view View) uint32 {
 	return shared
 }
 
-// AwaitsMembers reports whether a refusal from Decide is only for want of members that may be back soon.
+// AwaitsMembers reports whether a refusal from Decide is only for want of members that may be back soon, or of the end of a swap.
 func AwaitsMembers(err error) bool {
 	if unready, ok := errors.AsType[*unreadyError](err); ok {
 		return len(unready.outdated) == 0
 	}
-	return errors.Is(err, rpctypes.ErrGRPCUnhealthy)
+	return errors.Is(err, rpctypes.ErrGRPCUnhealthy) || errors.Is(err, errSwapUnderWay) || errors.Is(err, errNoSlack)
 }
 
 func finalize(roster *wire.Roster, atLeast uint32, view View) (Decision, error) {
@@ -77,7 +76,7 @@ func finalize(roster *wire.Roster, atLeast uint32, view View) (Decision, error) 
 func checkReady(roster *wire.Roster, wanted uint32, view View) error {
 	unready := &unreadyError{wanted: wanted}
 	for _, m := range roster.Members {
-		name := cmp.Or(m.Name, fmt.Sprintf("%x", m.Id))
+		name := Name(roster, m.Id)
 		switch newest := view.Newest(m.Id); {
 		case newest != 0 && newest < wanted:
 			unready.outdated = append(unready.outdated, name)

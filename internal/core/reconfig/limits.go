@@ -20,4 +20,13 @@ const (
 	inStepWithin = 100 * time.Millisecond
 	// tendEvery is short beside that, so that a learner is promoted while it is still in step.
 	tendEvery = 20 * time.Millisecond
+
+	// lately is how long an accusation or an overload goes on counting. It joins up the spells of a fault that comes every
+	// few seconds, and is too short for the rare pauses of a healthy machine to add up.
+	lately = 3 * time.Second
+	// swapPatience is how long one leader waits for each step of a swap before it abandons that. A step takes a few round
+	// trips, or an election. This allows for a standby that is as far behind as standbyLag, and for several attempts to hand over.
+	swapPatience = 10 * time.Second
+	// standbyLag is how far a standby may be behind the leader and still be chosen. It gets its entries at second hand.
+	standbyLag = 10 * inStepWithin
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/core/handover"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
@@ -14,6 +15,9 @@ func TestLimitsAgree(t *testing.T) {
 	}
 	if quorumPatience <= health.Freshness || rollCallKept <= quorumPatience+drainTime {
 		t.Error("a brief pause could get a change refused, or a roll call end before its request is decided")
+	}
+	if swapPatience < 3*lately || swapPatience < 5*standbyLag || 5*lately > members.DefaultSwapDelay {
+		t.Error("a swap could be abandoned too soon, or one pause could count for much of the delay")
 	}
 	if tendEvery > inStepWithin/2 {
 		t.Error("a learner could be in step for a while unnoticed")

@@ -14,7 +14,7 @@
 // next copy three others have acknowledged a tick, so r4 is asked to leave. When r4 reports that it has drained,
 // Decide returns a change with the roster of four.
 //
-// A policy that changes the members by itself belongs in Tend, beside the promotion of learners.
+// The changes that nobody asks for come from Tend: the promotion of learners, and swaps (swap.go).
 package reconfig
 
 import (
@@ -50,12 +50,15 @@ type Config struct {
 	Progress func(id uint64) tracker.Progress
 	// NextIndex returns the index of the next entry to be proposed. It may first have Raft log the earlier proposals.
 	NextIndex func() uint64
+	// TimeOfDay is as in replica.Config.
+	TimeOfDay func() (micros int64)
 }
 
 // A Planner decides the changes that a leader logs.
 type Planner struct {
 	cfg  Config
 	term term
+	slow slowTimes
 }
 
 // term is what a leader knows in its present term.
@@ -65,6 +68,9 @@ type term struct {
 	tendAt    time.Duration
 	leavers   []leaver
 	rollCalls []rollCall // the oldest first
+
+	swapStep   swapStep
+	handOverAt time.Duration // no sooner than then, for a swap
 }
 
 // New returns a Planner with nothing under way.
@@ -133,6 +139,9 @@ func (pl *Planner) Complete(v group.View, c *wire.Change) {
 		// Rosters are numbered on from the epoch, so that they outrank whatever the members left behind may have made.
 		c.Roster.Version = max(c.Roster.Version, v.Epoch())
 		c.Roster.Token = cmp.Or(c.Roster.Token, pl.cfg.Founders.GetToken()) // earlier versions recorded none
+		if restored := v.Store.SwapSettings; c.Roster.Swaps == nil && restored != nil {
+			c.Roster.Swaps = &api.Swaps{Settings: restored}
+		}
 		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, pl.LeastNextVersion(v))
 	}
 }

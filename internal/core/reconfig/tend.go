@@ -8,17 +8,32 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
 
-// Tend returns a change that nobody has to ask for, if one is due. It logs the founders, so that
-// newcomers find them in the state; records names and client URLs; and promotes one learner.
-func (pl *Planner) Tend(v group.View) *wire.Change {
+// Tend returns a change that nobody has to ask for, if one is due. Or else it may name an heir, to whom this leader
+// should try to hand over, because it is to lose its vote.
+func (pl *Planner) Tend(v group.View) (change *wire.Change, heir uint64) {
 	if v.Now < pl.term.tendAt {
-		return nil
+		return nil, 0
 	}
 	pl.term.tendAt = v.Now + tendEvery
+	if change := pl.upkeep(v); change != nil {
+		return change, 0
+	}
+	next, mustHandOver := pl.stepSwap(v)
+	if next != nil {
+		return &wire.Change{Roster: next}, 0
+	} else if mustHandOver {
+		return nil, pl.chooseHeir(v)
+	}
+	return nil, 0
+}
+
+// upkeep logs the founders, so that newcomers find them in the state; records names and client URLs; and promotes one learner.
+func (pl *Planner) upkeep(v group.View) *wire.Change {
 	roster := v.Roster()
 	untraced := roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
 	due := untraced || members.IsBehind(roster) || v.Store.Roster.GetVersion() < max(roster.Version, v.Epoch())
-	if !due && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.WantsVote || pl.introductionOf(v, m) != nil }) {
+	wantsVote := func(m *wire.Member) bool { return m.WantsVote && members.UnderWay(roster) == nil }
+	if !due && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return wantsVote(m) || pl.introductionOf(v, m) != nil }) {
 		return nil
 	}
 	next, view := members.Next(roster), pl.membersView(v)
@@ -27,7 +42,7 @@ func (pl *Planner) Tend(v group.View) *wire.Change {
 			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
 		}
 	}
-	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.WantsVote && view.InStep(m.Id) }); i >= 0 && !due {
+	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return wantsVote(m) && view.InStep(m.Id) }); i >= 0 && !due {
 		due = members.Promote(next, next.Members[i], view) == nil
 	}
 	if !due {

@@ -40,12 +40,15 @@ func (pl *Planner) rollCallFor(v group.View, command *api.Command) rollCall {
 // acknowledged reports whether a member's disk, which may be this leader's, holds an entry.
 func (pl *Planner) acknowledged(id, index uint64) bool { return pl.cfg.Progress(id).Match >= index }
 
+// isActive reports whether a member is this replica, or says that it could be one of a quorum.
+func isActive(v group.View, id uint64) bool {
+	p := v.Peer(id)
+	return id == v.ID() || p != nil && p.Present(v.Now) && p.Confirmed() && !p.Report.Importing
+}
+
 // membersView is what package members needs to know of the members.
 func (pl *Planner) membersView(v group.View) members.View {
-	active := func(id uint64) bool {
-		p := v.Peer(id)
-		return id == v.ID() || p != nil && p.Present(v.Now) && p.Confirmed() && !p.Report.Importing
-	}
+	active := func(id uint64) bool { return isActive(v, id) }
 	inStep := func(id uint64) bool {
 		p := v.Peer(id)
 		if p == nil {
@@ -67,5 +70,8 @@ func (pl *Planner) membersView(v group.View) members.View {
 	for _, p := range v.Peers() {
 		unheard[p.ID] = p.Report.Unheard
 	}
-	return members.View{Active: active, InStep: inStep, Newest: newest, Unheard: unheard, Rand: pl.cfg.Rand}
+	return members.View{
+		Active: active, InStep: inStep, Newest: newest, Unheard: unheard, Rand: pl.cfg.Rand,
+		Ready: pl.readyStandbys(v), ClockMillis: v.Store.Clock, UnixMillis: func() int64 { return pl.cfg.TimeOfDay() / 1000 },
+	}
 }

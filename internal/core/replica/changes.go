@@ -53,8 +53,12 @@ func (r *Replica) stepChanges() {
 	if !r.mayChange() {
 		return
 	}
-	if change := r.reconfig.Tend(r.view()); change != nil {
+	change, heir := r.reconfig.Tend(r.view())
+	if change != nil {
 		r.proposeChange(change)
+	} else if heir != 0 && r.handover.Begin(r.view(), heir) == nil {
+		r.log.Info("handing over, since this replica is to become a standby", "to", r.group.Name(heir))
+		r.again()
 	}
 }
 
@@ -68,7 +72,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 			e.Mark = forks.Tag(r.view(), index)
 		}
 		c.Roster.RejoinMarks = r.rejoin.Marks()
-		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Mark).WithVoters(voters).Encode()
+		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Mark).WithVoters(voters).WithPool(members.Pool(c.Roster)).Encode()
 	}
 	r.propose(e)
 	r.reconfig.Proposed(r.nextIndex() - 1)

@@ -74,6 +74,9 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	if r.raft.Leader() != raft.None && (r.group.Self() == nil || !slices.Contains(r.group.Voters(), r.raft.Leader())) {
 		r.forgetLeader()
 	}
+	if news := members.SwapNews(before, next); news != "" {
+		r.log.Info("a swap of votes", "what", news)
+	}
 	switch {
 	case r.group.Removed():
 		r.log.Warn(serving.RemovedAdvice)

@@ -186,6 +186,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.reconfig = reconfig.New(reconfig.Config{
 		Self: &wire.Member{Name: cfg.Name, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
 		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.raft.Progress, NextIndex: r.nextIndex,
+		TimeOfDay: cfg.TimeOfDay,
 	})
 	r.gate = serving.New(serving.Config{
 		Process: r.rejoin, Forks: r.forks, Election: r.election, Handover: r.handover,

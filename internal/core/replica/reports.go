@@ -33,7 +33,7 @@ func (r *Replica) report() *wire.Report {
 		RenewalWait: int64(r.frontend.RenewalWait()), UnreadWait: int64(r.cfg.Unread()),
 
 		WantsCopies: r.rejoin.Admitted() && !v.Copying && r.hasRoom(), WantsDurable: r.direct.Far(v, r.directSelf()),
-		LongWrite: r.longWrite.Sending(r.now),
+		LongWrite: r.longWrite.Sending(r.now), Overloaded: r.overloaded(),
 	}
 	if leader := v.Peer(r.raft.Leader()); leader != nil && r.now < leader.ArrivingUntil {
 		report.AwaitsRest = r.raft.Term()
@@ -46,6 +46,12 @@ func (r *Replica) report() *wire.Report {
 	r.replacement.Describe(report, r.now)
 	r.hashes.Describe(report)
 	return report
+}
+
+// overloaded reports whether the frontend has more calls than it can serve, where that could hold back a swap.
+func (r *Replica) overloaded() bool {
+	hasStandbys := slices.ContainsFunc(r.group.Roster().Members, (*wire.Member).GetStandby)
+	return hasStandbys && (r.frontend.Overloaded(r.now) || r.frontend.CPUOverloaded(r.now))
 }
 
 // delays calls the disk backlogged at three quarters of the leader's window. The rest of
@@ -185,6 +191,7 @@ func (r *Replica) stepSlowness() {
 		r.reports.AnnounceIf(announce)
 		r.statusChanged = r.statusChanged || changed
 		r.clock.NoteUnread(r.view(), r.cfg.Unread())
+		r.reconfig.Observe(r.view(), r.overloaded())
 		r.background.SetLeeway(r.health.Leeway())
 	}
 	r.reports.AnnounceIf(r.router.Step(r.view()))

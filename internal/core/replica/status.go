@@ -28,6 +28,7 @@ func (r *Replica) Status() *service.Status {
 	r.statusChanged = false
 	s := r.gate.Status(r.view(), r.checkpoints.KeepsFailing(r.checkpointView()))
 	s.ClusterID, s.Space = r.cfg.ClusterID, r.space()
+	s.Swaps, s.SwapObstacle = r.group.Roster().Swaps, r.reconfig.SwapObstacle(r.view())
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
 	// It counts as overloaded only if it has no fault that would make another a better frontend.
 	// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -30,6 +31,7 @@ type Summary struct {
 	ShortJumpDue bool
 	HasSkips     bool
 	Roster       *wire.Roster
+	SwapSettings *api.SwapSettings
 	Auth         *auth.State
 	Alarms       []service.Alarm
 
@@ -89,7 +91,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(), Expired: s.LeaseView().ExpiredInAll(),
 
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), ShortJumpDue: s.ShortJumpDue(), HasSkips: s.HasSkips(),
-		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
+		Roster: s.Roster(), SwapSettings: s.SwapSettings(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()), ClusterVersion: s.ClusterVersion(),
 		HasTokenSecret: s.HasTokenSecret(), UserQuotas: s.UserQuotas(), QuotaFigures: s.QuotaFigures(),
 
 		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis), MissedTurns: s.MissedTurns(),

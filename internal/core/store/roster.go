@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
@@ -17,8 +18,16 @@ var errUndecided = status.Error(codes.Internal, "steadyhand: a change of members
 // It must not be modified. It is no part of Hash, so that a restored backup keeps its hash.
 func (s *Store) Roster() *wire.Roster { return s.roster }
 
-// ForgetRoster is for a state that is to begin another cluster.
-func (s *Store) ForgetRoster() { s.roster = nil }
+// ForgetRoster is for a state that is to begin another cluster. Only the settings for swaps are kept.
+func (s *Store) ForgetRoster() { s.roster, s.restoredSettings = nil, s.SwapSettings() }
+
+// SwapSettings returns the roster's, or else those of the cluster that was restored, or nil.
+func (s *Store) SwapSettings() *api.SwapSettings {
+	if s.roster == nil {
+		return s.restoredSettings
+	}
+	return s.roster.Swaps.GetSettings()
+}
 
 // applyChange lets the change's command decide whether it takes effect, so that it does only once.
 func (s *Store) applyChange(c *wire.Change, done func(b *wire.Batch, i int, r Result)) {
@@ -52,19 +61,29 @@ func (s *Store) decodeRoster(own []byte) (ok bool) {
 	if s.roster.UnmarshalVTUnsafe(own) != nil || !members.WellFormed(s.roster) {
 		return false
 	}
-	s.lineage = s.lineage.WithVoters(members.Voters(s.roster))
+	s.lineage = s.lineage.WithVoters(members.Voters(s.roster)).WithPool(members.Pool(s.roster))
 	return true
 }
 
+// exportRoster writes restored settings as a roster that has nothing else.
 func (s *Store) exportRoster(b []byte) []byte {
-	encoded, _ := s.roster.MarshalVT()
+	roster := s.roster
+	if roster == nil && s.restoredSettings != nil {
+		roster = &wire.Roster{Swaps: &api.Swaps{Settings: s.restoredSettings}}
+	}
+	encoded, _ := roster.MarshalVT()
 	return codec.AppendBlob(b, encoded)
 }
 
 func (s *Store) importRoster(d *codec.Decoder) (ok bool) {
-	if s.roster = nil; d.Len() == 0 {
+	if s.roster, s.restoredSettings = nil, nil; d.Len() == 0 {
 		return true
 	}
 	encoded := d.OwnBlob()
-	return len(encoded) == 0 || s.decodeRoster(encoded)
+	if len(encoded) == 0 || s.decodeRoster(encoded) {
+		return true
+	}
+	onlySettings := s.roster.Version == 0 && s.SwapSettings() != nil
+	s.ForgetRoster()
+	return onlySettings
 }

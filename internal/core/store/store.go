@@ -56,15 +56,16 @@ type Result struct {
 type Store struct {
 	table table
 	counters
-	leases      lessor.Lessor
-	sessions    session.Cache
-	roster      *wire.Roster
-	auth        *auth.State
-	tokenSecret auth.Secret // which auth has too, unless it is nil
-	alarms      alarms
-	lineage     lineage.Lineage
-	jump        jump
-	skipped     skips
+	leases           lessor.Lessor
+	sessions         session.Cache
+	roster           *wire.Roster
+	restoredSettings *api.SwapSettings // they count until a roster is logged
+	auth             *auth.State
+	tokenSecret      auth.Secret // which auth has too, unless it is nil
+	alarms           alarms
+	lineage          lineage.Lineage
+	jump             jump
+	skipped          skips
 
 	locks          lockqueue.Queues
 	quotas         quota.Table

@@ -51,6 +51,8 @@ type chaos struct {
 	end      time.Duration
 	backups  [][]*vfs.Mem // by machine
 	nextJump time.Duration
+	// onlySwaps says that the members change in no other way, so that standbys may lose their disks freely.
+	onlySwaps bool
 }
 
 func newChaos(c *Cluster) *chaos {
@@ -75,10 +77,10 @@ func (x *chaos) run() {
 	if x.chance(0.8) { // or else the faults meet the founding
 		x.RunUntil(time.Second, x.Whole)
 	}
-	if x.cfg.Spares > 0 && x.cfg.Replicas > 1 && x.cfg.Seed%10 == 1 && x.Whole() {
+	if x.cfg.Spares > 0 && !x.onlySwaps && x.cfg.Replicas > 1 && x.cfg.Seed%10 == 1 && x.Whole() {
 		x.removeWhileVotersAreAway()
 	}
-	if x.cfg.Spares > 0 {
+	if x.cfg.Spares > 0 && !x.onlySwaps {
 		x.changeMembers(pick(x.rand, 100*time.Millisecond, 400*time.Millisecond), pick(x.rand, 1, 3, 3, 3))
 	}
 	for eagerness := pick(x.rand, 0.1, 0.4, 0.8); x.now < x.end; {
@@ -122,6 +124,9 @@ func (x *chaos) blackout(_ *Machine, d time.Duration) {
 
 // mayLose reports whether m's disk can be lost with no more than a minority lost at once.
 func (x *chaos) mayLose(m *Machine) bool {
+	if x.onlySwaps {
+		return x.minorityOfVotersLost(m)
+	}
 	return m.id != 0 && x.minorityLost(m, x.operator.removals)
 }
 

@@ -255,7 +255,7 @@ func (l *ledger) commit(last *entry) {
 		if l.store.ClusterVersion() >= version.Fourth && !e.tokens.hasSecret {
 			l.c.fail("access", "tokens have no secret at %v, so a backup is enough to make one", e.Position)
 		}
-		l.noteRoster()
+		l.noteRoster(l.store.Roster())
 		for l.store.Deleting() {
 			l.store.CollectGarbage(math.MaxInt32) // which frees nothing meanwhile
 		}

@@ -111,7 +111,7 @@ func (c *Cluster) ask(op api.Op, body proto.Message, done func(error)) {
 
 // settled reports whether every request is answered, every promotion made, and only members serve.
 func (c *Cluster) settled() bool {
-	return c.operator.open == 0 && c.Whole() && !slices.ContainsFunc(c.Machines, func(m *Machine) bool {
+	return c.operator.open == 0 && members.UnderWay(c.ledger.roster()) == nil && c.Whole() && !slices.ContainsFunc(c.Machines, func(m *Machine) bool {
 		return m.Member().GetWantsVote() || m.Member() == nil && m.Status().Serving
 	})
 }
@@ -204,8 +204,8 @@ func (l *ledger) majority(such func(*Machine) bool) bool {
 }
 
 // noteRoster checks a newly committed roster against the last, and gives a new member's machine its ID.
-func (l *ledger) noteRoster() {
-	before, next := l.roster(), l.store.Roster()
+func (l *ledger) noteRoster(next *wire.Roster) {
+	before := l.roster()
 	if next == nil || next == before {
 		return
 	}
@@ -233,6 +233,7 @@ func (l *ledger) noteRoster() {
 		l.c.Reached[[]string{"even", "odd"}[len(is)%2]+" number of voters"]++
 	}
 	l.c.checkVersion(before, next)
+	l.c.checkSwap(before, next)
 	l.rosters = append(l.rosters, next)
 	l.c.noteOutage()
 }

@@ -189,6 +189,9 @@ func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
 
 // SetRoster implements replica.Effects.
 func (p *process) SetRoster(r *wire.Roster) {
+	if l := &p.c.ledger; p.c.rack != nil && p.c.cfg.Spares > 0 && r.Version > l.roster().Version {
+		l.noteRoster(r) // With hardware, the ledger follows no log.
+	}
 	p.c.ledger.stepped(p) // a new member gets its machine before it gets a message
 	p.roster = r
 }

@@ -66,3 +66,15 @@ func TestMemoryIsBoundedAndOnlyNewPointsAreSent(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTimelineTellsOfASwapOnceItHasEnded(t *testing.T) {
+	var b Board
+	for i, state := range []string{survey.SwapUnderWay, "finished", "finished"} {
+		l := look("a", 1, survey.Member{})
+		l.Report.Swaps = &survey.Swaps{Recent: []survey.Swap{{State: state, Text: "it is " + state}}}
+		b.add(l, int64(1+i)*500)
+	}
+	if events := b.timeline.events; len(events) != 2 || events[1].Text != "it is finished." {
+		t.Errorf("the timeline is %v", events)
+	}
+}

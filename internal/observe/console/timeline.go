@@ -21,7 +21,7 @@ const (
 // An event is a line of the timeline.
 type event struct {
 	At       int64  `json:"at"`
-	Kind     string `json:"kind"` // slow, healthy, leader, leaderless, waiting or note
+	Kind     string `json:"kind"` // slow, healthy, leader, leaderless, waiting, swap or note
 	Text     string `json:"text"`
 	Member   string `json:"member,omitempty"`
 	Resource string `json:"resource,omitempty"` // of a verdict
@@ -37,6 +37,7 @@ type timeline struct {
 	ledAt      int64
 	leaderless bool
 	waits      map[string]wait // by member
+	swaps      []survey.Swap   // that have a line
 }
 
 // A wait is a member's present spell of not serving.
@@ -80,6 +81,19 @@ func (t *timeline) observe(r *survey.Report, now int64) {
 	}
 	t.waits = waits
 	t.observeLeader(r, now)
+	if r.Swaps != nil {
+		t.observeSwaps(r.Swaps.Recent)
+	}
+}
+
+// observeSwaps adds a line for each swap that has ended, those from before this console began included.
+func (t *timeline) observeSwaps(recent []survey.Swap) {
+	for _, swap := range recent {
+		if swap.State != survey.SwapUnderWay && !slices.Contains(t.swaps, swap) {
+			t.add(event{At: swap.Began.UnixMilli(), Kind: "swap", Member: swap.From, Text: swap.Text + "."})
+			t.swaps = append(t.swaps[max(0, len(t.swaps)+1-maxEvents):], swap)
+		}
+	}
 }
 
 func (t *timeline) observeVerdict(m survey.Member, now int64) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -66,6 +67,7 @@ func collect(source Source, out chan<- prometheus.Metric) {
 	s.quotas()
 	s.backups()
 	s.members()
+	s.swaps()
 	s.queues()
 	s.relays()
 }
@@ -156,7 +158,8 @@ var resources = []string{"disk", "cpu", "network", "behind", "silent"}
 func (s scrape) members() {
 	for _, m := range s.status.Members {
 		name := s.status.Label(m.ID)
-		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner))
+		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner),
+			"standby", strconv.FormatBool(m.Standby))
 		if m.ID == s.status.MemberID {
 			s.gauge("etcd_server_is_learner", "1 if this replica is a learner.", bit(m.Learner))
 		}
@@ -166,6 +169,25 @@ func (s scrape) members() {
 			s.gauge("steadyhand_member_slow", "1 while the cluster's verdict is that a member is slow, for want of that resource.",
 				bit(m.Slow == resource), "member", name, "resource", resource)
 		}
+	}
+}
+
+func (s scrape) swaps() {
+	const ended = "Swaps of a voter for a standby that have ended, since the cluster was founded or restored."
+	swaps := s.status.Swaps
+	s.counter("steadyhand_swaps_total", ended, swaps.GetFinished(), "outcome", "finished")
+	s.counter("steadyhand_swaps_total", ended, swaps.GetAbandoned(), "outcome", "abandoned")
+	s.gauge("steadyhand_swaps_paused", "1 while an operator has paused swaps.", bit(swaps.GetSettings().GetPaused()))
+	s.gauge("steadyhand_swap_held_back", "1 while a voter is due to lose its vote to a standby, and keeps it.", bit(s.status.SwapObstacle != ""))
+	latest := map[[3]string]int64{}
+	for _, swap := range swaps.GetRecent() {
+		if swap.State == api.SwapState_SWAP_STATE_FINISHED {
+			latest[[3]string{s.status.Label(swap.From), s.status.Label(swap.To), swap.Reason}] = swap.BeganUnixMs
+		}
+	}
+	for labels, began := range latest {
+		s.gauge("steadyhand_swap_timestamp_seconds", "When a recent swap began, in which a standby took the vote of a member.",
+			float64(began)/1000, "member", labels[0], "standby", labels[1], "reason", labels[2])
 	}
 }
 

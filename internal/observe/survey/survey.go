@@ -121,6 +121,7 @@ type Report struct {
 	Leader   string   `json:"leader"` // empty if there is none
 	Members  []Member `json:"members"`
 	Relays   []Relay  `json:"relays,omitempty"`
+	Swaps    *Swaps   `json:"swaps,omitempty"` // nil if the cluster has had no use for them
 	Findings []string `json:"findings"`
 	// TwoHistories says that members have acknowledged different writes, or may have. It is the first finding.
 	TwoHistories bool `json:"two_histories,omitempty"`
@@ -208,6 +209,7 @@ func Summarize(answers []Answer) *Report {
 		r.Findings = append(r.Findings, "There is no leader, so writes and linearizable reads must wait.")
 	}
 	r.explainMembers()
+	r.addSwaps(witness)
 	r.Findings = append(r.Findings, explainStrays(witness, answers)...)
 	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
 	r.addRelays(answers)
@@ -399,6 +401,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	r.writeRelays(table)
 	r.writeBuilds(table)
+	if r.Swaps != nil {
+		fmt.Fprintf(table, "%s\n", r.Swaps)
+	}
 	for _, finding := range r.Findings {
 		fmt.Fprintln(table, finding)
 	}

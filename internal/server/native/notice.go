@@ -236,6 +236,7 @@ func Describe(s *service.Status) *api.Status {
 		StateBytes: size, QuotaBytes: quota, Serving: s.Serving, Waiting: s.Waiting,
 		Received: s.Received, Ancestry: s.Ancestry,
 		Lineage: s.Lineage, OtherHistory: s.OtherHistory, ClusterVersion: s.ClusterVersion,
+		Swaps: s.Swaps, SwapObstacle: s.SwapObstacle,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)

@@ -18,6 +18,7 @@ const maxMarks = 32
 type trail struct {
 	index, term uint64   // of the last committed entry; zero if that is not known
 	voters      uint64   // a digest of the voters after it
+	pool        uint64   // a digest of the voters and the standbys after it, or zero if there are no standbys
 	voteless    bool     // its holder is not one of them
 	starts      []uint64 // the indexes of the latest marks, oldest first
 	names       []uint64 // and their names
@@ -38,12 +39,22 @@ func (l Lineage) Commit(index, term, mark uint64) Lineage {
 
 // WithVoters returns the lineage with the voters that its committed entries leave.
 func (l Lineage) WithVoters(ids []uint64) Lineage {
-	const spread = 0x9e3779b97f4a7c15
-	l.trail.voters = 0
-	for _, id := range ids {
-		l.trail.voters = (l.trail.voters + id) * spread
-	}
+	l.trail.voters = digest(ids)
 	return l
+}
+
+// WithPool returns the lineage with the members among whom swaps move the votes, as in members.Pool.
+func (l Lineage) WithPool(ids []uint64) Lineage {
+	l.trail.pool = digest(ids)
+	return l
+}
+
+func digest(ids []uint64) (sum uint64) {
+	const spread = 0x9e3779b97f4a7c15
+	for _, id := range ids {
+		sum = (sum + id) * spread
+	}
+	return sum
 }
 
 // Voteless returns the lineage as held by a member that its committed entries give no vote.
@@ -90,6 +101,8 @@ func compareTrails(short, long trail) Conflict {
 		return Parted
 	case forgotten && (short.voters == long.voters || short.voters == 0):
 		return None // they could have parted only if all those voters had gone back, which is no minority
+	case forgotten && short.pool != 0 && short.pool == long.pool:
+		return None // only swaps lie between them, and those let no former voters elect a leader: see members.FinishSwap
 	case forgotten && short.voteless:
 		return None // it has elected nobody, and holds the only copy of nothing
 	case forgotten:
@@ -101,7 +114,7 @@ func compareTrails(short, long trail) Conflict {
 }
 
 func (t trail) encode(w *wire.Lineage) *wire.Lineage {
-	w.CommittedIndex, w.CommittedTerm, w.Voters = t.index, t.term, t.voters
+	w.CommittedIndex, w.CommittedTerm, w.Voters, w.Pool = t.index, t.term, t.voters, t.pool
 	w.MarkIndexes, w.MarkNames, w.Voteless = t.starts, t.names, t.voteless
 	return w
 }
@@ -109,7 +122,7 @@ func (t trail) encode(w *wire.Lineage) *wire.Lineage {
 func decodeTrail(w *wire.Lineage) trail {
 	marks := min(len(w.GetMarkIndexes()), len(w.GetMarkNames()))
 	return trail{
-		index: w.GetCommittedIndex(), term: w.GetCommittedTerm(), voters: w.GetVoters(), voteless: w.GetVoteless(),
+		index: w.GetCommittedIndex(), term: w.GetCommittedTerm(), voters: w.GetVoters(), pool: w.GetPool(), voteless: w.GetVoteless(),
 		starts: w.GetMarkIndexes()[:marks], names: w.GetMarkNames()[:marks],
 	}
 }

@@ -13,6 +13,8 @@ func remarked(l Lineage) Lineage {
 func TestTrails(t *testing.T) {
 	alone := history(7, 10, 2).Commit(1, 1, 11).Commit(10, 2, 0).WithVoters([]uint64{1})
 	grown := alone.Commit(20, 3, 22).WithVoters([]uint64{1, 2, 3})
+	pooled := grown.WithPool([]uint64{1, 2, 3, 4})
+	swapped := remarked(pooled).WithVoters([]uint64{2, 3, 4})
 	for name, c := range map[string]struct {
 		a, b Lineage
 		want Conflict
@@ -26,6 +28,9 @@ func TestTrails(t *testing.T) {
 		"the fork has forgotten":       {remarked(alone), grown, Untraced},
 		"the cluster has forgotten":    {alone.Commit(11, 3, 33), remarked(grown), Untraced},
 		"very old, of the same voters": {grown, remarked(grown), None},
+		"many swaps ago":               {pooled, swapped, None},
+		"from before the standbys":     {grown, swapped, Untraced},
+		"a fork within the last swaps": {pooled.Commit(21, 3, 44), pooled.Commit(21, 3, 55), Parted},
 	} {
 		a, b := Decode(c.a.Encode()), c.b
 		if Compare(a, b) != c.want || Compare(b, a) != c.want {

@@ -22,8 +22,8 @@ func (p *Process) Doubt(v group.View) string {
 	if peer := absentNewVoter(v); peer != nil {
 		return "the log has the promotion of " + peer.Name + ", which cannot be reached, and may have acknowledged writes since"
 	}
-	if p.Admitted() || !v.Votes() {
-		return ""
+	if doubt := doubtOfSwaps(v); doubt != "" || p.Admitted() || !v.Votes() {
+		return doubt
 	}
 	own, recordIsAhead := p.cfg.Forks.Lineage(v), p.recordIsAhead(v)
 	switch {
@@ -67,18 +67,45 @@ func (p *Process) named(v group.View) members.Named {
 	return members.SortNamed(p.cfg.Named, v.Roster(), p.cfg.Roster, v.Self())
 }
 
+// doubtOfSwaps is Doubt's part for standbys. Former voters keep running as standbys, and any number of those may lose their disks.
+// So all the voters of this roster may be here, with none that knows of a later one. If the standbys that cannot deny that
+// are enough to be the intact majority of the present voters, the election waits. model/swaps.pml checks this.
+func doubtOfSwaps(v group.View) string {
+	if v.Leader != raft.None || len(v.Voters()) <= group.FewVoters {
+		return ""
+	} else if v.Self().GetStandby() && !v.RosterIsRecent() {
+		return "the log has changes of the voters that it has yet to apply"
+	}
+	var unheard []string
+	for _, peer := range v.Peers() {
+		if peer.Standby && !vouches(v, peer) {
+			unheard = append(unheard, peer.Name)
+		}
+	}
+	if !v.Votes() || 2*len(unheard) < len(v.Voters()) {
+		return ""
+	}
+	return "the standbys " + strings.Join(unheard, ", ") + " cannot be reached, and may be most of the voters by now"
+}
+
+// vouches reports whether a learner is present, and knows of no later roster than this replica's.
+func vouches(v group.View, learner *group.Peer) bool {
+	return learner.Present(v.Now) && (!learner.Standby || learner.Report.Doubt == "" && learner.Report.RosterVersion <= v.Roster().Version)
+}
+
 // absentNewVoter returns a learner that is not present, and whose promotion is logged here, while there is no leader
 // to say what came of that. It may have been committed. Where it left the quorum as small as it was, the
-// learner and a minority of old disks may then be all that have held a write.
+// learner and a minority of old disks may then be all that have held a write. So may a standby, since a demotion follows at once.
 func absentNewVoter(v group.View) *group.Peer {
-	if v.Leader != raft.None || !v.Votes() || len(v.Voters())%2 != 0 {
+	if v.Leader != raft.None || !v.Votes() {
 		return nil
 	}
 	for _, peer := range v.Peers() {
 		promotes := func(c *wire.Change) bool {
 			return c.GetRoster().GetVersion() > v.Roster().Version && slices.Contains(members.Voters(c.Roster), peer.ID)
 		}
-		if peer.Learner && !peer.Present(v.Now) && v.Log.HasChange(v.Applied, promotes) {
+		mayMatter := peer.Standby || peer.Learner && len(v.Voters())%2 == 0
+		if mayMatter && !vouches(v, peer) && v.Log.HasChange(v.Applied, promotes) {
 			return peer
 		}
 	}

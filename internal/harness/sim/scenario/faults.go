@@ -40,7 +40,7 @@ type Target uint8
 const (
 	// Leader is whoever leads then. If that one has a fault already, a follower is taken instead.
 	Leader Target = iota
-	// Follower is any other that has no fault.
+	// Follower is any other voter that has no fault.
 	Follower
 	// Same is the machine that the first fault struck.
 	Same
@@ -131,8 +131,8 @@ func (r *run) choose(target Target) *sim.Machine {
 		return r.cluster.Machines[r.Victims[0]]
 	}
 	for {
-		m := r.cluster.Machines[r.rand.IntN(replicas)]
-		if m != r.leader && healthy(m) {
+		m := r.cluster.Machines[r.rand.IntN(replicas+r.Standbys)]
+		if m != r.leader && healthy(m) && !m.Member().Learner {
 			return m
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/score"
 )
@@ -36,6 +37,7 @@ type Second struct {
 	Dropped   int           // segments, by full cards
 	Pending   int           // writes that the replicas held at its end
 	Detours   int           // ends of links that were being bypassed then
+	Swaps     *api.Swaps    // the roster's record then, or nil
 }
 
 // A Cause says why a leader changed, as far as the scenario knows.

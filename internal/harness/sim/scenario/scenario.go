@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/harness/sim"
@@ -42,6 +43,9 @@ type Scenario struct {
 	Scale int
 	// Replicas, if not zero, makes a smaller cluster to compare with. It takes no faults.
 	Replicas int
+	// Standbys are further machines, which may take votes. SwapDelay, if not zero, is how long a voter must first have been slow.
+	Standbys  int
+	SwapDelay time.Duration
 }
 
 // Machines describes the hardware between faults. It is the same for every replica.
@@ -87,17 +91,22 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	s.Scale = cmp.Or(s.Scale, DefaultScale)
 	var violation error
 	c := sim.New(sim.Config{
-		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Limits: limits(s.Scale, s.Machines.LinkMbit), Trace: trace, Verbose: verbose,
+		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Spares: s.Standbys,
+		Limits: limits(s.Scale, s.Machines.LinkMbit), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
 	})
 	defer c.Close()
-	r := &run{cluster: c, rand: rand.New(rand.NewPCG(s.Seed, 4)), faultyUntil: make([]time.Duration, replicas)}
+	r := &run{cluster: c, rand: rand.New(rand.NewPCG(s.Seed, 4)), faultyUntil: make([]time.Duration, replicas+s.Standbys)}
 	r.Scenario = s
 	r.addNoise()
 	if !c.RunUntil(time.Minute, c.Whole) {
 		return nil, errors.New("the cluster did not form")
+	}
+	if s.Standbys > 0 {
+		c.StartStandbys(s.Standbys)
+		c.SetSwaps(&api.SwapRequest{DelayMs: s.SwapDelay.Milliseconds()}, func(error) {})
 	}
 	r.watchLeader()
 	clients, err := load.New(c, s.Load, s.Scale, s.Seed)
@@ -164,7 +173,7 @@ func (r *run) index(m *sim.Machine) int { return slices.Index(r.cluster.Machines
 func (r *run) playSecond(clients *load.Load) {
 	var second Second
 	tally := func(sign float64) {
-		for i, m := range r.cluster.Machines {
+		for i, m := range r.cluster.Machines[:len(r.cluster.Machines)-r.Standbys] {
 			second.Cores[i] += sign * m.Cores.Used().Seconds()
 			second.SentBytes[i] += sign * float64(m.Card.Sent)
 			second.Dropped += int(sign) * m.Card.Dropped
@@ -182,7 +191,7 @@ func (r *run) playSecond(clients *load.Load) {
 			}
 		}
 	}
-	second.Leader = r.index(r.leader)
+	second.Leader, second.Swaps = r.index(r.leader), r.cluster.Swaps()
 	r.Seconds = append(r.Seconds, second)
 }
 

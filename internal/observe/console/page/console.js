@@ -5,7 +5,7 @@ const clock = ms => new Date(ms).toLocaleTimeString("en-GB");
 
 const verdictNames = { disk: "slow disk", cpu: "slow CPU", network: "slow network", behind: "behind", silent: "silent", "cut off": "cut off" };
 const verdictName = resource => verdictNames[resource] ?? "slow";
-const eventTones = { slow: "bad", leaderless: "bad", waiting: "warn", healthy: "good", leader: "info" };
+const eventTones = { slow: "bad", leaderless: "bad", waiting: "warn", healthy: "good", leader: "info", swap: "info" };
 
 // cardHooks are called with each card and its member, whenever it is drawn.
 const cardHooks = [];

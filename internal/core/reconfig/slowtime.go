@@ -1,0 +1,73 @@
+package reconfig
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+)
+
+// slowTimes measures for how long each member has been slow. Every replica does so, from the majority's verdicts, so
+// that a change of leader does not start the count again.
+//
+// A member's time rises while it has a verdict and has lately been accused, up to the delay before a swap. Otherwise it falls as
+// quickly. So a fault that is there more often than not adds up, and a member that has been slow must be well for as long again.
+type slowTimes struct {
+	own          time.Duration
+	peers        group.PerPeer[time.Duration]
+	observedAt   time.Duration
+	overloadEnds time.Duration
+}
+
+func (s *slowTimes) of(v group.View, id uint64) *time.Duration {
+	if p := v.Peer(id); p != nil {
+		return s.peers.Of(p)
+	}
+	return &s.own
+}
+
+// Observe is called on every replica, whenever the verdicts have been brought up to date. overloaded is what its own reports say.
+func (pl *Planner) Observe(v group.View, overloaded bool) {
+	s := &pl.slow
+	elapsed := min(v.Now-s.observedAt, health.Freshness) // Nothing is known of the time for which this replica was stopped.
+	if elapsed < tendEvery || v.Self() == nil {
+		return
+	}
+	if s.observedAt = v.Now; generalOverload(v, overloaded) {
+		s.overloadEnds = v.Now + lately
+	}
+	for _, m := range v.Roster().Members {
+		verdict, t := v.Health.Verdict(m.Id), s.of(v, m.Id)
+		_, quiet := v.Health.Spell(m.Id, v.Now)
+		// Load can make any replica look slow, but not silent.
+		if verdict.Resource != health.None && quiet < lately && (v.Now >= s.overloadEnds || verdict.Resource == health.Silent) {
+			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))
+		} else {
+			*t = max(*t-elapsed, 0)
+		}
+	}
+}
+
+// generalOverload reports whether the load is too much for most of the voters that have no verdict.
+func generalOverload(v group.View, overloaded bool) bool {
+	balance := 0
+	count := func(id uint64, overloaded bool) {
+		switch {
+		case v.Health.Slow(id):
+		case overloaded:
+			balance++
+		default:
+			balance--
+		}
+	}
+	if v.Votes() {
+		count(v.ID(), overloaded)
+	}
+	for _, p := range v.Peers() {
+		if p.PresentVoter(v.Now) {
+			count(p.ID, p.Report.Overloaded)
+		}
+	}
+	return balance > 0 || v.Health.MostSaturated()
+}

@@ -1,0 +1,192 @@
+package reconfig
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+)
+
+// This file decides when a standby takes the vote of a slow voter. Package members says what each step does to the roster.
+//
+// Only a voter's slowness begins a swap, so none is ever undone because the former voter has recovered. A leader never
+// demotes itself. It hands over, and its successor reads in the roster what is left to do.
+//
+// For example, the disk of r2 has had a verdict for 30 s. Tend logs that r6 is to take its vote, then promotes r6 once
+// that is in step, and then demotes r2 once the voters that stay have acknowledged the promotion.
+
+// A swapStep is the step of a swap that this leader waits to take, and until when.
+type swapStep struct {
+	swap     uint64 // how many had ended before this one
+	promoted bool
+	deadline time.Duration
+}
+
+// stepSwap returns the roster that begins a swap or takes it further, if one is due. Or else it reports whether this leader is in the way.
+func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool) {
+	swap := members.UnderWay(v.Roster())
+	if swap == nil {
+		return pl.beginSwap(v)
+	}
+	ended, promoted := v.Roster().Swaps.Finished+v.Roster().Swaps.Abandoned, slices.Contains(v.Voters(), swap.To)
+	if step := &pl.term.swapStep; step.deadline == 0 || step.swap != ended || step.promoted != promoted {
+		*step = swapStep{ended, promoted, v.Now + swapPatience}
+	}
+	next, view := members.Next(v.Roster()), pl.membersView(v)
+	// A standby's reports may be from before it lost its disk, so each step waits for acknowledgements of the last.
+	heard := func(id uint64) bool {
+		return isActive(v, id) && pl.acknowledged(id, v.Roster().Lineage.GetCommittedIndex())
+	}
+	var hindrance string
+	switch {
+	case swap.From == v.ID():
+		mustHandOver, hindrance = true, swap.FromName+" could not hand over the lead"
+	case !promoted:
+		if heard(swap.To) && members.Promote(next, members.Find(next, swap.To), view) == nil {
+			return next, false
+		}
+		hindrance = swap.ToName + " did not keep up with the log"
+	default:
+		if view.Active = heard; members.FinishSwap(next, view) {
+			return next, false
+		}
+		hindrance = "too few voters acknowledged the promotion"
+	}
+	if v.Now < pl.term.swapStep.deadline {
+		return nil, mustHandOver
+	} else if swap.To == v.ID() {
+		return nil, true
+	}
+	next = members.Next(v.Roster())
+	members.AbandonSwap(next, hindrance)
+	return next, false
+}
+
+func (pl *Planner) beginSwap(v group.View) (next *wire.Roster, mustHandOver bool) {
+	voter, obstacle := pl.dueVoter(v)
+	if voter == 0 || obstacle != "" || !v.Health.Accused(voter) {
+		return nil, false
+	}
+	// The load of leading may be what makes this replica slow. If so, its successor will find nothing against it.
+	if voter == v.ID() {
+		return nil, true
+	}
+	next, verdict := members.Next(v.Roster()), v.Health.Verdict(voter)
+	swap := &api.Swap{From: voter, Reason: verdict.Resource.String(), Evidence: verdict.Evidence()}
+	if members.BeginSwap(next, swap, pl.membersView(v)) != nil {
+		return nil, false
+	}
+	return next, false
+}
+
+// dueVoter returns the voter that has been slow for long enough to lose its vote next, or zero, and why it keeps it for now, or "".
+func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
+	roster := v.Roster()
+	if members.Standbys(roster) == nil || members.UnderWay(roster) != nil {
+		return 0, ""
+	}
+	// One that has missed swaps or is silent goes first, since it stands in the way of the others.
+	urgency := func(m *wire.Member) uint32 {
+		if v.Health.Verdict(m.Id).Resource == health.Silent {
+			return 2*m.MissedSwaps + 1
+		}
+		return 2 * m.MissedSwaps
+	}
+	var due *wire.Member
+	for _, m := range roster.Members {
+		if !m.Learner && *pl.slow.of(v, m.Id) >= members.SwapDelay(roster.Swaps) && (due == nil || urgency(m) > urgency(due)) {
+			due = m
+		}
+	}
+	switch wait := members.SwapBudgetWait(roster.Swaps, v.Store.Clock); {
+	case due == nil:
+		return 0, ""
+	case roster.Swaps.GetSettings().GetPaused():
+		return due.Id, "an operator has paused swaps"
+	case v.Now < pl.slow.overloadEnds:
+		return due.Id, "the cluster is overloaded"
+	case wait > 0:
+		return due.Id, fmt.Sprintf("the budget of %d swaps an hour is spent for another %v", members.SwapBudget, wait.Round(time.Second))
+	}
+	view := members.View{Active: func(id uint64) bool { return isActive(v, id) }, Ready: pl.readyStandbys(v)}
+	if err := members.CheckSwap(roster, due.Id, 0, view); err != nil {
+		return due.Id, strings.TrimPrefix(status.Convert(err).Message(), "steadyhand: ")
+	} else if pl.isSuspect(v, view.Ready[0]) {
+		return due.Id, "every standby that is ready has lately been slow, or has failed in a swap"
+	}
+	return due.Id, ""
+}
+
+// SwapObstacle says, for an operator, why a voter that is due to lose its vote keeps it. Otherwise it returns "". Any replica may ask.
+func (pl *Planner) SwapObstacle(v group.View) string {
+	if voter, obstacle := pl.dueVoter(v); obstacle != "" {
+		return fmt.Sprintf("%s is slow and keeps its vote: %s", v.Name(voter), obstacle)
+	}
+	return ""
+}
+
+// readyStandbys returns the standbys that are fit to take a vote. Suspects come last, and otherwise those whose last swap is latest.
+// A rule about where votes may go, such as one for zones, belongs here.
+func (pl *Planner) readyStandbys(v group.View) (ids []uint64) {
+	for _, id := range members.Standbys(v.Roster()) {
+		fit := isActive(v, id) && !v.Health.Slow(id)
+		if p := v.Peer(id); fit && (p == nil || !p.Report.Unfit && v.LagOf(p.Report.Applied) < standbyLag) {
+			ids = append(ids, id)
+		}
+	}
+	rank := func(id uint64) int {
+		if pl.isSuspect(v, id) {
+			return len(v.Roster().Swaps.GetRecent())
+		}
+		return lastSwapOf(v, id)
+	}
+	slices.SortStableFunc(ids, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) })
+	return ids
+}
+
+// lastSwapOf returns the place of a member's last swap among the roster's recent ones, or -1.
+func lastSwapOf(v group.View, id uint64) int {
+	for i, swap := range slices.Backward(v.Roster().Swaps.GetRecent()) {
+		if swap.From == id || swap.To == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// isSuspect reports whether only an operator may give a standby a vote. It has yet to be well for as long as it was slow, or its
+// last swap was lately abandoned. So one standby that never keeps up takes no more than half of the budget.
+func (pl *Planner) isSuspect(v group.View, id uint64) bool {
+	i, wasSlow := lastSwapOf(v, id), *pl.slow.of(v, id) > 0
+	if i < 0 || wasSlow {
+		return wasSlow
+	}
+	swaps := v.Roster().Swaps
+	ago := time.Duration(v.Store.Clock-swaps.Recent[i].BeganMs) * time.Millisecond
+	return swaps.Recent[i].State == api.SwapState_SWAP_STATE_ABANDONED && ago < 2*time.Hour/members.SwapBudget
+}
+
+// chooseHeir returns the healthy voter that has most of the log, or zero if there is none or it is too soon to try again.
+// Each attempt holds writes up for a moment.
+func (pl *Planner) chooseHeir(v group.View) (heir uint64) {
+	if v.Now < pl.term.handOverAt {
+		return 0
+	}
+	swap := members.UnderWay(v.Roster())
+	for _, p := range v.Peers() {
+		fit := !p.Learner && isActive(v, p.ID) && !p.Report.Unfit && !v.Health.Slow(p.ID) && p.ID != swap.GetFrom()
+		if fit && (heir == 0 || pl.cfg.Progress(p.ID).Match > pl.cfg.Progress(heir).Match) {
+			heir, pl.term.handOverAt = p.ID, v.Now+lately
+		}
+	}
+	return heir
+}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+var rareSwaps = []string{
+	"OP_SWAP done", "swap begun unasked", "swap for disk", "swap for network", "SWAP_STATE_FINISHED",
+	"swap to a former voter", "swap taken over by another leader", "handing over, since this replica is to become a standby",
+	"a lost disk skipped rosters", "disk wiped", "disk rolled back", "unanimous vote asked", "log reset to copied state",
+}
+
+func TestSeedsWithSwaps(t *testing.T) { testSeeds(t, SeedWithSwaps, seedsToRun(25), rareSwaps) }
+
+// withStandbys founds a cluster whose voters lose their votes after 2 s.
+func withStandbys(t *testing.T, voters, standbys int) (*Cluster, []*Machine) {
+	t.Helper()
+	c := founded(t, Config{Replicas: voters, Spares: standbys})
+	added := c.StartStandbys(standbys)
+	setSwaps(t, c, &api.SwapRequest{DelayMs: 2000})
+	return c, added
+}
+
+func setSwaps(t *testing.T, c *Cluster, request *api.SwapRequest) {
+	t.Helper()
+	if err := answer(t, c, func(done func(error)) { c.SetSwaps(request, done) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func awaitStandby(t *testing.T, c *Cluster, m *Machine) {
+	t.Helper()
+	within(t, c, 5*time.Second, "the demotion of "+m.name, func() bool { return m.Member().Standby })
+}
+
+func requireNoLeader(t *testing.T, c *Cluster, among []*Machine, reason string) {
+	t.Helper()
+	c.Run(5 * time.Second)
+	for _, m := range among {
+		if s := m.Status(); s.Serving || s.Leader != 0 || !strings.Contains(s.Waiting, reason) {
+			t.Fatalf("%s should wait because %q%s", m.name, reason, c.describe())
+		}
+	}
+}
+
+// Only one voter of three has an old disk here, which promise 5 allows.
+func TestFormerVotersElectNobodyWhileTheStandbysAreAway(t *testing.T) {
+	c, standbys := withStandbys(t, 3, 2)
+	founders := c.Machines[:3]
+	stays, dead, wiped := founders[0], founders[1], founders[2]
+	old := stays.Disk.Clone()
+	for _, m := range []*Machine{dead, wiped} {
+		m.PowerOff()
+		awaitStandby(t, c, m)
+	}
+	written := c.Put(stays, 1)
+
+	setCut(c, true, founders...)
+	stays.Replace(old)
+	wiped.Replace(vfs.NewMem())
+	for _, m := range founders {
+		m.Start()
+	}
+	requireNoLeader(t, c, []*Machine{stays, dead}, "the standbys r4, r5 cannot be reached")
+	if c.Put(standbys[0], 2) == 0 {
+		t.Errorf("the present voters do not carry on%s", c.describe())
+	}
+	setCut(c, false, founders...)
+	within(t, c, 5*time.Second, "their return", c.Whole)
+	if got, _ := c.Get(dead, 1); got != written {
+		t.Errorf("read %d, want %d", got, written)
+	}
+	c.Finish()
+}
+
+func TestAPowerCutWaitsForNoFormerVoterOfFive(t *testing.T) {
+	c, _ := withStandbys(t, 5, 2)
+	for _, m := range c.Machines[:2] {
+		m.PowerOff()
+	}
+	within(t, c, 5*time.Second, "both swaps", func() bool { return c.Swaps().GetFinished() == 2 })
+	c.Run(100 * ms)
+	for _, m := range c.Machines[2:] {
+		m.PowerOff()
+		m.StartAfter(10 * ms)
+	}
+	within(t, c, 5*time.Second, "the election", func() bool { return c.Machines[2].Status().Serving })
+	c.Machines[0].Start()
+	c.Machines[1].Start()
+	c.Finish()
+}
+
+// The power fails at each moment of a swap in turn.
+func TestASwapOutlastsAPowerCut(t *testing.T) {
+	amid := map[int]bool{} // by the number of voters
+	for after := time.Duration(0); after < 60*ms; after += 3 * ms {
+		c, standbys := withStandbys(t, 3, 1)
+		from, written := followers(c)[0], c.Put(c.Leader(), 1)
+		setSwaps(t, c, &api.SwapRequest{From: from.id})
+		if c.Run(after); members.UnderWay(c.ledger.roster()) != nil {
+			amid[len(members.Voters(c.ledger.roster()))] = true
+		}
+		for _, m := range c.Machines {
+			m.PowerOff()
+			m.StartAfter(10 * ms)
+		}
+		awaitStandby(t, c, from)
+		within(t, c, 5*time.Second, "the return of all", c.Whole)
+		if got, _ := c.Get(standbys[0], 1); got != written || c.Swaps().Finished != 1 {
+			t.Errorf("after %v: read %d, want %d, and the swaps are %v", after, got, written, c.Swaps())
+		}
+		c.Finish()
+	}
+	if !amid[3] || !amid[4] {
+		t.Errorf("the cuts came only amid the steps with these many voters: %v", amid)
+	}
+}
+
+func TestASwapIsAbandonedIfItsStandbyFails(t *testing.T) {
+	for name, promoted := range map[string]bool{"before its promotion": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			c, standbys := withStandbys(t, 5, 1)
+			voters, standby := members.Voters(c.ledger.roster()), standbys[0]
+			c.SetSwaps(&api.SwapRequest{From: followers(c)[0].id}, func(error) {})
+			within(t, c, time.Second, "the step", func() bool { return promoted && !standby.Member().Learner || !promoted && standby.Member().WantsVote })
+			standby.PowerOff()
+			if promoted { // It has acknowledged the promotion already, but not to the next leader.
+				c.Leader().Pause(time.Second)
+			}
+			within(t, c, 15*time.Second, "the end of the swap", func() bool { return members.UnderWay(c.ledger.roster()) == nil })
+			if c.Swaps().Abandoned != 1 || !slices.Equal(members.Voters(c.ledger.roster()), voters) || !standby.Member().Standby {
+				t.Errorf("the roster is %v", c.ledger.roster())
+			}
+			standby.Start()
+			c.Finish()
+		})
+	}
+}
+
+func TestAVoterCatchesUpAfterMoreSwapsThanThereAreMarks(t *testing.T) {
+	c, _ := withStandbys(t, 3, 2)
+	away := followers(c)[0]
+	away.PowerOff()
+	awaitStandby(t, c, away)
+	for range rememberedMarks/2 + 1 {
+		from := c.machine(members.Voters(c.ledger.roster())[0])
+		setSwaps(t, c, &api.SwapRequest{From: from.id})
+		awaitStandby(t, c, from)
+		c.Run(100 * ms)
+	}
+	away.Start()
+	within(t, c, 5*time.Second, "its return", c.Whole)
+	c.Finish()
+}
+
+func TestAVoteStaysWhileSwapsArePausedAndNeverGoesBack(t *testing.T) {
+	c, standbys := withStandbys(t, 3, 1)
+	setSwaps(t, c, &api.SwapRequest{Paused: new(true)})
+	slow := followers(c)[0]
+	slow.Fsync = 200 * ms
+	c.Run(10 * time.Second)
+	if obstacle := c.Leader().process.replica.Status().SwapObstacle; len(c.Swaps().Recent) > 0 || !strings.Contains(obstacle, "paused") {
+		t.Fatalf("the obstacle is %q, and the swaps are %v", obstacle, c.Swaps())
+	}
+	setSwaps(t, c, &api.SwapRequest{Paused: new(false)})
+	awaitStandby(t, c, slow)
+	slow.Fsync = c.cfg.Fsync
+	c.Run(time.Minute)
+	if swaps := c.Swaps().Recent; len(swaps) != 1 || swaps[0].Reason != "disk" || swaps[0].To != standbys[0].id {
+		t.Errorf("the swaps are %v", swaps)
+	}
+	c.Finish()
+}

@@ -1,0 +1,77 @@
+# Standbys take the votes of slow voters
+
+**A standby is promoted, and then the slow voter is demoted, with the intent in the roster.** Former voters keep running, which the
+rules for elections had not allowed for. The model showed four ways in which that loses a write, and each now has a rule.
+
+## The problem
+
+With two of five replicas slow there is no slack, and it never came back by itself. A healthy learner stood unused beside two starved
+voters for 80 s, although `member replace` onto it took 0.6 s. Nothing could demote a voter, and changes of voters are where this project has lost writes.
+
+## The order of the steps
+
+These were reasoned about, and the first was also put in the model.
+
+| Option | Why not |
+|---|---|
+| Demote, then promote | Five voters become four, which tolerate one fault. `BUG_DEMOTE_FIRST` shows it. |
+| Both in one joint change | Every quorum that we count ourselves would need a second case ([membership.md](membership.md)). |
+| Remove the slow voter | Its machine often recovers, and would need an operator to return. Its ID could not be used again. |
+| Promote, then demote | Chosen. Its cost is the time with six voters: if two are dead and the standby dies just then, the cluster stops, where five would have gone on. In the simulator that is one or two steps of 20 ms. |
+
+The intent is a change of its own, before the promotion. It has the leader feed the standby itself, and the standby must acknowledge it,
+since its reports may be from before it lost its disk. The stage of a swap is read from the roster, so a new leader needs nothing else.
+
+## What the model found
+
+The guarantees said that an earlier set of voters can elect a leader if all of them run, none has heard of the change, and half have lost their
+disks. Their advice was to switch former voters off. A standby is a former voter that is left on, and wiping it is the obvious way to mend it.
+So `model/swaps.pml` lets any number of standbys lose their disks, beside a minority of the voters. With the rules as they were, it loses writes:
+
+| Story, with voters A, B, C and standbys D, E | Rule |
+|---|---|
+| A dies and is swapped, then B. B is wiped, C gets an old disk, and A returns as it was. D and E are cut off. | An election that takes every voter waits while half as many standbys as voters are absent. |
+| A is swapped for D, and loses its disk, as does B. C has the promotion, but not the news that it was committed. | It waits for a standby whose promotion is in the log. That rule existed, but only for an even number of voters. |
+| A is swapped while C is silent. A and B lose their disks, and C has heard of nothing. | A demotion needs more than a quorum: at most f-1 of the voters that stay may lack the promotion. |
+| Among five, one voter is silent through two swaps, and two that stayed get old disks. | At most f-j may have missed the last j swaps. The roster counts them, and such a voter is swapped first. |
+
+The last two cost nothing in the cases that matter. Two dead of five are swapped in turn. They refuse only a swap that would leave no slack anyway.
+The first costs a cluster of three an operator, if both its standbys are gone after a power cut. A cluster of five with two never waits for them.
+
+Two simpler answers were dropped. **Waiting for every standby** would make each power cut wait for the very machines that were swapped out because they died.
+**Counting standbys' disks in the minority** needs no rule at all, but then wiping a former voter uses up the tolerance, and nobody would know.
+
+**The 32 marks.** A swap takes two. So a voter that died, and came back 16 swaps later, was refused as "too far apart" until someone emptied it, and that
+can be four hours. A lineage now also has a digest of the voters and standbys together, which no swap changes. Forgotten marks agree if that does.
+Leaving swaps unmarked would have done too, but would have stopped forks beyond the promise from being told apart in the last 32 changes.
+
+**What no rule mends.** A disk from before the standbys were added knows nothing of them, and founders that are all emptied at once know nothing at all. Both are the old limits.
+
+| Bounds | States | In CI |
+|---|--:|---|
+| 3 voters, 2 standbys, 2 swaps | 144,538 | yes |
+| 3 and 2, 3 swaps | 1,555,028 | with `-deep` |
+| 3 and 3, 3 swaps, disks lost only at the election | 7,164,380 | without writes |
+| 5 and 1, 1 swap | 65,208 | yes |
+| 5 and 2, 2 swaps, disks lost only at the election | 6,140,102 | without writes |
+
+Five voters with three swaps were not searched. There the rule rests on the count in `members.enoughHaveHeard`, and on the case of three.
+The model has no terms: it takes from `rejoin.pml` that a deposed leader commits nothing. It has no changes by an operator, which the seeds do.
+
+**A wrong guess.** Promoting a standby whose disk is lost was planted as a way to lose a write, and lost none. It only makes a set that tolerates fewer faults, which is now a property of its own.
+A first version checked the elections after every step, and lost disks one by one. Five voters with two swaps did not end in 200 s.
+
+## An empty replica after a power cut
+
+In the model it is one more lost disk. So it is safe exactly when the empty replicas and the old disks together are a minority, and one more loses a write.
+`status` offers it only while the missing and the emptied are a minority and nothing shows a loss, and says how many old disks it would take.
+
+## When to swap
+
+Every replica times the majority's verdicts, so a change of leader does not start the 30 s again. Time counts only within 3 s of an accusation, since a
+probation can last 24 s and would turn a pause every 20 s into a lasting fault. A slow leader hands over *before* anything is logged: if leading was what made it slow, no swap follows.
+
+No time counts, except a silence, while most healthy voters say that they are overloaded. Without that rule, `TestNoiseBurstsAndOverloadCauseNoSwap` swaps two voters when every link is full
+("replies take 2.7 s against 1.2 s on its peers"). Its cost is that two slow voters keep their votes for as long as the other three are overloaded. An operator can still swap them.
+
+The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing.
