@@ -167,7 +167,7 @@ func (l *Loop) serve(now time.Duration, deliver func(Results)) (next time.Durati
 	if unsifted || watchesLag || untidy || l.applier.canApply() {
 		return now
 	}
-	return next
+	return min(next, l.watches.DueAt())
 }
 
 func (l *Loop) flush(deliver func(Results)) {

@@ -117,13 +117,14 @@ func (l *lane) takeTurn(st *Stream, budget int) (cost int) {
 // good part of what reading would.
 func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 	s := l.hub.store
+	_, matched := l.matched()
 	if w.lag.first && w.next > s.Compacted() {
 		s.NoteReader(max(w.next-1, 1))
 	}
 	switch {
 	case w.lag.encoding != nil || w.lag.resumeAt != 0:
 		cost = l.sendLarge(w, budget)
-	case w.next > l.revision:
+	case w.next > matched:
 	case l.hub.awaitsChanges(w):
 		s.WriteChanges(budget)
 		cost = budget
@@ -143,7 +144,7 @@ func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 			cost = l.survey(w, min(budget, distance/4))
 		}
 	}
-	if w.lag != nil && w.next > l.revision && w.lag.encoding == nil && w.lag.resumeAt == 0 {
+	if w.lag != nil && w.next > matched && w.lag.encoding == nil && w.lag.resumeAt == 0 {
 		l.endLag(w)
 		l.promote(w)
 	}

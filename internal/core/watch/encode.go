@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -111,10 +113,13 @@ func measureBatch(changes []store.Change, v view, compacted int64, limit int) (c
 // encodeBatch encodes the changes that measureBatch has chosen, unless the lane holds their events already.
 func (l *lane) encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
 	selected := l.hub.selectBatch(changes, v, compacted, size)
-	b := &batch{payload: l.payloads[selected], through: changes[len(changes)-1].Revision(), changes: len(changes)}
+	b := &batch{payload: cmp.Or(l.payloads[selected], l.fresh[selected]), through: changes[len(changes)-1].Revision(), changes: len(changes)}
 	isEncoded := b.payload != nil && len(b.events) == size
 	if !isEncoded {
 		b.payload = &payload{selection: selected, events: make([]byte, 0, size)}
+		if selected.size > 0 {
+			l.fresh[selected] = b.payload
+		}
 	}
 	for _, c := range changes {
 		if !v.admits(c) {

@@ -48,11 +48,20 @@ func (r *rig) delete(key, end string) int64 {
 
 // settle pumps and tidies until neither has more to do, and returns the number of pumps.
 func (r *rig) settle() (pumps int) {
-	for pumps = 1; r.Pump(r.now, 1000); pumps++ {
+	for pumps = 1; r.Pump(r.now, 1000) || r.awaitCrowds(); pumps++ {
 	}
 	for r.store.CollectGarbage(1000) {
 	}
 	return pumps
+}
+
+// awaitCrowds moves the clock to when events that wait are due, and reports whether there are any.
+func (r *rig) awaitCrowds() bool {
+	due := r.DueAt()
+	if due != never {
+		r.now = due
+	}
+	return due != never
 }
 
 // A client is a stream and its sink, which has room for a number of responses.

@@ -6,6 +6,7 @@
 //
 // Each Pump does a bounded amount of work, which it divides among lanes, one for each party
 // (lane.go). A revision that is too large for one step is encoded over several (large.go).
+// Changes that many watch, and that come in quick succession, share responses (crowds.go).
 // Encoded events that clients have not taken count against a limit (memory.go).
 //
 // Everything here runs on the goroutine that owns the store.
@@ -43,6 +44,8 @@ type Hub struct {
 	parties map[share.Tenant]*party
 	holds   btree.Map[uint64, int] // how many lagging watchers need the changes from each position
 
+	crowdWatchers int // tests lower it
+
 	limits       Limits
 	eventBytes   int // in use
 	watcherBytes *share.Ledger
@@ -67,6 +70,7 @@ type Hub struct {
 func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *Hub {
 	h := &Hub{
 		ProgressEvery: DefaultProgressEvery,
+		crowdWatchers: crowdWatchers,
 		store:         s,
 		header:        header,
 		parties:       map[share.Tenant]*party{},
@@ -103,7 +107,9 @@ func (st *Stream) dismiss(err error) {
 	if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
 		st.ending, st.askedAt = true, 0 // Whatever revision has been delivered will do.
 		st.answerProgress()
-		st.notifyEach()
+		if st.awaited != 0 { // Some of its watchers are ahead of their lane.
+			st.notifyOthers()
+		}
 	}
 	if st.inStreams != nil {
 		st.end(err)
@@ -112,7 +118,7 @@ func (st *Stream) dismiss(err error) {
 
 // Pump does a slice of the work of delivery, in proportion to a budget in records, and sends the
 // progress notices that are due. It reports whether there is more to do at once. Call it between
-// applying entries and Store.Tidy, after requests and resumptions, and at least every 100 ms.
+// applying entries and Store.Tidy, after requests and resumptions, at DueAt, and at least every 100 ms.
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.now = now
 	more = h.reviewAccess(budget)
@@ -131,6 +137,15 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	more = h.answerProgress(budget) || more
 	h.notifyIdle()
 	return more || slices.ContainsFunc(h.lanes, (*lane).busy)
+}
+
+// DueAt returns when the next Pump is needed for events that are waiting to share a response, which may be never.
+func (h *Hub) DueAt() time.Duration {
+	due := never
+	for _, l := range h.lanes {
+		due = min(due, l.crowdsDueAt())
+	}
+	return due
 }
 
 // hold keeps the store from freeing the changes that watchers have missed through no fault of their

@@ -43,6 +43,7 @@ type group struct {
 
 	// In the present round:
 	changes   []uint64 // the positions matched
+	first     int64    // the revision of the first
 	bytes     int      // of their events
 	oversized bool     // they are too many or too large, so the list is incomplete
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
@@ -39,6 +40,7 @@ type lane struct {
 	position uint64
 	revision int64
 	round    round
+	crowds   crowds
 	demoting bool // the last pump left watchers that must lag before the lane can move
 
 	delivered service.Frontier // revision, as of the last pump, for the watchers' places
@@ -50,11 +52,13 @@ type lane struct {
 	awaiting  *btree.BTreeG[*Stream] // those whose progress requests wait for a revision
 
 	payloads   map[selection]*payload // those that it is charged for
+	fresh      map[selection]*payload // those encoded in this pump, which costs no memory that their sinks would not
 	eventBytes int
 }
 
 // A round takes a lane through some whole revisions. It first finds the groups that they concern, and
 // then sends each its events. It can stop anywhere, and keeps only positions until the next pump.
+// While crowds wait (crowds.go) it is not over: between pumps it is idle, and then it takes in further revisions.
 type round struct {
 	phase    phase
 	end      uint64 // the position after the changes matched so far
@@ -102,7 +106,7 @@ func (h *Hub) chooseLane() *lane {
 	}
 	l := &lane{
 		hub: h, current: index{keys: map[string]*group{}, seed: maphash.MakeSeed()}, awaiting: newAwaiting(),
-		encodings: map[encodingKey]*encoding{}, payloads: map[selection]*payload{},
+		encodings: map[encodingKey]*encoding{}, payloads: map[selection]*payload{}, fresh: map[selection]*payload{},
 		position: h.store.Head(), revision: h.store.Revision(),
 	}
 	h.lanes = append(h.lanes, l)
@@ -131,16 +135,29 @@ func (h *Hub) leave(st *Stream) {
 	}
 }
 
-// busy reports whether the lane could use a pump now.
-func (l *lane) busy() bool {
-	return l.position < l.hub.store.Head() || l.lagging.Len() > 0 || l.canFeed()
+// matched returns how far the changes have been given to up-to-date watchers, or noted in their groups.
+func (l *lane) matched() (position uint64, revision int64) {
+	if l.round.phase == idle && len(l.crowds.waiting) > 0 {
+		return l.round.end, l.round.revision
+	}
+	return l.position, l.revision
 }
 
+// canDeliver reports whether there is work for a round now.
+func (l *lane) canDeliver() bool {
+	position, _ := l.matched()
+	return position < l.hub.store.Head() || l.crowdsDueAt() <= l.hub.now
+}
+
+// busy reports whether the lane could use a pump now.
+func (l *lane) busy() bool { return l.canDeliver() || l.lagging.Len() > 0 || l.canFeed() }
+
 func (l *lane) pump(budget int) {
+	defer clear(l.fresh)
 	s := l.hub.store
 	l.demoting = false
 	switch {
-	case l.position == s.Head():
+	case !l.canDeliver():
 	case l.current.empty() || l.position < s.Tidied():
 		l.skipAhead(budget)
 	default:
@@ -170,7 +187,7 @@ func (l *lane) skipAhead(budget int) {
 	for _, w := range watchers {
 		l.demote(w)
 	}
-	l.round = round{}
+	l.round, l.crowds.waiting = round{}, nil
 	l.demoting = !all
 	if all {
 		l.position, l.revision = l.hub.store.Head(), l.hub.store.Revision()
@@ -180,10 +197,13 @@ func (l *lane) skipAhead(budget int) {
 // deliver works on the present round, or begins one.
 func (l *lane) deliver(budget int) {
 	r := &l.round
-	if r.phase == idle {
-		if l.passUnwritten(budget) {
-			return
-		}
+	switch {
+	case r.phase != idle:
+	case len(l.crowds.waiting) > 0: // The round goes on from where it left them.
+		r.phase, r.touched, r.served = matching, r.touched[:0], 0
+	case l.passUnwritten(budget):
+		return
+	default:
 		*r = round{phase: matching, end: l.position, revision: l.revision, touched: r.touched[:0], left: -1}
 	}
 	if r.phase == matching {
@@ -198,7 +218,9 @@ func (l *lane) deliver(budget int) {
 	if r.served == len(r.touched) {
 		clear(r.touched)
 		r.phase = idle
-		l.position, l.revision = r.end, r.revision
+		if len(l.crowds.waiting) == 0 {
+			l.position, l.revision = r.end, r.revision
+		}
 	}
 }
 
@@ -227,21 +249,23 @@ func (l *lane) match(budget int) (left int) {
 		}
 		size := c.EventSize(false)
 		for _, g := range h.matched {
-			r.add(g, c.Position(), size)
+			r.add(g, c, size)
 		}
 	}
 	r.phase = sending
+	r.touched = l.choose(r.touched)
 	return max(lookups/lookupsPerRecord, 1)
 }
 
-func (r *round) add(g *group, position uint64, size int) {
+func (r *round) add(g *group, c store.Change, size int) {
 	if g.bytes == 0 {
 		r.touched = append(r.touched, g)
+		g.first = c.Revision()
 	}
 	g.bytes += size
 	g.oversized = g.oversized || len(g.changes) == stepChanges || r.matches == maxRoundMatches
 	if !g.oversized {
-		g.changes = append(g.changes, position)
+		g.changes = append(g.changes, c.Position())
 		r.matches++
 	}
 	// Half of a batch leaves room for previous values.
@@ -279,7 +303,7 @@ func (l *lane) serveWatcher(g *group, w *watcher) (cost int) {
 		l.demote(w)
 		return turnCost
 	}
-	shares := w.next <= l.revision+1 // or else it starts within the round
+	shares := w.next <= g.first // or else it starts within the round
 	b := r.encoded[w.view]
 	if !g.oversized && !w.stream.blocked() && (b == nil || !shares) {
 		b, cost = l.encodeFor(g, w)

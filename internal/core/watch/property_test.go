@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -165,7 +166,9 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			rig: newRig(t, rapid.SampledFrom([]int64{1, 2000, 15_000, 1 << 20}).Draw(t, "history")), t: t,
 			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), keys: map[string]*mvccpb.KeyValue{},
 		}
-		w.ProgressEvery = 20
+		step := rapid.SampledFrom([]time.Duration{1, restAResponse / 4, restAResponse}).Draw(t, "step")
+		w.ProgressEvery = 20 * step
+		w.crowdWatchers = rapid.SampledFrom([]int{1, 2, crowdWatchers}).Draw(t, "crowd")
 		short := rapid.Bool().Draw(t, "short of memory")
 		if short { // so many revisions count as large, and some must wait
 			w.padding = 1500
@@ -184,7 +187,7 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			case n < 50:
 				w.write()
 			case n < 75:
-				w.Pump(w.now+1, 1+w.random.IntN(60))
+				w.Pump(w.now+step, 1+w.random.IntN(60))
 				w.store.CollectGarbage(1 + w.random.IntN(8))
 			case n < 76:
 				w.store.CollectGarbage(100) // against the rules, but it must not make a gap
