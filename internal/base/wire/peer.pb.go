@@ -1233,7 +1233,9 @@ type ReadRound struct {
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// In a reply: the most that the logged clock can read once the time up to now is logged, or -1 if that is unknown.
-	ClockMs       int64 `protobuf:"varint,240,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,240,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// In a request: the sender's term, if it would answer that term's heartbeat now. Package readindex explains it.
+	Term          uint64 `protobuf:"varint,230,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1287,13 @@ func (x *ReadRound) GetIndex() uint64 {
 func (x *ReadRound) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *ReadRound) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -2780,11 +2789,12 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"F\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
-	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"U\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"j\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\x8c\x01\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\x12\x13\n" +
+	"\x04term\x18\xe6\x01 \x01(\x04R\x04term\"\x8c\x01\n" +
 	"\aDurable\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +

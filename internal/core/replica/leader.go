@@ -101,6 +101,7 @@ func (r *Replica) stepLeader() {
 		return
 	}
 
+	o.readRounds.AnswerSeconded(r.raft.Commit(), r.answerReadRequest)
 	// A round of reads goes with an entry if there is one, to share its system calls.
 	proposing := o.proposer.Waiting() && r.due(r.nextEntryAt())
 	canRead := o.readRounds.CanStart() && r.view().CommittedInTerm()

@@ -5,8 +5,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -24,10 +26,27 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 		return
 	}
 	if p := r.group.Peer(r.raft.Leader()); p != nil {
-		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
+		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round, Term: r.secondedTerm()}})
 	} else {
 		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Incarnation: r.incarnation, Number: round})
 	}
+}
+
+// secondedTerm returns the term whose leader's heartbeat this replica would answer now, or zero.
+func (r *Replica) secondedTerm() uint64 {
+	term := r.raft.Term()
+	if !r.rejoin.Admitted() || r.replacement.Fenced(term, r.now) || r.view().ClusterVersion() < version.Fourth {
+		return 0
+	}
+	return term
+}
+
+func (r *Replica) receiveReadRequest(p *group.Peer, m *wire.Message) {
+	v := r.view()
+	counts := r.rejoin.Admitted() && m.ToBoot == r.incarnation && r.reconfig.Settled(v)
+	r.takeReadRequest(readindex.Request{
+		From: p.ID, Incarnation: m.Boot, Number: m.ReadRequest.Number, Seconded: readindex.IsSeconded(v, counts, p.ID, m.ReadRequest.Term),
+	})
 }
 
 func (r *Replica) stepReads() {

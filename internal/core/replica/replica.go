@@ -48,7 +48,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
-	"github.com/quarrystone/steadyhand/internal/core/replication/readindex"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/core/serving"
@@ -270,7 +269,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
-		r.takeReadRequest(readindex.Request{From: from, Incarnation: m.Boot, Number: m.ReadRequest.Number})
+		r.receiveReadRequest(p, m)
 	case m.Fetch != nil:
 		r.receiveFetch(p, m.Boot, m.Fetch)
 	case m.ReadReply != nil && forMe:

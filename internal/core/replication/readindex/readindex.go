@@ -3,6 +3,11 @@
 //   - A request never joins a round that has started.
 //   - A round's index is no lower than any that followers could have found committed when it started.
 //   - It is given out only once it is committed, since the next leader's log might otherwise be long in reaching it.
+//
+// Where two voters are a quorum, a follower's request needs no round. A round only shows that, at some moments after
+// a read began, each of a quorum had not left the leader's term, so that no later leader had been elected when it began.
+// The follower shows that of itself by asking, and the leader by taking the request. Such a request is called seconded.
+// It speaks for no other replica's reads, which may have begun after it was sent.
 package readindex
 
 import (
@@ -11,6 +16,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // MaxRounds bounds the rounds that await a quorum. Further requests share the next.
@@ -28,6 +35,7 @@ type Rounds struct {
 type Request struct {
 	From, Incarnation, Number uint64
 	At                        time.Duration // when it came, or the one that it replaces did
+	Seconded                  bool          // see IsSeconded
 }
 
 type startedRound struct {
@@ -45,6 +53,26 @@ func (q *Rounds) Ask(request Request) {
 		request.At = q.waiting[i].At
 		q.waiting[i] = request
 	}
+}
+
+// IsSeconded reports whether a request that names a term, and has just come from a peer, has a quorum already.
+// Settled says that this replica leads, has committed an entry in its term, and has no change of roster pending.
+func IsSeconded(v group.View, settled bool, from, term uint64) bool {
+	const pair = 2
+	return settled && term == v.Term && v.Quorum() == pair && v.Votes() && slices.Contains(v.Voters(), from)
+}
+
+// AnswerSeconded answers the requests that need no round. While followers may know of a later commit, it leaves them for one.
+func (q *Rounds) AnswerSeconded(commit uint64, answer func(to Request, index uint64)) {
+	if q.released > commit {
+		return
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(request Request) bool {
+		if request.Seconded {
+			answer(request, commit)
+		}
+		return request.Seconded
+	})
 }
 
 // Release is told that followers may commit up to an index before the leader does.
