@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -27,6 +28,28 @@ func TestCrowdedReadsAloneKeepTheLeastSpacing(t *testing.T) {
 	if wait := r.GathersUntil() - r.view.Now; wait != rigSpacing {
 		t.Errorf("the next round waits %v", wait)
 	}
+}
+
+func TestARoundWaitsOnlyForAnUnansweredRoundOrACrowdedBatch(t *testing.T) {
+	r, rounds := newRig(), uint64(0)
+	r.cfg.Effects.AskIndex = func(number uint64, _ bool) { rounds = number }
+	read := func(want uint64, when string) {
+		t.Helper()
+		if r.step(1, 5, store.Read); rounds != want {
+			t.Fatalf("%s there are %d rounds, want %d", when, rounds, want)
+		}
+	}
+	answer := func() { r.ConfirmReads(rounds, 1, 0, timing.Confirmation{}) }
+	r.step(rigSpacing, 1, store.Write)
+	read(1, "after a lone write")
+	read(1, "while the first is unanswered")
+	if answer(); r.GathersUntil() > r.view.Now {
+		t.Error("the loop would sleep through the next read")
+	}
+	read(2, "after its answer")
+	answer()
+	r.step(rigSpacing, 5, store.Write)
+	read(2, "after a crowded batch")
 }
 
 func TestACostlyWritesTurnDelaysNoOtherCall(t *testing.T) {
