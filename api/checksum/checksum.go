@@ -30,7 +30,9 @@ func Of(parts ...[]byte) (sum uint32) {
 		for ; len(part) > pieceBytes; part = part[pieceBytes:] {
 			sum = crc32.Update(sum, castagnoli, part[:pieceBytes])
 		}
-		sum = crc32.Update(sum, castagnoli, part)
+		if len(part) > 0 { // Most frames have empty parts.
+			sum = crc32.Update(sum, castagnoli, part)
+		}
 	}
 	return sum
 }

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +29,7 @@ type driver struct {
 	bytes    int
 }
 
-func newDriver(t *testing.T) *driver {
+func newDriver(t testing.TB) *driver {
 	st := store.New()
 	t.Cleanup(st.Close)
 	cfg := Config{StepBytes: 1, CostUnit: store.DefaultMaxCost, Stopwatch: func() time.Duration { return 0 }}
@@ -186,5 +189,31 @@ func TestALinearizableWatchBeginsAtItsReadsIndex(t *testing.T) {
 	}
 	if !slices.Equal(shown[1], []int64{2, 3, 4}) || !slices.Equal(shown[2], []int64{3, 4}) {
 		t.Errorf("the watches showed %v", shown)
+	}
+}
+
+// BenchmarkScatteredGets reads values of 1 KB that no cache holds, in batches as a busy replica has them.
+func BenchmarkScatteredGets(b *testing.B) {
+	const keys, batch = 500_000, 100
+	d := newDriver(b)
+	reads := make([]Read, keys)
+	for i, place := range rand.Perm(keys) {
+		key := fmt.Appendf(nil, "/registry/%09d", i)
+		body, _ := proto.Marshal(&pb.PutRequest{Key: key, Value: make([]byte, 1<<10)})
+		entry := put(uint64(i+1), 0)
+		entry.Entry.Batches[0].Commands[0].Body = body
+		d.post(Requests{Entries: []*Apply{entry}})
+		d.applied = nil
+		body, _ = proto.Marshal(&pb.RangeRequest{Key: key})
+		reads[place] = Read{Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, Deadline: time.Second, Allowance: math.MaxInt64}
+	}
+	b.ResetTimer()
+	for i := 0; i < b.N; i += batch {
+		freed := d.bytes
+		d.reads, d.bytes = d.reads[:0], 0
+		d.post(Requests{Reads: reads[i%keys:][:batch], FreedBytes: freed})
+		if len(d.reads) != batch || len(d.reads[0].Body) < 1<<10 {
+			b.Fatalf("%d reads came back", len(d.reads))
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -65,10 +66,13 @@ type reader struct {
 
 	early     []Read // waiting for an entry
 	ready     share.Turns[Read]
+	next      []Read    // taken from ready, and prefetched
 	long      []running // under way
 	queued    []running // long ones, waiting for a place
 	turn      int       // among the long ones
 	expiredAt time.Duration
+
+	window [prefetch.Window]Read // holds next
 }
 
 type running struct {
@@ -78,7 +82,9 @@ type running struct {
 	excess  int64
 }
 
-func (q *reader) idle() bool { return len(q.early)+q.ready.Len()+len(q.long)+len(q.queued) == 0 }
+func (q *reader) idle() bool { return len(q.early)+q.startable()+len(q.long)+len(q.queued) == 0 }
+
+func (q *reader) startable() int { return q.ready.Len() + len(q.next) }
 
 func (q *reader) hasHuge() bool {
 	return slices.ContainsFunc(q.long, func(r running) bool { return r.slices >= hugeReadSlices })
@@ -108,7 +114,7 @@ func (q *reader) step(now time.Duration, hugeReadsRest bool) (next time.Duration
 	q.releaseEarly()
 	q.startReady(now)
 	sliced := !q.outbox.full() && q.sliceLong(now, hugeReadsRest)
-	canStart := q.ready.Len() > 0 && !q.outbox.full()
+	canStart := q.startable() > 0 && !q.outbox.full()
 	switch {
 	case sliced || canStart:
 		return now
@@ -130,11 +136,11 @@ func (q *reader) releaseEarly() {
 func (q *reader) startReady(now time.Duration) {
 	var bytes int
 	var cost int64
-	for range min(q.ready.Len(), readsAStep) {
+	for range min(q.startable(), readsAStep) {
 		if bytes >= readBytesAStep || cost >= costAStep || q.outbox.full() {
 			return
 		}
-		r := running{Read: q.ready.Pop()}
+		r := running{Read: q.popReady()}
 		q.begin(&r, now)
 		responses := q.outbox.bytes
 		done := q.advance(&r, shortReadBudget, now)
@@ -150,6 +156,22 @@ func (q *reader) startReady(now time.Duration) {
 			q.queued = append(q.queued, r)
 		}
 	}
+}
+
+// popReady returns the read whose turn it is. It takes them a window at a time, so that their waits for memory overlap.
+func (q *reader) popReady() Read {
+	if len(q.next) == 0 {
+		var commands [prefetch.Window]*api.Command
+		q.next = q.window[:min(q.ready.Len(), len(q.window))]
+		for i := range q.next {
+			q.next[i] = q.ready.Pop()
+			commands[i] = q.next[i].Command
+		}
+		q.store.PrefetchReads(commands[:len(q.next)])
+	}
+	r := q.next[0]
+	q.next[0], q.next = Read{}, q.next[1:]
+	return r
 }
 
 // sliceLong gives a slice to one of the long reads, if any can use it. One that waits for memory
@@ -264,6 +286,7 @@ func (q *reader) drop(err error, unwanted func(Read) bool) {
 	}
 	dropWaiting := func(r Read) bool { return dropRunning(running{Read: r}) }
 	q.early = slices.DeleteFunc(q.early, dropWaiting)
+	q.next = slices.DeleteFunc(q.next, dropWaiting)
 	q.ready.DeleteFunc(dropWaiting)
 	q.long = slices.DeleteFunc(q.long, dropRunning)
 	q.queued = slices.DeleteFunc(q.queued, dropRunning)

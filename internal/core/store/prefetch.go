@@ -9,7 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
-// In a large store, most of a write's time goes on waiting for memory, one dependent load
+// In a large store, most of a command's time goes on waiting for memory, one dependent load
 // after another. Asking for each of those loads for several commands at a time lets the
 // processor wait for them together. None of this changes any state.
 
@@ -46,6 +46,31 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 		prefetch.Slice(c.GetBody(), prefetchBodyBytes)
 	}
 	return n
+}
+
+// PrefetchReads brings into the cache the first keys of at most prefetch.Window reads, with their values.
+func (s *Store) PrefetchReads(reads []*api.Command) {
+	if len(reads) == 1 || !s.Whole() {
+		return
+	}
+	for _, c := range reads {
+		prefetch.Value(c)
+	}
+	for _, c := range reads {
+		prefetch.Slice(c.Body, 64)
+	}
+	keys, hashes := make([][]byte, 0, prefetch.Window), make([]uint32, 0, prefetch.Window)
+	for _, c := range reads {
+		if key := request.LikelyKey(c); key != nil {
+			keys, hashes = append(keys, key), append(hashes, s.table.byHash.PrefetchBucket(key))
+		}
+	}
+	s.table.byHash.PrefetchKeys(hashes)
+	for _, key := range keys {
+		if r := s.table.live(s.table.find(key)); r != nil {
+			prefetch.Slice(r.Value(), prefetchBodyBytes)
+		}
+	}
 }
 
 // A readAhead brings records into the cache for a reader that copies them in the order written.

@@ -55,14 +55,14 @@ func (o *RangeOptions) InKeyOrder() bool {
 // Filtered reports whether keys are left out by their revisions.
 func (o *RangeOptions) Filtered() bool { return o.MinMod|o.MaxMod|o.MinCreate|o.MaxCreate != 0 }
 
-// LikelyKey returns the key of a put or deletion, or of a transaction's first comparison.
+// LikelyKey returns the key of a range, put or deletion, or of a transaction's first comparison.
 func LikelyKey(c *api.Command) []byte {
 	f := fields{rest: c.GetBody(), delimited: keyAndSecond}
 	if !f.next() || f.number != 1 {
 		return nil
 	}
 	switch c.Op {
-	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
+	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
 		return f.data
 	case api.Op_OP_TXN:
 		for f = (fields{rest: f.data, delimited: compareFields}); f.next(); {
