@@ -1218,6 +1218,8 @@ type WatchControl struct {
 	// The request is judged by this frame's credential, and not by the stream's. A watch that it creates is checked
 	// for as long as it lasts: once its permission is revoked, the stream sends nothing more, and ends.
 	OwnCredential bool `protobuf:"varint,331,opt,name=own_credential,json=ownCredential,proto3" json:"own_credential,omitempty"`
+	// With open: the stream's frames may have repeated_bytes.
+	TakesRepeats  bool `protobuf:"varint,230,opt,name=takes_repeats,json=takesRepeats,proto3" json:"takes_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1331,13 @@ func (x *WatchControl) GetOwnCredential() bool {
 	return false
 }
 
+func (x *WatchControl) GetTakesRepeats() bool {
+	if x != nil {
+		return x.TakesRepeats
+	}
+	return false
+}
+
 // A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
 // for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
 // serves for the one watch, or the later steps of the one lasting call, that its scope names (see api.Scope). A frame that
@@ -1425,10 +1434,13 @@ func (x *Revocations) GetLists() []byte {
 }
 
 type WatchData struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Response      []byte                 `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"` // etcdserverpb.WatchResponse
-	End           *Failure               `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`           // set on the stream's last frame, which has no response
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stream   uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Response []byte                 `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"` // etcdserverpb.WatchResponse
+	End      *Failure               `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`           // set on the stream's last frame, which has no response
+	// The response goes on with whole events that are left out: the last so many bytes of the latest WatchData that this
+	// connection had without this field, on any stream. That one's response is at most api.WatchWindowBytes. They need credit too.
+	RepeatedBytes uint32 `protobuf:"varint,230,opt,name=repeated_bytes,json=repeatedBytes,proto3" json:"repeated_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1494,13 @@ func (x *WatchData) GetEnd() *Failure {
 		return x.End
 	}
 	return nil
+}
+
+func (x *WatchData) GetRepeatedBytes() uint32 {
+	if x != nil {
+		return x.RepeatedBytes
+	}
+	return 0
 }
 
 var File_api_frames_proto protoreflect.FileDescriptor
@@ -1597,7 +1616,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vlast_minute\x18\x96\x01 \x03(\v2\x16.steadyhand.api.SecondR\n" +
 	"lastMinute\x12,\n" +
 	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12$\n" +
-	"\rswap_obstacle\x18\xf1\x01 \x01(\tR\fswapObstacle\"\xc4\x02\n" +
+	"\rswap_obstacle\x18\xf1\x01 \x01(\tR\fswapObstacle\"\xea\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1611,15 +1630,17 @@ const file_api_frames_proto_rawDesc = "" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\x17\n" +
 	"\x06shared\x18\xca\x02 \x01(\bR\x06shared\x12&\n" +
-	"\x0eown_credential\x18\xcb\x02 \x01(\bR\rownCredential\"#\n" +
+	"\x0eown_credential\x18\xcb\x02 \x01(\bR\rownCredential\x12$\n" +
+	"\rtakes_repeats\x18\xe6\x01 \x01(\bR\ftakesRepeats\"#\n" +
 	"\aReceipt\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\"#\n" +
 	"\vRevocations\x12\x14\n" +
-	"\x05lists\x18\x02 \x01(\fR\x05lists\"j\n" +
+	"\x05lists\x18\x02 \x01(\fR\x05lists\"\x92\x01\n" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xa0\x02\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end\x12&\n" +
+	"\x0erepeated_bytes\x18\xe6\x01 \x01(\rR\rrepeatedBytes*\xa0\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +

@@ -1066,6 +1066,18 @@ func (m *WatchControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.TakesRepeats {
+		i--
+		if m.TakesRepeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.WantedScope) > 0 {
 		i -= len(m.WantedScope)
 		copy(dAtA[i:], m.WantedScope)
@@ -1252,6 +1264,13 @@ func (m *WatchData) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatedBytes))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.End != nil {
 		size, err := m.End.MarshalToSizedBufferVT(dAtA[:i])
@@ -1691,6 +1710,9 @@ func (m *WatchControl) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TakesRepeats {
+		n += 3
+	}
 	if m.Shared {
 		n += 3
 	}
@@ -1745,6 +1767,9 @@ func (m *WatchData) SizeVT() (n int) {
 	if m.End != nil {
 		l = m.End.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RepeatedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepeatedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4502,6 +4527,26 @@ func (m *WatchControl) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WantedScope = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesRepeats", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesRepeats = bool(v != 0)
 		case 330:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
@@ -4843,6 +4888,25 @@ func (m *WatchData) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedBytes", wireType)
+			}
+			m.RepeatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

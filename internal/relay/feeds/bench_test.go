@@ -35,6 +35,7 @@ type bench struct {
 	store   *store.Store
 	index   uint64
 	hub     *hub.Hub
+	hubNow  time.Duration
 	keys    []string // the key that was written at each revision
 	outlets map[uint64]*outlet
 }
@@ -56,6 +57,7 @@ type replica struct {
 	state routing.State
 	up    []*api.WatchControl
 	down  []*api.WatchData
+	last  []byte // the events that it has last sent whole
 
 	controls, creations int // ever carried up
 }
@@ -73,11 +75,16 @@ type outlet struct {
 }
 
 func (o *outlet) Send(head, events []byte) bool {
-	o.at.down = append(o.at.down, &api.WatchData{Stream: o.id, Response: slices.Concat(head, events)})
+	data := &api.WatchData{Stream: o.id, Response: head, RepeatedBytes: uint32(len(events))}
+	if len(events) > api.WatchWindowBytes/2 || len(events) == 0 || !slices.Equal(events, o.at.last) {
+		data.Response, data.RepeatedBytes, o.at.last = slices.Concat(head, events), 0, events
+	}
+	o.at.down = append(o.at.down, data)
 	return true
 }
 
 func (o *outlet) End(err error) {
+	o.at.last = nil
 	o.at.down = append(o.at.down, &api.WatchData{Stream: o.id, End: api.NewFailure(err)})
 }
 
@@ -153,7 +160,8 @@ func (b *bench) carryUp(r *replica, frames int) {
 			o.Request(request)
 		}
 	}
-	for b.hub.Pump(0, 1000) {
+	b.hubNow += time.Second // so that no crowd rests
+	for b.hub.Pump(b.hubNow, 1000) {
 	}
 }
 

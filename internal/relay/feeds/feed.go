@@ -32,10 +32,10 @@ type feed struct {
 	busy   busyTopic
 
 	// Only a stream's own feed has these. There, a topic's ID is that of its watch; see idAtReplica.
-	queue        []request // not yet acted on
-	fragmenting  *topic    // has passed on part of a response, so nothing may come before the rest
-	held         [][]byte  // responses not yet looked at, while the stream is full; the replica stops a window later
-	awaitedBytes int       // of the events for which there was no room, until it has a link again
+	queue        []request         // not yet acted on
+	fragmenting  *topic            // has passed on part of a response, so nothing may come before the rest
+	held         []encodedResponse // responses not yet looked at, while the stream is full; the replica stops a window later
+	awaitedBytes int               // of the events for which there was no room, until it has a link again
 
 	// A probe is a request for progress. One is out at a time, however many streams ask.
 	probing           bool

@@ -161,7 +161,7 @@ func (f *feed) open(l *link, now time.Duration) {
 	f.freshAt = now
 	f.credential = f.streams[0].credential
 	l.Control(&api.WatchControl{
-		Stream: f.id, Open: true, Shared: f.pool != nil && f.pool.mixed,
+		Stream: f.id, Open: true, TakesRepeats: true, Shared: f.pool != nil && f.pool.mixed,
 		Credential: f.credential, Receipt: set.host.Receipt(f.credential, api.Scope{}),
 	})
 	if f.pool != nil {

@@ -16,7 +16,7 @@ import (
 // its share such a feed leaves its replica, and reads the history when its client is ready.
 const backlogBytes = 128 << 20
 
-func (f *feed) receive(encoded []byte) {
+func (f *feed) receive(encoded encodedResponse) {
 	switch {
 	case !f.full():
 		f.take(encoded)
@@ -27,9 +27,9 @@ func (f *feed) receive(encoded []byte) {
 	}
 }
 
-func heldBytes(encoded []byte) int64 { return int64(len(encoded) + overheadBytes) }
+func heldBytes(encoded encodedResponse) int64 { return int64(encoded.size() + overheadBytes) }
 
-func (f *feed) takeHeld() []byte {
+func (f *feed) takeHeld() encodedResponse {
 	encoded := queue.TakeFirst(&f.held)
 	f.set.heldRoom.Release(f.holder, heldBytes(encoded))
 	return encoded
@@ -42,13 +42,13 @@ func (f *feed) resume() {
 	f.proceed()
 }
 
-func (f *feed) take(encoded []byte) {
+func (f *feed) take(encoded encodedResponse) {
 	var r response
-	if err := r.parse(encoded); err != nil {
+	if err := r.parseBoth(encoded); err != nil {
 		f.link.Fail(err)
 		return
 	}
-	if due := f.credit.Consume(len(encoded)); due > 0 {
+	if due := f.credit.Consume(encoded.size()); due > 0 {
 		f.link.Control(&api.WatchControl{Stream: f.id, Credit: due})
 	}
 	f.header.update(r.header)

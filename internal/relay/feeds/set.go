@@ -79,6 +79,7 @@ type link struct {
 	feeds   list.List     // of *feed
 	load    int           // what they weigh
 	drainAt time.Duration // none is taken from it before this
+	last    []byte        // the response whose events later frames may repeat
 }
 
 // A Set is all of a relay's watches.
@@ -109,7 +110,7 @@ type Set struct {
 type frame struct {
 	from     Link
 	stream   uint64
-	response []byte
+	response encodedResponse
 	end      error
 }
 
@@ -165,21 +166,44 @@ func (set *Set) Lost(l Link) {
 
 // Receive takes a frame, whose response it keeps.
 func (set *Set) Receive(from Link, data *api.WatchData) {
-	next := frame{from: from, stream: data.Stream, response: data.Response, end: data.End.Err()}
+	i := set.indexOf(from)
+	if i < 0 {
+		return
+	}
+	response, err := set.links[i].complete(data)
+	if err != nil {
+		from.Fail(err)
+		return
+	}
+	next := frame{from: from, stream: data.Stream, response: response, end: data.End.Err()}
 	if len(set.pending) == 0 && set.work < sliceWork {
 		set.pass(next)
 		return
 	}
 	set.pending = append(set.pending, next)
-	set.pendingBytes += len(next.response) + overheadBytes
+	set.pendingBytes += next.response.size() + overheadBytes
 	for set.pendingBytes > maxPendingBytes {
 		set.passPending()
 	}
 }
 
+// complete gives a response the events that it repeats. It must see all of the link's frames, in order.
+func (l *link) complete(data *api.WatchData) (encodedResponse, error) {
+	switch repeated := int64(data.RepeatedBytes); {
+	case repeated > int64(len(l.last)):
+		return encodedResponse{}, errMalformed
+	case repeated > 0:
+		return encodedResponse{data.Response, l.last[int64(len(l.last))-repeated:]}, nil
+	}
+	if l.last = data.Response; len(l.last) > api.WatchWindowBytes {
+		l.last = nil
+	}
+	return encodedResponse{own: data.Response}, nil
+}
+
 func (set *Set) passPending() {
 	next := queue.TakeFirst(&set.pending)
-	set.pendingBytes -= len(next.response) + overheadBytes
+	set.pendingBytes -= next.response.size() + overheadBytes
 	set.pass(next)
 }
 

@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -32,6 +33,26 @@ type response struct {
 
 	head, events      []byte // the whole, as a service.WatchSink takes it
 	beforeID, afterID []byte // the rest of the head
+}
+
+// An encodedResponse is a frame's own bytes, followed by any events that it shares with an earlier frame.
+type encodedResponse struct{ own, repeated []byte }
+
+func (e encodedResponse) size() int { return len(e.own) + len(e.repeated) }
+
+func (r *response) parseBoth(e encodedResponse) error {
+	if err := r.parse(e.own); err != nil || len(e.repeated) == 0 {
+		return err
+	}
+	var more response
+	if more.parse(e.repeated) != nil || len(more.head) > 0 {
+		return errMalformed
+	}
+	if r.LastEvent = more.LastEvent; len(r.events) > 0 {
+		more.events = slices.Concat(r.events, more.events)
+	}
+	r.events = more.events
+	return nil
 }
 
 // parse takes a response in canonical form, which has its fields in order.

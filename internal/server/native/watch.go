@@ -27,6 +27,8 @@ type stream struct {
 	id     uint64
 	holder share.Holder
 
+	takesRepeats bool // see api.WatchControl
+
 	// The reader's.
 	credential   []byte // with which it was opened
 	releaseToken func() // nil unless the stream keeps one in use
@@ -64,7 +66,7 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		if control.Shared && party != share.Unauthenticated {
 			holder = c.holder()
 		}
-		if err := c.openStream(control.Stream, bytes.Clone(credential), holder, control.Shared); err != nil {
+		if err := c.openStream(&control, bytes.Clone(credential), holder); err != nil {
 			return err
 		}
 	}
@@ -113,14 +115,14 @@ func (s *stream) close() {
 	}
 }
 
-func (c *conn) openStream(id uint64, credential []byte, holder share.Holder, shared bool) error {
-	s, err := c.addStream(id, holder)
+func (c *conn) openStream(open *api.WatchControl, credential []byte, holder share.Holder) error {
+	s, err := c.addStream(open.Stream, holder)
 	if s == nil {
 		return err
 	}
-	s.credential = credential
+	s.credential, s.takesRepeats = credential, open.TakesRepeats
 	source := c.server.backend.OpenWatch(s, credential, holder)
-	if !shared { // or it may outlast the user who opened it
+	if !open.Shared { // or it may outlast the user who opened it
 		s.releaseToken = service.HoldToken(c.server.backend, credential)
 	}
 	c.mu.Lock()
@@ -163,6 +165,21 @@ func (s *stream) Send(head, events []byte) (room bool) {
 	room = s.hasRoom()
 	s.paused = s.paused || !room
 	return room
+}
+
+// lastEvents are those of the last response in a batch that was written whole, if a relay would have kept it.
+// A change that many of a relay's watches get is encoded once, and so crosses its link once.
+type lastEvents []byte
+
+// repeats is told of each watch frame in turn, and reports whether its events may be left out.
+func (last *lastEvents) repeats(o *outgoing) bool {
+	if len(o.tail) > 0 && len(o.tail) == len(*last) && &o.tail[0] == &(*last)[0] && o.from.takesRepeats {
+		return true
+	}
+	if *last = o.tail; len(o.body)+len(o.tail) > api.WatchWindowBytes {
+		*last = nil
+	}
+	return false
 }
 
 // sent needs conn.mu, which keeps its news ahead of a later resumption, and so from being taken for the next response's.

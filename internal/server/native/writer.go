@@ -223,10 +223,15 @@ func (b batch) writeTo(socket io.Writer) error {
 	e.out.Reset(socket)
 	defer e.out.Reset(nil)
 	e.write(b.fullNotice, b.briefNotice)
+	var last lastEvents
 	for i := range b.frames {
 		o := &b.frames[i]
-		before, after := e.around(o)
-		e.write(before, o.body, o.tail, after)
+		tail := o.tail
+		if o.kind == api.Kind_KIND_WATCH_DATA && last.repeats(o) {
+			tail = nil
+		}
+		before, after := e.around(o, tail)
+		e.write(before, o.body, tail, after)
 	}
 	return e.out.Flush()
 }
@@ -237,8 +242,8 @@ func (e *encoder) write(parts ...[]byte) {
 	}
 }
 
-// around encodes what goes before and after a frame's body. Both are valid until the next call.
-func (e *encoder) around(o *outgoing) (before, after []byte) {
+// around encodes what goes before and after a frame's body. Both are valid until the next call. Tail is the frame's, unless that is left out.
+func (e *encoder) around(o *outgoing, tail []byte) (before, after []byte) {
 	failure := api.NewFailure(o.err)
 	var m api.Message = failure
 	switch o.kind {
@@ -254,14 +259,14 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 		}
 		m = &e.answer
 	case api.Kind_KIND_WATCH_DATA:
-		e.data = api.WatchData{Stream: o.id, End: failure}
+		e.data = api.WatchData{Stream: o.id, End: failure, RepeatedBytes: uint32(len(o.tail) - len(tail))}
 		m = &e.data
 	case api.Kind_KIND_RECEIPT:
 		m = new(api.Receipt)
 	case api.Kind_KIND_REVOCATIONS:
 		m = new(api.Revocations)
 	}
-	return api.AppendFrameAround(e.scratch[:0], o.kind, m, o.body, o.tail)
+	return api.AppendFrameAround(e.scratch[:0], o.kind, m, o.body, tail)
 }
 
 // An impatientWriter fails once its connection has accepted nothing for between stall and half as
