@@ -42,10 +42,10 @@ func (r *Replica) secondedTerm() uint64 {
 }
 
 func (r *Replica) receiveReadRequest(p *group.Peer, m *wire.Message) {
-	v := r.view()
-	counts := r.rejoin.Admitted() && m.ToBoot == r.incarnation && r.reconfig.Settled(v)
+	self := readindex.Leader{ID: r.cfg.ID, Term: r.raft.Term(), Voters: r.group.Voters(), Settled: r.reconfig.Settled(r.view())}
+	counts := r.rejoin.Admitted() && m.ToBoot == r.incarnation
 	r.takeReadRequest(readindex.Request{
-		From: p.ID, Incarnation: m.Boot, Number: m.ReadRequest.Number, Seconded: readindex.IsSeconded(v, counts, p.ID, m.ReadRequest.Term),
+		From: p.ID, Incarnation: m.Boot, Number: m.ReadRequest.Number, Seconded: counts && self.IsSeconded(p.ID, m.ReadRequest.Term),
 	})
 }
 

@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-
-	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
 // MaxRounds bounds the rounds that await a quorum. Further requests share the next.
@@ -35,7 +33,7 @@ type Rounds struct {
 type Request struct {
 	From, Incarnation, Number uint64
 	At                        time.Duration // when it came, or the one that it replaces did
-	Seconded                  bool          // see IsSeconded
+	Seconded                  bool          // see Leader.IsSeconded
 }
 
 type startedRound struct {
@@ -55,11 +53,18 @@ func (q *Rounds) Ask(request Request) {
 	}
 }
 
-// IsSeconded reports whether a request that names a term, and has just come from a peer, has a quorum already.
-// Settled says that this replica leads, has committed an entry in its term, and has no change of roster pending.
-func IsSeconded(v group.View, settled bool, from, term uint64) bool {
-	const pair = 2
-	return settled && term == v.Term && v.Quorum() == pair && v.Votes() && slices.Contains(v.Voters(), from)
+// A Leader is what a replica knows of itself as a request comes.
+type Leader struct {
+	ID, Term uint64
+	Voters   []uint64
+	// Settled says that it leads, has committed an entry in its term, and has no change of roster pending.
+	Settled bool
+}
+
+// IsSeconded reports whether a peer's request, which names a term, has a quorum already.
+func (l Leader) IsSeconded(from, term uint64) bool {
+	twoAreQuorum := len(l.Voters) <= 3
+	return l.Settled && term == l.Term && twoAreQuorum && slices.Contains(l.Voters, l.ID) && slices.Contains(l.Voters, from)
 }
 
 // AnswerSeconded answers the requests that need no round. While followers may know of a later commit, it leaves them for one.

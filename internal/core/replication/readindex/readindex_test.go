@@ -11,6 +11,27 @@ type answers map[uint64]uint64 // indexes, by who asked
 
 func (a answers) take(to Request, index uint64) { a[to.From] = index }
 
+func TestARequestIsSecondedOnlyByAVoterOfTheTermAmongThreeAtMost(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters           []uint64
+		term             uint64
+		settled, seconds bool
+	}{
+		"two voters":          {[]uint64{1, 2}, 5, true, true},
+		"three":               {[]uint64{1, 2, 3}, 5, true, true},
+		"four":                {[]uint64{1, 2, 3, 4}, 5, true, false},
+		"a learner":           {[]uint64{1, 3, 4}, 5, true, false},
+		"a removed leader":    {[]uint64{2, 3, 4}, 5, true, false},
+		"a later term":        {[]uint64{1, 2, 3}, 6, true, false},
+		"no term":             {[]uint64{1, 2, 3}, 0, true, false},
+		"an unsettled leader": {[]uint64{1, 2, 3}, 5, false, false},
+	} {
+		if got := (Leader{ID: 1, Term: 5, Voters: c.voters, Settled: c.settled}).IsSeconded(2, c.term); got != c.seconds {
+			t.Errorf("%s: seconded is %v", name, got)
+		}
+	}
+}
+
 func TestOnlySecondedRequestsNeedNoRound(t *testing.T) {
 	var q Rounds
 	q.Ask(Request{From: 1, Number: 1})
