@@ -522,6 +522,13 @@ All were read apart from the work that made them. No script or planted bug was c
 | The table of layers lets `native` import `version` (checked independently, model-labelled) | **Looser** by one more such package, and sound. `native` uses one constant of it, and still learns the cluster's version from its backend's status. |
 | The simulator excuses an acknowledged entry that was replaced before it was committed (B1760; likewise) | The old check was wrong. The new one is as strict about lost and old disks. It was **looser** about a replacement that was itself unlawful, and now excuses no entry that a majority has stored: [see the review](bugs/b1760-replaced-acknowledgement.md#an-independent-review). |
 
+## The leader's own batches
+
+`sim.TestALeadersLinkIsSparedUnlessItIsKnownToBeWide` required the leader to send under twice the bytes that were forwarded to it, on the assumption that a fifth of the batches are its own.
+Those go to four followers, and so would be as many bytes as were forwarded. But the share varies with the seed: over 16 seeds the ratio ran from 0.75 to 3.25, and was 2 or more in six.
+Starting rounds of reads sooner moved the test's one seed from 1.72 to 2.07, and the range to 0.75 to 3.70. The test now subtracts the leader's own batches, and requires the rest to be under once what was forwarded,
+which is the old limit at the assumed share. Its seed, load and timing are unchanged. It has yet to be checked independently.
+
 ## The deposed leader's backup
 
 `steadyhand.TestADeposedLeaderGivesNoBackupThatLacksItsSuccessorsWrite` failed once in a full run: the backup succeeded. Its valve holds only the connections that are made *to* the leader.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,20 @@ func narrow(bytesASecond int64) Config {
 	return cfg
 }
 
+// bytesOfBatches measures those in an entry that one process made. It must not have been left out of any.
+func bytesOfBatches(e *wire.LogEntry, incarnation uint64) (bytes int) {
+	data := slices.Clone(e.Data)
+	for _, gap := range slices.Backward(e.Gaps) {
+		data = slices.Insert(data, int(gap.At), make([]byte, gap.Size)...)
+	}
+	for _, batch := range wire.BatchesIn(data) {
+		if batch.ID().Incarnation == incarnation {
+			bytes += len(batch)
+		}
+	}
+	return bytes
+}
+
 func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
 	for link, spared := range map[int64]bool{0: true, 1 << 30: false, 100 << 10: true} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
@@ -27,12 +42,12 @@ func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
 			c.overhear = func(_, _ *Machine, m *wire.Message) {
 				forwarded, copied = forwarded+len(m.Forward), copied+m.Copy.SizeVT()
 				for _, e := range m.Raft.GetEntries() {
-					appended += e.SizeVT()
+					appended += e.SizeVT() - bytesOfBatches(e, m.Boot)
 				}
 			}
 			c.Run(2 * time.Second)
-			// The leader's own door has about a fifth of the batches, which it always sends itself.
-			if spared != (appended < 2*forwarded) || spared != (copied > 0) {
+			// The batches of the leader's own door, which it always sends itself, are not counted.
+			if spared != (appended < forwarded) || spared != (copied > 0) {
 				t.Errorf("doors forwarded %d bytes and copied %d, and the leader sent %d", forwarded, copied, appended)
 			}
 			c.Finish()
