@@ -40,6 +40,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
 - [replica-parts](replica-parts.md): the replica's 394 methods become a loop and parts that own their state, with the same simulated runs.
 - [version-4](version-4.md): the next cluster version, and the protobuf numbers of each topic.
+- [seconded-reads](seconded-reads.md): among three voters a follower's read takes one round trip, and no round waits for a timer while none is under way.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
@@ -106,6 +107,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
 - [store-per-command](store-per-command.md): a ring of results for each session, faster exports, prefetching that lost, and the store's split.
 - [session-shares](session-shares.md): whoever exhausts sessions or kept results loses only their own; a command that kills replicas is named and skipped.
+- [crowds-of-watchers](crowds-of-watchers.md): changes that many watch share responses, and cross a relay's link once.
 - [watch-pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
 - [shared-client-logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
