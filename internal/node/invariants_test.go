@@ -4,24 +4,17 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-
-	"github.com/quarrystone/steadyhand/internal/base/invariant"
 )
 
 func TestABrokenInvariantIsCountedAndLoggedOnce(t *testing.T) {
-	invariant.Strict = false
-	defer func() { invariant.Strict = true }()
 	var out strings.Builder
-	var broken brokenInvariants
-	log := slog.New(slog.NewTextHandler(&out, nil))
-	before, _ := invariant.Unmet()
-	for i := range uint64(2) {
-		invariant.Expect("a test's own", false)
-		if times := broken.look(log); times != before+i+1 {
-			t.Errorf("after %d failures the count has risen by %d", i+1, times-before)
-		}
+	broken := brokenInvariants{log: slog.New(slog.NewTextHandler(&out, nil))}
+	if broken.note(0, ""); out.Len() > 0 || broken.trouble != "" {
+		t.Errorf("with none broken, the log has %q, and the status %q", &out, broken.trouble)
 	}
-	if strings.Count(out.String(), "a test's own") != 1 || !strings.HasSuffix(broken.trouble, "a test's own") {
-		t.Errorf("the log has %q, and the status %q", &out, broken.trouble)
+	broken.note(1, "a <= b")
+	broken.note(2, "a <= b")
+	if broken.times != 2 || strings.Count(out.String(), "a <= b") != 1 || !strings.HasSuffix(broken.trouble, "a <= b") {
+		t.Errorf("it counts %d, the log has %q, and the status %q", broken.times, &out, broken.trouble)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -114,7 +115,7 @@ func (n *node) shareFigures(ctx context.Context) {
 	recent := []snapshot{{new(service.Figures), n.now()}}
 	space := newSpaceLog(n.log)
 	var shared *api.Vitals
-	var broken brokenInvariants
+	broken := brokenInvariants{log: n.log}
 	share := func(v *api.Vitals, status *service.Status) {
 		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
 		if v.OpenPeerPort = n.openPeerPort != ""; v.OpenPeerPort && status.AuthEnabled {
@@ -158,7 +159,8 @@ func (n *node) shareFigures(ctx context.Context) {
 			f.NativeClients, f.EtcdClients = s.native.Clients(), s.etcd.Clients()
 		}
 		f.MemoryDamages = n.cfg.Damage.Times
-		f.BrokenInvariants = broken.look(n.log)
+		broken.note(invariant.Unmet())
+		f.BrokenInvariants = broken.times
 		m.latest.Store(f)
 
 		now := n.now()
