@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -27,7 +28,8 @@ const (
 // renewals is the h2.Handler of a LeaseKeepAlive stream.
 type renewals struct {
 	*generation
-	stream     *h2.Stream
+	stream     duplex
+	steered    *h2.Stream      // see steerable
 	ctx        context.Context // has the credential, and ends only if that does
 	release    func()          // of ctx
 	leaderLost <-chan struct{}
@@ -48,19 +50,32 @@ type renewals struct {
 func (g *generation) startRenewals(s *h2.Stream) {
 	defer g.contain(s.Finish)
 	ctx := g.pinStream(s.Values(), s, true)
-	r := &renewals{generation: g, stream: s, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(), ushered: !s.EtcdClient()}
-	r.pipeline.submit = r.submitRenewals
-	r.pipeline.post = r.post
 	s.MarkRepeatable()
 	if err := g.admitBy(ctx, g.streamLeader); err != nil {
 		s.Finish(err)
 		return
 	}
-	r.ctx, r.release = g.outlast(ctx, api.ScopeOfRenewals())
+	r := g.newRenewals(ctx, s, steerable(s))
 	if r.ctx.Done() != nil {
 		context.AfterFunc(r.ctx, func() { s.Finish(contextError(r.ctx)) })
 	}
 	s.Handle(r)
+}
+
+// keepAlive serves a local caller.
+func (g *generation) keepAlive(stream grpc.ServerStream) error {
+	d := newLocalDuplex(stream)
+	r := g.newRenewals(stream.Context(), d, nil)
+	return g.serveLocally(r.ctx, d, r)
+}
+
+func (g *generation) newRenewals(ctx context.Context, stream duplex, steered *h2.Stream) *renewals {
+	r := &renewals{
+		generation: g, stream: stream, steered: steered, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(), ushered: steered == nil,
+	}
+	r.ctx, r.release = g.outlast(ctx, api.ScopeOfRenewals())
+	r.pipeline.submit, r.pipeline.post = r.submitRenewals, r.post
+	return r
 }
 
 func (r *renewals) Close() { r.release() }
@@ -101,7 +116,7 @@ func (r *renewals) Step() {
 func (r *renewals) fail(a service.Answer) {
 	r.failed = true
 	if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
-		if rest, given := secondChance(r.stream); given {
+		if rest, given := secondChance(r.steered); given {
 			time.AfterFunc(rest, func() { r.stream.Finish(errTryElsewhere) })
 			return
 		}
@@ -130,15 +145,12 @@ func (r *renewals) read() (found bool, _ error) {
 	if !found {
 		return false, err
 	}
-	if !hasFewFields(data) {
-		return false, errTooManyFields
-	}
 	var req pb.LeaseKeepAliveRequest
-	if err := unmarshal(data, &req); err != nil {
+	if err := decodeRequest(data, &req); err != nil {
 		return false, err
 	}
-	cutOff := r.stream.EtcdClient() && r.callGate.stance() == CutOff && r.callGate.now()-r.began >= shortestStream
-	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && r.stream.Dismissed() {
+	cutOff := r.steered != nil && r.callGate.stance() == CutOff && r.callGate.now()-r.began >= shortestStream
+	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && r.steered.Dismissed() {
 		r.stream.Finish(errTryElsewhere)
 		return false, errTryElsewhere
 	}
@@ -147,7 +159,7 @@ func (r *renewals) read() (found bool, _ error) {
 		r.pipeline.flush()
 	} else {
 		r.ushered, r.held = true, true
-		r.callGate.receive(gatedCall{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: service.RenewalOf(req.ID).Body})
+		r.callGate.receive(gatedCall{applicant: r, stream: r.steered, client: r.steered.Caller().Client, body: service.RenewalOf(req.ID).Body})
 	}
 	return true, nil
 }

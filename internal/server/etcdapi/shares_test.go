@@ -55,7 +55,7 @@ func TestWatchBacklogsShareALimit(t *testing.T) {
 	const limit, streams = 4 << 20, 100
 	all, event := &backlogs{limit: share.NewLimit(limit)}, make([]byte, 1<<10)
 	fill := func(user uint32) *watchSink {
-		sink := &watchSink{sender: make(localSender, 1), backlogs: all, holder: share.Holder{Tenant: share.User(user)}}
+		sink := &watchSink{sender: newLocalDuplex(nil), backlogs: all, holder: share.Holder{Tenant: share.User(user)}}
 		t.Cleanup(sink.close)
 		for sink.Send(nil, event) {
 		}

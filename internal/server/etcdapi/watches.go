@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -23,8 +24,9 @@ import (
 //   - It has a timer only while there is a reason to leave.
 type watches struct {
 	*generation
-	stream     *h2.Stream
-	ctx        context.Context     // has the credential, and never ends
+	stream     duplex
+	steered    *h2.Stream          // see steerable
+	ctx        context.Context     // has the credential
 	release    func()              // of its token
 	source     service.WatchStream // nil until the first step
 	leaderLost <-chan struct{}
@@ -47,14 +49,25 @@ func (g *generation) startWatches(s *h2.Stream) {
 	defer g.contain(s.Finish)
 	ctx := g.pinStream(s.Values(), s, false)
 	expired, refused := g.expiredToken(ctx) != "", service.IsBadToken(g.credentialOf(ctx))
-	w := &watches{
-		generation: g, stream: s, ctx: ctx, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(), cameExpired: expired && refused,
-		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient()},
-	}
+	w := g.newWatches(ctx, s)
+	w.steered, w.sink.resumes, w.cameExpired = steerable(s), s.EtcdClient(), expired && refused
 	w.departure = newDeparture(w.began, expired && !refused)
 	w.pileUp = pileUp{movable: tokenOf(ctx) == "" && !s.Proxied(), began: time.Now()}
 	w.release = service.HoldToken(g.backend, g.credentialOf(ctx))
 	s.Handle(w)
+}
+
+// watch serves a local caller.
+func (g *generation) watch(stream grpc.ServerStream) error {
+	d := newLocalDuplex(stream)
+	return g.serveLocally(stream.Context(), d, g.newWatches(stream.Context(), d))
+}
+
+func (g *generation) newWatches(ctx context.Context, stream duplex) *watches {
+	return &watches{
+		generation: g, stream: stream, ctx: ctx, release: func() {}, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(),
+		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: stream},
+	}
 }
 
 func (w *watches) Close() {
@@ -138,7 +151,7 @@ func (w *watches) lendQueued() error {
 // mayLogInAgain reports whether the stream should end in place of refusing its token, so that its client logs in and resumes.
 func (w *watches) mayLogInAgain() bool {
 	if isUnconfirmed(w.ctx) || (w.cameExpired && w.fromRevision) {
-		if rest, given := secondChance(w.stream); given {
+		if rest, given := secondChance(w.steered); given {
 			w.rest = rest
 			return true
 		}
@@ -169,17 +182,18 @@ func (w *watches) read() error {
 }
 
 // checkExpiry returns the request to pass on. Once the stream's JWT has expired it creates no watch, as in etcd,
-// unless its place (see readmit.go) has watched the same range in time.
+// unless its place (see readmit.go) has watched the same range in time, or it is a step of a lock.
 func (w *watches) checkExpiry(req *pb.WatchRequest) *pb.WatchRequest {
 	create, credential := req.GetCreateRequest(), w.credentialOf(w.ctx)
-	if token, _ := api.ParseToken(credential); create == nil || !token.IsJWT() {
+	if token, _ := api.ParseToken(credential); create == nil || !token.IsJWT() || isLasting(w.ctx) {
 		return req
 	}
-	held, kind, scope := &visitOf(w.stream).places, streamKind{token: string(credential)}, api.ScopeOfWatch(create.Key, create.RangeEnd)
-	if !service.IsExpiredJWT(credential) {
-		held.noteWatch(kind, scope)
-	} else if !held.hasWatched(kind, scope) {
+	kind, scope := streamKind{token: string(credential)}, api.ScopeOfWatch(create.Key, create.RangeEnd)
+	switch expired := service.IsExpiredJWT(credential); {
+	case expired && (w.steered == nil || !visitOf(w.steered).places.hasWatched(kind, scope)):
 		return service.RefuseExpiredWatch(w.backend, req)
+	case !expired && w.steered != nil:
+		visitOf(w.steered).places.noteWatch(kind, scope)
 	}
 	return req
 }
@@ -190,9 +204,9 @@ func (w *watches) considerLeaving() error {
 	switch {
 	case isClosed(w.leaderLost):
 		return rpctypes.ErrGRPCNoLeader
-	case w.sink.resumes:
+	case w.steered != nil:
 		cutOff := w.callGate.stance() == CutOff
-		return w.depart(reasons{retired: retired, dismissed: w.stream.Dismissed(), cutOff: cutOff, pilesUp: w.pilesUp()})
+		return w.depart(reasons{retired: retired, dismissed: w.steered.Dismissed(), cutOff: cutOff, pilesUp: w.pilesUp()})
 	case retired:
 		return errTryElsewhere
 	}
@@ -225,12 +239,12 @@ func (w *watches) depart(why reasons) error {
 func (w *watches) finish(err error) {
 	w.ending = true
 	age := w.callGate.now() - w.began
-	if !w.stream.EtcdClient() || (w.requested && age >= shortestStream && w.rest == 0) {
+	if w.steered == nil || (w.requested && age >= shortestStream && w.rest == 0) {
 		w.stream.Finish(err)
 		return
 	}
 	began := time.Now().Add(-age)
-	time.AfterFunc(w.rest, func() { endWatches(w.stream, began, err) })
+	time.AfterFunc(w.rest, func() { endWatches(w.steered, began, err) })
 }
 
 // endWatches lets etcd's Go client send its first requests. If gRPC is repeating the stream, and finds it ended
