@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -133,31 +134,45 @@ func recordBytes(r Record) int64 {
 func EntryBytes(e *raftpb.Entry) int64 { return entryHeaderBytes + int64(len(e.GetData())) }
 
 func appendRecord(b []byte, r Record) []byte {
-	flags := len(b)
-	b = append(b, 0)
+	return append(b, slices.Concat(new(recordEncoder).encode(r)...)...)
+}
+
+// A recordEncoder encodes a record in pieces, so that its entries' data is copied only into their frame.
+type recordEncoder struct {
+	numbers []byte
+	parts   [][]byte
+}
+
+// encode returns pieces that last until the next call, and that share the entries' data.
+func (x *recordEncoder) encode(r Record) [][]byte {
+	b := append(x.numbers[:0], 0) // the flags
 	if r.Reset != nil {
-		b[flags] |= hasReset
+		b[0] |= hasReset
 		b = appendNumbers(b, r.Reset.Index, r.Reset.Term)
 	}
 	if r.State != nil {
-		b[flags] |= hasState
+		b[0] |= hasState
 		if r.State.Whole {
-			b[flags] |= isWhole
+			b[0] |= isWhole
 		}
 		if r.State.Provisional {
-			b[flags] |= isProvisional
+			b[0] |= isProvisional
 		}
 		b = appendNumbers(b, r.State.Term, r.State.Vote, r.State.Commit)
 	}
 	if len(r.Entries) > 0 {
-		b[flags] |= hasEntries
+		b[0] |= hasEntries
 		b = appendNumbers(b, r.Entries[0].GetIndex())
 	}
+	x.parts = append(x.parts[:0], b)
 	for _, e := range r.Entries {
+		start := len(b)
 		b = append(le.AppendUint64(b, e.GetTerm()), byte(e.GetType()))
-		b = append(le.AppendUint32(b, uint32(len(e.GetData()))), e.GetData()...)
+		b = le.AppendUint32(b, uint32(len(e.GetData())))
+		x.parts = append(x.parts, b[start:], e.GetData())
 	}
-	return b
+	x.numbers = b
+	return x.parts
 }
 
 // decodeRecord returns a record whose entries point into b.

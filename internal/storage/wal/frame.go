@@ -63,15 +63,23 @@ func maxFrameBytes(payloadBytes int64) int64 {
 	return 2*frameHeaderBytes + payloadBytes + (payloadBytes/(sectorBytes-stampBytes)+1)*stampBytes
 }
 
-// appendFrame appends to b the frame for offset at.
-func appendFrame(b, payload []byte, salt uint64, synced, at int64) []byte {
-	start, l := len(b), layoutOf(at, int64(len(payload)))
-	b = appendNumbers(b, salt, uint64(synced), uint64(len(payload)), 0)
+// appendFrame appends to b the frame for offset at, whose payload is the parts one after another.
+func appendFrame(b []byte, salt uint64, synced, at int64, parts ...[]byte) []byte {
+	var payloadBytes int64
+	for _, part := range parts {
+		payloadBytes += int64(len(part))
+	}
+	start, l := len(b), layoutOf(at, payloadBytes)
+	b = appendNumbers(b, salt, uint64(synced), uint64(payloadBytes), 0)
 	body := len(b)
-	b = append(b, payload[:l.first]...)
-	for rest := payload[l.first:]; len(rest) > 0; {
-		n := min(len(rest), sectorBytes-stampBytes)
-		b, rest = append(le.AppendUint64(b, ^salt), rest[:n]...), rest[n:]
+	room := int(l.first) // before the next stamp
+	for _, rest := range parts {
+		for len(rest) > room {
+			b = le.AppendUint64(append(b, rest[:room]...), ^salt)
+			rest, room = rest[room:], sectorBytes-stampBytes
+		}
+		b = append(b, rest...)
+		room -= len(rest)
 	}
 	for int64(len(b)-body) < l.bytes {
 		b = append(b, 0)

@@ -29,7 +29,7 @@ func FuzzFrame(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, offset uint16) {
 		at := int64(offset)
-		b := appendFrame(nil, payload, 99, 5, at)
+		b := appendFrame(nil, 99, 5, at, payload[:len(payload)/3], nil, payload[len(payload)/3:])
 		got, err := readFrame(bytes.NewReader(b), 99, at, at+int64(len(b)))
 		if err != nil || !bytes.Equal(got.payload, payload) || int64(len(b)) > maxFrameBytes(int64(len(payload))) {
 			t.Errorf("%d bytes of frame gave %+v, %v", len(b), got, err)

@@ -102,8 +102,8 @@ type Log struct {
 	active      *tip         // nil until Resume
 	last        Position
 	state       State
-	payload     []byte // of the frame being built
-	pages       pages  // of the active segment
+	encoder     recordEncoder
+	pages       pages // of the active segment
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
@@ -148,8 +148,9 @@ func (l *Log) Write(records []Record) error {
 		return l.failUnlessFull(err)
 	}
 	for i, r := range records {
-		l.payload = appendRecord(l.payload[:0], r)
-		l.frame()
+		parts := l.encoder.encode(r)
+		l.pages.addFrame(l.active, parts...)
+		clear(parts)
 		l.track(r)
 		if err == nil && (l.pages.unwritten() >= flushBytes || i == len(records)-1) {
 			err = l.flush()
@@ -195,15 +196,9 @@ func (l *Log) track(r Record) {
 	l.state.Commit = min(l.state.Commit, l.last.Index)
 }
 
-// frame adds l.payload to the buffer.
-func (l *Log) frame() { l.pages.addFrame(l.payload, l.active) }
-
 // flush keeps the buffer if the disk is full. Where files are copied on write, as on btrfs, that
 // can be so even within space that was allocated.
 func (l *Log) flush() error {
-	if cap(l.payload) > maxKeptBufferBytes {
-		l.payload = nil
-	}
 	return l.failUnlessFull(l.pages.writeFrames(l.active))
 }
 
@@ -257,8 +252,7 @@ func (t *tip) stretch(size int64) error {
 func (l *Log) begin(next *tip, o opening) {
 	l.active, next.after = next, o.last.Index
 	l.pages.begin(next.header(l.owner, next.recorded))
-	l.payload = appendOpening(l.payload[:0], o)
-	l.frame()
+	l.pages.addFrame(next, appendOpening(nil, o))
 }
 
 // Sync makes all that was written durable. vfs.ErrFull means that the kernel has yet to take it all,

@@ -27,8 +27,8 @@ func (p *pages) begin(header []byte) {
 
 func (p *pages) unwritten() int64 { return int64(len(p.buffer) - p.written) }
 
-func (p *pages) addFrame(payload []byte, t *tip) {
-	p.buffer = appendFrame(p.buffer, payload, t.salt, t.length, t.end+p.unwritten())
+func (p *pages) addFrame(t *tip, payload ...[]byte) {
+	p.buffer = appendFrame(p.buffer, t.salt, t.length, t.end+p.unwritten(), payload...)
 }
 
 // writeFrames changes nothing if it fails.
@@ -55,7 +55,7 @@ func (p *pages) writeFrames(t *tip) (err error) {
 
 // writeMark vouches for the newest frames, which must all be synced, until there are newer ones.
 func (p *pages) writeMark(t *tip) error {
-	p.addFrame(nil, t)
+	p.addFrame(t)
 	marked, err := t.writePages(p.buffer, t.end-int64(p.written))
 	p.buffer = marked[:p.written]
 	return err
