@@ -343,3 +343,50 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkFullEntries is what a replica sees at its ceiling: entries of a megabyte, which no cache has, with uneven keys and a full history.
+func BenchmarkFullEntries(b *testing.B) {
+	const keys, sessions, outstanding, perEntry, entries = 300_000, 24, 1000, 1000, 128
+	s, zipf := New(), rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, keys-1)
+	defer s.Close()
+	s.historyLimit = 1 << 30
+	var ring []*wire.Entry
+	for range entries {
+		batch := new(wire.Batch)
+		for range perEntry {
+			batch.Commands = append(batch.Commands, command(putOf(keyName(0), 1024)))
+		}
+		ring = append(ring, &wire.Entry{Batches: []*wire.Batch{batch.Encode().Decode()}, DivideSessions: true, Rules: version.Rules, MaxCost: DefaultMaxCost})
+	}
+	var sent uint64
+	fill := func(e *wire.Entry, key func() uint64) {
+		for _, c := range e.Batches[0].Commands {
+			setKey(c.Body, int(key()%keys))
+			c.Session, c.LowestUnanswered, c.Sequence = 1+sent%sessions, 1+sent/sessions, outstanding+sent/sessions
+			sent++
+		}
+	}
+	for _, e := range ring {
+		fill(e, zipf.Uint64)
+	}
+	var took time.Duration
+	step := func(key func() uint64) {
+		e, added, began := ring[s.index%entries], s.Added(), time.Now()
+		s.Apply(s.index+1, 1, e, func(*wire.Batch, int, Result) {})
+		s.TidyAfter(s.Added()-added, 2*perEntry)
+		took += time.Since(began)
+		fill(e, key)
+	}
+	uneven := func() uint64 { return mix(zipf.Uint64()) }
+	for range keys / perEntry {
+		step(func() uint64 { return sent })
+	}
+	for range 1500 {
+		step(uneven)
+	}
+	for took = 0; b.Loop(); {
+		step(uneven)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(took)/float64(b.N*perEntry), "ns/put")
+}

@@ -17,6 +17,8 @@ const (
 	// prefetchBodyBytes is as much of a request or a value as is asked for. The processor notices a
 	// longer copy by itself.
 	prefetchBodyBytes = 1280
+	// valuesAhead is how early a value is asked for. A whole window's values are more than the processor can wait for at once.
+	valuesAhead = 2
 )
 
 // prefetchCommands brings into the cache the sessions and first keys of some commands, starting
@@ -42,9 +44,6 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	sessions.Sessions()
 	s.table.byHash.PrefetchKeys(keys)
 	sessions.Rings()
-	for _, c := range window[:n] {
-		prefetch.Slice(c.GetBody(), prefetchBodyBytes)
-	}
 	return n
 }
 
@@ -73,6 +72,17 @@ func (s *Store) PrefetchReads(reads []*api.Command) {
 	}
 }
 
+// prefetchBodies asks for the body of a command that comes soon after the ith of a batch, and at a batch's start for those before it.
+func prefetchBodies(commands []*api.Command, i int) {
+	from := i + valuesAhead
+	if i == 0 {
+		from = 0
+	}
+	for j := from; j <= i+valuesAhead && j < len(commands); j++ {
+		prefetch.Slice(commands[j].GetBody(), prefetchBodyBytes)
+	}
+}
+
 // A readAhead brings records into the cache for a reader that copies them in the order written.
 type readAhead struct {
 	records [prefetch.Window]ref
@@ -85,8 +95,6 @@ func (r *readAhead) reach(t *table, seq uint64) {
 	if r.next == r.count {
 		r.refill(t, seq)
 	}
-	// A whole window's values are more than the processor can wait for at once.
-	const valuesAhead = 2
 	if i := r.next + valuesAhead; i < r.count {
 		prefetch.Slice(t.record(r.records[i]).Value(), prefetchBodyBytes)
 	}

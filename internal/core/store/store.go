@@ -122,6 +122,7 @@ type Store struct {
 	request   request.Request
 	decided   *wire.Change // of the entry being applied
 	response  []byte
+	bodies    bodySlab
 	batch     []ref
 }
 
@@ -229,6 +230,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 				prefetched = s.prefetchCommands(e.Batches[j:], i)
 			}
 			prefetched--
+			prefetchBodies(b.Commands, i)
 			result := s.command(c, c.GetSession() == b.Incarnation)
 			if done != nil {
 				done(b, i, result)

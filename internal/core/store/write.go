@@ -84,7 +84,25 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 		return Result{Body: w.out}
 	}
 	s.response = w.out
-	return Result{Body: bytes.Clone(w.out)}
+	return Result{Body: s.bodies.clone(w.out)}
+}
+
+// A bodySlab copies the shortest responses, such as a put's, many to an allocation.
+type bodySlab struct{ free []byte }
+
+// clone returns a copy that holds no more memory than a kept result or an unsent answer is charged beside its body.
+func (s *bodySlab) clone(body []byte) []byte {
+	n := len(body)
+	if n == 0 || n > session.ResultOverhead/4 {
+		return bytes.Clone(body)
+	}
+	if n > len(s.free) {
+		s.free = make([]byte, session.ResultOverhead)
+	}
+	copied := s.free[:n:n]
+	s.free = s.free[n:]
+	copy(copied, body)
+	return copied
 }
 
 // fits reports whether the response is still worth building, given that it will grow by at least n

@@ -399,12 +399,16 @@ func (a *Arena) ReleaseTail(number uint32) bool {
 
 // PrefetchNext asks for up to limit bytes of the slot that is likely to be allocated next in the same size class.
 func (a *Arena) PrefetchNext(after Ref, limit int) {
-	p := a.pages.At(after.page())
+	number := a.open[a.pages.At(after.page()).class]
+	if number == 0 {
+		return
+	}
+	p := a.pages.At(number)
 	offset := p.fresh
 	if p.freed != 0 {
 		offset = p.freed - 1
 	}
-	prefetch.Slice(a.spans.At(after.page()).memory[offset:], min(int(p.slotBytes), limit))
+	prefetch.Slice(a.spans.At(number).memory[offset:], min(int(p.slotBytes), limit))
 }
 
 // PrefetchFree asks for what Free changes, apart from the slot itself.

@@ -26,6 +26,7 @@ type sessionTable struct {
 	vacant []uint32
 	len    int
 	stale  staleList
+	found  *Session // by the last find, which one command makes twice
 }
 
 type sessionSlot struct {
@@ -72,8 +73,10 @@ func (t *sessionTable) locate(id uint64) (*Session, uint32) {
 }
 
 func (t *sessionTable) find(id uint64) *Session {
-	s, _ := t.locate(id)
-	return s
+	if t.found == nil || t.found.id != id || id == 0 {
+		t.found, _ = t.locate(id)
+	}
+	return t.found
 }
 
 func (t *sessionTable) placeOf(s *Session) uint32 {
