@@ -18,6 +18,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(forwarding{n}, n.log)
 	nativeServer.TraceWith(n.observer)
 	etcdServer.TraceWith(n.observer)
+	nativeServer.ReuseCalls()
 	nativeServer.RestWith(n.cfg.Idle)
 	nativeServer.GateHedges(&n.hedges, n.now)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)

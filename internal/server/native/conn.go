@@ -135,7 +135,7 @@ func (c *conn) polled(in poll.Input) {
 func (c *conn) read(taken []byte, violation error) {
 	if violation == nil {
 		var parked bool
-		if parked, violation = c.readLoop(bytes.NewReader(taken)); parked {
+		if parked, violation = c.readLoop(&input{conn: c, taken: taken}); parked {
 			return
 		}
 	}
@@ -198,10 +198,10 @@ func (c *conn) release() {
 
 // readLoop handles frames until the connection ends or is parked. It returns an error only if
 // the client broke the protocol.
-func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
-	frames := c.checker.NewReader(io.MultiReader(taken, c.socket), api.MaxClientFrameBytes)
+func (c *conn) readLoop(in *input) (parked bool, violation error) {
+	frames := c.checker.NewReader(in, api.MaxClientFrameBytes)
 	for first := true; c.awaitRoom(); first = false {
-		if !first && taken.Len() == 0 && !frames.Buffered() && c.park() {
+		if !first && len(in.taken) == 0 && !frames.Buffered() && c.park() {
 			return true, nil
 		}
 		open, violation := c.readFrame(frames)
@@ -237,7 +237,7 @@ func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 			return data, nil
 		}
 		c.arrivedAt = c.input.Take(len(data) - len(rest))
-		switch err := c.handle(kind, bytes.Clone(message), mustNotWait); {
+		switch err := c.handle(kind, message, bytes.Clone, mustNotWait); {
 		case errors.Is(err, errMustWait):
 			c.input.Take(len(rest) - len(data)) // It will be taken again.
 			return data, nil
@@ -277,7 +277,7 @@ func (c *conn) congested() bool {
 
 // handle returns errMustWait, or else a reason to close the connection. A panic is one: nothing that
 // runs here has changed replicated state, so the other clients can go on.
-func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
+func (c *conn) handle(kind api.Kind, message []byte, keep copier, w waiting) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.log.Error("a call's handler panicked", "panic", cause, "stack", string(debug.Stack()))
@@ -286,15 +286,15 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 	}()
 	switch kind {
 	case api.Kind_KIND_REQUEST:
-		err = c.submit(message, w)
+		err = c.submit(message, keep, w)
 	case api.Kind_KIND_WATCH_CONTROL:
-		err = c.controlWatch(message, w)
+		err = c.controlWatch(keep(message), w)
 	case api.Kind_KIND_TAKE, api.Kind_KIND_FORGO:
-		err = c.settleOffer(message, kind == api.Kind_KIND_TAKE)
+		err = c.settleOffer(keep(message), kind == api.Kind_KIND_TAKE)
 	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK, api.Kind_KIND_PING:
-		err = c.administer(kind, message, w)
+		err = c.administer(kind, keep(message), w)
 	case api.Kind_KIND_ACTIVITY:
-		err = c.reportActivity(message)
+		err = c.reportActivity(keep(message))
 	default:
 		err = errors.New("no such kind")
 	}
@@ -307,7 +307,7 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 // A call gathers what one request needs into a single allocation.
 type call struct {
 	service.Call
-	command    api.Command
+	buffer     []byte // holds the request, unless it is nil: see newCall
 	conn       *conn
 	trace      *service.Trace
 	id         uint64
@@ -318,11 +318,13 @@ type call struct {
 	reserved   int  // see Reserve; the connection's mutex guards it
 	offerBytes int  // as in api.Request
 	forgone    bool // see forgoLogin; the connection's mutex guards it
+	command    api.Command
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
-func (c *conn) submit(message []byte, w waiting) error {
-	call := &call{conn: c, bytes: len(message)}
+func (c *conn) submit(message []byte, keep copier, w waiting) error {
+	call, message := c.newCall(message, keep)
+	call.bytes = len(message)
 	c.request = api.Request{Command: &call.command}
 	err := c.request.UnmarshalVTUnsafe(message)
 	defer func() { c.request = api.Request{} }() // Its unknown fields could be megabytes.
@@ -350,6 +352,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		// Every limit from here on counts only the body, so nothing else may be kept or passed on.
 		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
 		command.ProtoReflect().SetUnknown(nil)
+		call.buffer = nil
 	}
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
@@ -362,7 +365,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		HeldBack: c.request.HeldBack,
 		Origin:   c.request.Origin,
 		Tracing:  tracingOf(&c.request),
-		Done:     call.done,
+		Done:     call.Done,
 	}
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
@@ -472,6 +475,7 @@ func (call *call) done(a service.Answer) {
 	}
 	if !call.offer(a) {
 		call.answer(a)
+		call.recycle()
 	}
 }
 

@@ -58,10 +58,11 @@ var defaultLimits = limits{
 
 // A Server speaks the native protocol on the connections that it is given.
 type Server struct {
-	backend    service.Backend
-	log        *slog.Logger
-	limits     limits
-	frameBytes int // see LimitRequests
+	backend     service.Backend
+	log         *slog.Logger
+	limits      limits
+	frameBytes  int  // see LimitRequests
+	reusesCalls bool // see ReuseCalls
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

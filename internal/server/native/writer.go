@@ -59,7 +59,7 @@ func (c *conn) enqueue(o outgoing) {
 		c.endTrace(o.trace, false)
 		return
 	}
-	if c.queue = append(c.queue, o); o.overdraws {
+	if c.queue = append(withRoom(c.queue), o); o.overdraws {
 		c.overdrawnBytes += len(o.body)
 	}
 	c.addUnsent(o.cost())
@@ -183,6 +183,8 @@ func (c *conn) sent(frames []outgoing) {
 	}
 	if c.queue == nil && cap(frames) <= keptFrames {
 		c.queue = frames[:0]
+	} else {
+		recycleQueue(frames)
 	}
 	c.overdrawnBytes -= overdrawn
 	if c.addUnsent(-bytes); spared > 0 {
