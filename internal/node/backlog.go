@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -104,6 +105,7 @@ func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 func (b *backlog) next() (t task, ok bool) {
 	if len(b.left) == 0 {
 		b.takeLot()
+		prefetchCalls(b.left)
 	}
 	if len(b.left) == 0 {
 		return t, false
@@ -112,6 +114,20 @@ func (b *backlog) next() (t task, ok bool) {
 	b.left[0] = task{}
 	b.left = b.left[1:]
 	return t, true
+}
+
+// prefetchCalls asks for calls that other cores have written, so that the loop waits for them together.
+func prefetchCalls(tasks []task) {
+	for i := range tasks {
+		if call := tasks[i].call; call != nil {
+			prefetch.Value(call)
+		}
+	}
+	for i := range tasks {
+		if call := tasks[i].call; call != nil {
+			prefetch.Value(call.Command)
+		}
+	}
 }
 
 // takeLot takes the next tasks in their turns, for one use of the lock.

@@ -4,13 +4,12 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/quarrystone/steadyhand/internal/base/pipeline"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
@@ -105,7 +104,7 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 				n.deliver(order, nil)
 				return
 			}
-			buffer := unclearedBuffer(order.Bytes)
+			buffer := wire.Uncleared(order.Bytes)
 			for piece := range slices.Chunk(buffer, pieceBytes) {
 				turn <- struct{}{}
 				store.Populate(piece) // a system call, during which other goroutines get the processor
@@ -145,13 +144,4 @@ func (n *node) awaitHeapFor(responseBytes int) bool {
 func awaitHeap(neededBytes, heapBytes int) bool {
 	const patience = 2 * time.Second
 	return heap.AwaitBelow(heapBytes/8*7-neededBytes, patience)
-}
-
-// unclearedBuffer uses a Builder, since nothing else allocates without clearing, which for a large
-// buffer would occupy a processor for tens of milliseconds.
-func unclearedBuffer(bytes int) []byte {
-	var b strings.Builder
-	b.Grow(bytes)
-	b.WriteByte(0)
-	return unsafe.Slice(unsafe.StringData(b.String()), bytes)
 }

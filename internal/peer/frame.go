@@ -150,6 +150,9 @@ func (f framing) readHeader(r *bufio.Reader, limit int) (kind frameKind, number 
 
 // readMore appends to b the bytes that a header has announced.
 func (f framing) readMore(r *bufio.Reader, b []byte, bytes int) ([]byte, error) {
+	if b == nil {
+		b = wire.Uncleared(min(bytes, trustedFrameBytes))[:0]
+	}
 	start := len(b)
 	for end := start + bytes; len(b) < end; {
 		filled := len(b)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // The generated decoders allocate for each command. These allocate for each batch, and leave all
@@ -16,35 +17,77 @@ const (
 	batchCommandsField protowire.Number = 3
 )
 
-// commandsAtOnce bounds what is wasted when a batch has fewer commands than it seemed to.
-const commandsAtOnce = 32
+const (
+	// commandsAtOnce bounds what is wasted when a batch has fewer commands than it seemed to.
+	commandsAtOnce = 32
+	// keptCommands is the most that a Decoder keeps for reuse. They take a megabyte, and are several full entries of 1 KB writes.
+	keptCommands = 8192
+)
+
+// A Decoder decodes entries and batches into commands that it uses again after Reset. The zero value is ready.
+type Decoder struct {
+	commands []*api.Command
+	used     int
+}
+
+// Reset takes back all the commands that have been decoded, and lets go of their bytes.
+func (d *Decoder) Reset() {
+	if len(d.commands) > keptCommands {
+		*d = Decoder{}
+	}
+	for _, c := range d.commands[:d.used] {
+		*c = api.Command{}
+	}
+	d.used = 0
+}
 
 // Decode is UnmarshalVTUnsafe, with fewer allocations.
-func (e *Entry) Decode(data []byte) error {
+func (e *Entry) Decode(data []byte) error { return new(Decoder).Entry(data, e) }
+
+// Entry decodes data into e.
+func (d *Decoder) Entry(data []byte, e *Entry) error {
 	return splitFields(data, entryBatchesField, e.UnmarshalVTUnsafe, func(encoded []byte) error {
-		b, err := decodeBatch(encoded)
+		b, err := d.Batch(encoded)
 		e.Batches = append(e.Batches, b)
 		return err
 	})
 }
 
-func decodeBatch(data []byte) (*Batch, error) {
-	b := new(Batch)
-	var spare []api.Command
+// Batch decodes a batch.
+func (d *Decoder) Batch(data EncodedBatch) (*Batch, error) {
+	b, first := new(Batch), d.used
 	left := len(data)
 	err := splitFields(data, batchCommandsField, b.UnmarshalVTUnsafe, func(encoded []byte) error {
-		if len(spare) == 0 {
-			// The rest are taken to be as large as this one.
-			spare = make([]api.Command, min(left/(len(encoded)+1), commandsAtOnce))
-			b.Commands = slices.Grow(b.Commands, len(spare))
+		if d.used == len(d.commands) {
+			d.grow(min(left/(len(encoded)+1), commandsAtOnce)) // The rest are taken to be as large as this one.
 		}
 		left -= len(encoded) + 1
-		c := &spare[0]
-		spare = spare[1:]
-		b.Commands = append(b.Commands, c)
-		return c.UnmarshalVTUnsafe(encoded)
+		prefetchAhead(encoded)
+		d.used++
+		return d.commands[d.used-1].UnmarshalVTUnsafe(encoded)
 	})
+	if d.used > first {
+		b.Commands = d.commands[first:d.used:d.used]
+	}
 	return b, err
+}
+
+func (d *Decoder) grow(n int) {
+	more := make([]api.Command, n)
+	d.commands = slices.Grow(d.commands, n)
+	for i := range more {
+		d.commands = append(d.commands, &more[i])
+	}
+}
+
+// prefetchAhead asks for the place where a later command will end and the next begin, if they are as long as this one.
+// Each command's length lies beyond the last one's body, so the decoder would otherwise wait for memory once for each in turn.
+func prefetchAhead(command []byte) {
+	const commandsAhead, cacheLine = 8, 64
+	framed := 1 + protowire.SizeBytes(len(command))
+	if at := commandsAhead*framed - cacheLine; framed > cacheLine && at < cap(command) {
+		prefetch.Slice(command[at:cap(command)], 2*cacheLine)
+	}
 }
 
 // splitFields gives each embedded message with the given number to chosen, and every other field, with its tag, to others.

@@ -71,23 +71,32 @@ func BenchmarkDecode(b *testing.B) {
 	}
 }
 
-func TestAFilteredBatchLosesOnlyWhatIsRefused(t *testing.T) {
+func TestABatchLosesOnlyWhatIsLeftOut(t *testing.T) {
 	b := sampleBatch(200, 10)
-	whole, seen := b.Encode(), 0
-	refused, err := whole.Refused(func(*api.Command) bool {
-		seen++
-		return seen != 1 && seen != 200
-	})
-	got := whole.Without(refused)
+	got := b.Encode().Without([]uint32{1, 200})
 	b.Commands = b.Commands[1:199]
-	if err != nil || !bytes.Equal(got, b.Encode()) {
-		t.Errorf("got %v and %v", got.Decode(), err)
+	if !bytes.Equal(got, b.Encode()) {
+		t.Errorf("got %v", got.Decode())
 	}
-	all := func(*api.Command) bool { return true }
-	if n := testing.AllocsPerRun(10, func() { _, _ = whole.Refused(all) }); n > 8 {
+}
+
+func TestADecoderReusesItsCommandsAndKeepsNothingOfThem(t *testing.T) {
+	first, second := sampleBatch(200, 100), sampleBatch(150, 0)
+	for i, c := range first.Commands {
+		c.Credential, c.Born = []byte("root"), uint64(i)
+	}
+	var d Decoder
+	for _, want := range []*Batch{first, second, first} {
+		d.Reset()
+		if got, err := d.Batch(want.Encode()); err != nil || !proto.Equal(got, want) {
+			t.Fatalf("got %v and %v", got, err)
+		}
+	}
+	whole := first.Encode()
+	if n := testing.AllocsPerRun(10, func() { d.Reset(); _, _ = d.Batch(whole) }); n > 8 {
 		t.Errorf("it allocates %v times", n)
 	}
-	if _, err := whole[:len(whole)-1].Refused(all); err == nil {
+	if _, err := d.Batch(whole[:len(whole)-1]); err == nil {
 		t.Error("a batch that is cut short passes")
 	}
 }
@@ -96,10 +105,11 @@ func TestAFilteredBatchLosesOnlyWhatIsRefused(t *testing.T) {
 func BenchmarkBatch(b *testing.B) {
 	batch := sampleBatch(64, 1024)
 	encoded := batch.Encode()
+	var d Decoder
 	for name, do := range map[string]func(){
 		"encode": func() { batch.Encode() },
 		"decode": func() { encoded.Decode() },
-		"filter": func() { _, _ = encoded.Refused(func(*api.Command) bool { return true }) },
+		"reuse":  func() { d.Reset(); _, _ = d.Batch(encoded) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

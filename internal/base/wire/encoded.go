@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/quarrystone/steadyhand/api"
 )
 
 // Fields are encoded in the order of their numbers. So an Entry begins with its batches, and a Batch with its boot and number.
@@ -24,7 +22,8 @@ type EncodedBatch []byte
 
 // Encode returns the bytes in which a batch goes to the leader, to the followers and into the log.
 func (b *Batch) Encode() EncodedBatch {
-	return appendMessage(nil, b.SizeVT(), b.MarshalToSizedBufferVT)
+	size := b.SizeVT()
+	return appendMessage(Uncleared(size)[:0], size, b.MarshalToSizedBufferVT)
 }
 
 // Decode returns the batch, or nil if there is none or it is malformed. It shares b's bytes.
@@ -32,30 +31,11 @@ func (b EncodedBatch) Decode() *Batch {
 	if len(b) == 0 {
 		return nil
 	}
-	batch, err := decodeBatch(b)
+	batch, err := new(Decoder).Batch(b)
 	if err != nil {
 		return nil
 	}
 	return batch
-}
-
-// Refused returns the positions, from 1, of the commands that keep refuses. It allocates
-// nothing for a command, so what keep is shown lasts only for that call. It fails if the batch is malformed.
-func (b EncodedBatch) Refused(keep func(*api.Command) bool) ([]uint32, error) {
-	var command api.Command
-	var others Batch
-	var refused []uint32
-	position := uint32(0)
-	err := splitFields(b, batchCommandsField, others.UnmarshalVTUnsafe, func(encoded []byte) error {
-		command = api.Command{}
-		position++
-		err := command.UnmarshalVTUnsafe(encoded)
-		if err == nil && !keep(&command) {
-			refused = append(refused, position)
-		}
-		return err
-	})
-	return refused, err
 }
 
 // Without returns a well-formed batch but for the commands at some positions, which rise and count from 1.

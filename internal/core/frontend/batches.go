@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -30,6 +32,35 @@ type sentBatch struct {
 	sentAt time.Duration
 	flight admission.Flight
 	calls  []*call
+}
+
+// findSent returns the place in f.sent of a batch, if it is still awaited.
+func (f *Frontend) findSent(number uint64) (i int, awaited bool) {
+	return slices.BinarySearchFunc(f.sent, number, func(s sentBatch, number uint64) int { return cmp.Compare(s.number, number) })
+}
+
+// prefetchSent asks for a window of a batch's calls, from the given one on. They have left the cache during their way through the log,
+// and each is three objects in a chain. In three passes, the processor waits for each link of all the chains at once.
+func (f *Frontend) prefetchSent(number uint64, from int) {
+	i, awaited := f.findSent(number)
+	if !awaited || from >= len(f.sent[i].calls) {
+		return
+	}
+	calls := f.sent[i].calls[from:]
+	calls = calls[:min(len(calls), prefetch.Window)]
+	for _, c := range calls {
+		prefetch.Value(c)
+	}
+	for _, c := range calls {
+		if !answered(c) {
+			prefetch.Value(c.Call)
+		}
+	}
+	for _, c := range calls {
+		if !answered(c) {
+			prefetch.Value(c.Command)
+		}
+	}
 }
 
 // room is how many more bytes of a class may be forwarded.
@@ -149,7 +180,11 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 		} else {
 			f.admission.Lost(b.flight)
 		}
-		for _, c := range slices.DeleteFunc(b.calls, answered) {
+		for _, c := range b.calls {
+			if answered(c) {
+				f.spare.put(c)
+				continue
+			}
 			if c.deferred {
 				continue
 			}

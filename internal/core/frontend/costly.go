@@ -56,7 +56,7 @@ func (f *Frontend) noteCost(c *call, excess int64) {
 // so if it times out here its outcome is unknown.
 func (f *Frontend) deferCall(c *call) {
 	if !c.deferred {
-		c.deferred = true
+		c.deferred, c.listed = true, true
 		c.sentAt = timing.Never // All its time until its turn is the frontend's.
 		for t := c; t != nil; t = t.duplicate {
 			if t.Room != nil {
@@ -137,7 +137,7 @@ func (f *Frontend) deferWrite(c *call, needed int) {
 	}
 	c.resultBytes = min(store.NextRoom(c.resultBytes, needed), store.DefaultMaxCost)
 	if latest := c.latestCopy(); latest.isLimitedByRelay() && needed > latest.ResultBytes {
-		delete(f.calls, identity{c.Command.Session, c.Command.Sequence})
+		f.calls.remove(c)
 		f.answer(c, service.Answer{Err: api.ErrWantsRoom, Outcome: service.Unknown, ResultBytes: c.resultBytes})
 		return
 	}

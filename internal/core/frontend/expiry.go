@@ -99,7 +99,7 @@ func (f *Frontend) expireWrite(c *call) bool {
 		return false
 	}
 	if !c.inSet {
-		delete(f.calls, identity{c.Command.Session, c.Command.Sequence})
+		f.calls.remove(c)
 	}
 	switch {
 	case c.forwarded:

@@ -3,6 +3,7 @@
 // Reads wait in rounds for the leader's index.
 //
 //   - Every call is answered once, and until then counts against its holder's share of memory.
+//   - Nothing of a call is used once it has been answered, since its server uses the memory again.
 //   - A write may be forwarded any number of times, since its identity lets it run only once.
 //   - A command that has been forwarded is never changed, since the log may share it.
 //   - A write that times out is refused only if it was never forwarded. Otherwise its outcome is unknown.
@@ -78,11 +79,12 @@ type Frontend struct {
 	view      View // of the event in hand
 	admission *admission.Controller
 
-	calls    map[identity]*call            // the unanswered writes, but for renewals
+	calls    pendingWrites                 // the unanswered writes, but for renewals
 	renewals []*call                       // as they came, and perhaps answered
 	waiting  [admission.Classes]writeQueue // for a batch
 	costly   *pace.Queue[*call]            // deferred by the store, reads included
 	reads    reads
+	spare    spareCalls
 
 	costlySets *pace.Queue[*call] // renewals of many leases, whose parties are in debt
 
@@ -113,7 +115,7 @@ func New(cfg Config) *Frontend {
 	return &Frontend{
 		cfg:        cfg,
 		admission:  admission.New(cfg.Room, cfg.BatchBytes),
-		calls:      map[identity]*call{},
+		calls:      pendingWrites{byIdentity: map[identity]*call{}},
 		spacing:    spacing{least: cfg.BatchSpacing},
 		costly:     pace.New[*call](cfg.CostUnit),
 		costlySets: pace.New[*call](mostSetCost),
@@ -149,7 +151,8 @@ func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Dur
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
+	c := f.spare.take()
+	*c = call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
 	switch {
 	case classOf(request) == admission.Renewal:
 		f.takeRenewal(c)
@@ -212,7 +215,7 @@ func (f *Frontend) Step(v View) {
 
 // awaitsLog reports whether any write is unanswered. A renewal that takes turns counts only while a batch is on its way.
 func (f *Frontend) awaitsLog() bool {
-	return len(f.calls) > 0 || f.oldestRenewal() != nil || len(f.sent) > 0 && f.admission.Held(admission.Renewal) > 0
+	return f.calls.len() > 0 || f.oldestRenewal() != nil || len(f.sent) > 0 && f.admission.Held(admission.Renewal) > 0
 }
 
 // due reports whether the time has come, and otherwise asks for a step when it does.

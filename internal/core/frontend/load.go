@@ -44,11 +44,11 @@ func (f *Frontend) HeldBytes() int {
 }
 
 // PendingWrites counts the unanswered writes, renewals included.
-func (f *Frontend) PendingWrites() int { return len(f.calls) + f.unansweredRenewals() }
+func (f *Frontend) PendingWrites() int { return f.calls.len() + f.unansweredRenewals() }
 
 // OwesOnlyChanges reports whether every unanswered write is a change of membership.
 func (f *Frontend) OwesOnlyChanges() bool {
-	for _, c := range f.calls {
+	for _, c := range f.calls.byIdentity {
 		if !members.Changes(c.Command.Op) {
 			return false
 		}

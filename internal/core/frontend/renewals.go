@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ func (c *call) bytesInSet() int {
 func (f *Frontend) takeRenewal(c *call) {
 	f.noteDeadlines(c)
 	c.inSet = true
-	f.renewals = append(f.renewals, c)
+	f.renewals, c.listed = append(f.renewals, c), true
 	f.waiting[admission.Renewal].push(c)
 }
 
@@ -67,7 +66,7 @@ func (f *Frontend) AnswerRenewals(v View, b *wire.Batch, sets []store.Renewed) {
 		return
 	}
 	sent := f.sent
-	i, awaited := slices.BinarySearchFunc(sent, b.Number, func(s sentBatch, number uint64) int { return cmp.Compare(s.number, number) })
+	i, awaited := f.findSent(b.Number)
 	if !awaited {
 		return // They have been sent again.
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -17,16 +18,13 @@ import (
 // write that waits seconds for its turn holds back all later results, too many to free at once.
 const releasedAWrite = 256
 
-type identity struct{ session, sequence uint64 }
-
 func (f *Frontend) takeWrite(c *call) {
 	f.noteDeadlines(c)
 	command := c.Command
 	if command.Session == 0 || command.Session == f.cfg.Incarnation {
 		f.lend(c, f.cfg.Incarnation, f.view.Applied)
 	}
-	id := identity{command.Session, command.Sequence}
-	if first := f.calls[id]; first != nil && !sameSender(first.Command, command) {
+	if first := f.calls.find(command); first != nil && !sameSender(first.Command, command) {
 		f.answer(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused})
 		return
 	} else if first != nil {
@@ -35,7 +33,7 @@ func (f *Frontend) takeWrite(c *call) {
 		f.tally.Duplicates++
 		return
 	}
-	f.calls[id] = c
+	f.calls.add(c)
 	f.waiting[classOf(c.Call)].push(c)
 }
 
@@ -44,7 +42,7 @@ func (f *Frontend) lend(c *call, session, born uint64) {
 	for len(f.lent) > 0 && answered(f.lent[0]) {
 		f.lent[0], f.lent = nil, f.lent[1:]
 	}
-	f.lent = append(f.lent, c)
+	f.lent, c.listed = append(f.lent, c), true
 	f.lentSequence++
 	c.Command.Session, c.Command.Sequence, c.Command.Born = session, f.lentSequence, born
 	f.lentLowest = min(f.lent[0].Command.Sequence, f.lentLowest+releasedAWrite)
@@ -57,13 +55,13 @@ func sameSender(a, b *api.Command) bool { return bytes.Equal(a.Credential, b.Cre
 
 // Awaits reports whether a client is waiting at this frontend for a command's result.
 func (f *Frontend) Awaits(command *api.Command) bool {
-	return f.calls[identity{command.Session, command.Sequence}] != nil
+	return f.calls.find(command) != nil
 }
 
 // callFor returns the call that a logged command answers, if there is one. A client can put this frontend's
 // session on a command at another frontend, but that is no copy of anything that was lent here.
 func (f *Frontend) callFor(b *wire.Batch, command *api.Command) *call {
-	c := f.calls[identity{command.Session, command.Sequence}]
+	c := f.calls.find(command)
 	namesake := command.Session == f.cfg.Incarnation && b.Incarnation != f.cfg.Incarnation
 	if c == nil || namesake || !sameSender(c.Command, command) {
 		return nil
@@ -74,6 +72,9 @@ func (f *Frontend) callFor(b *wire.Batch, command *api.Command) *call {
 // AnswerWrite is called for every command applied, whichever frontend it came through.
 func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result) {
 	f.view = v
+	if b.Incarnation == f.cfg.Incarnation && i%prefetch.Window == 0 {
+		f.prefetchSent(b.Number, i)
+	}
 	c := f.callFor(b, b.Commands[i])
 	if b.Incarnation == f.cfg.Incarnation {
 		f.noteCost(c, result.Excess)
@@ -92,7 +93,7 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 		f.deferWrite(c, result.Needed)
 	case result.Err == api.ErrForgotten && f.refreshBorn(c, b.Commands[i]):
 	default:
-		delete(f.calls, identity{c.Command.Session, c.Command.Sequence})
+		f.calls.remove(c)
 		a := c.answerFor(result)
 		tooOld := result.Err == api.ErrForgotten && f.sawNoCopyRun(c, b.Commands[i])
 		// A later copy would run if the session's owner had been deleted by then.
@@ -141,7 +142,7 @@ func (c *call) answerFor(result store.Result) service.Answer {
 
 // DoubtCalls is told that the state has jumped ahead.
 func (f *Frontend) DoubtCalls() {
-	for _, c := range f.calls {
+	for _, c := range f.calls.byIdentity {
 		c.doubted, c.jumped = true, c.forwarded
 	}
 }

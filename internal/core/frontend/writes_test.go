@@ -16,7 +16,7 @@ func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
 	if a := c.answerFor(refused); a.Outcome != service.Final || a.Err != refused.Err {
 		t.Errorf("with every copy seen, the answer is %+v", a)
 	}
-	d := Frontend{calls: map[identity]*call{{1, 1}: c}}
+	d := Frontend{calls: pendingWrites{byIdentity: map[identity]*call{{1, 1}: c}}}
 	d.DoubtCalls()
 	if a := c.answerFor(refused); a.Outcome != service.Unknown || a.Err == refused.Err {
 		t.Errorf("after a jump, the answer is %+v", a)
@@ -54,7 +54,7 @@ func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
 func TestALentWriteIsNotAnsweredByAClientsNamesake(t *testing.T) {
 	f := New(Config{Incarnation: 7})
 	lent := &call{Call: &service.Call{Command: &api.Command{Session: f.cfg.Incarnation, Sequence: 1}}}
-	f.calls = map[identity]*call{{f.cfg.Incarnation, 1}: lent}
+	f.calls.add(lent)
 	if f.callFor(&wire.Batch{Incarnation: 9}, lent.Command) != nil {
 		t.Error("a command from another door answers it")
 	}

@@ -14,8 +14,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// copyAwaited is how long log is kept for a peer that fell silent during a copy.
-const copyAwaited = time.Minute
+const (
+	// copyAwaited is how long log is kept for a peer that fell silent during a copy.
+	copyAwaited = time.Minute
+	// The state loop may hold entriesAhead entries, within one part in windowPart of the window. That is over 10 ms of its work
+	// at the ceiling, where it would otherwise run dry each time that this loop waits for a core (journal/write-path.md).
+	entriesAhead = 32
+	windowPart   = 8
+)
 
 // An applier hands committed entries to the state loop, and acts on their results. An entry
 // counts as applied only once those are back.
@@ -26,14 +32,15 @@ type applier struct {
 
 func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
 
-// supply keeps the state loop supplied with committed entries for two of its steps.
-func (a *applier) supply(v group.View, loop *handoff, f *frontend.Frontend, stepBytes int) {
+// supply keeps the state loop supplied with committed entries for two of its steps, and with more if they are few.
+func (a *applier) supply(v group.View, loop *handoff, f *frontend.Frontend, limits *Limits) {
 	if v.Copying {
 		return
 	}
 	for handed := v.Applied + uint64(a.pending); handed < v.Commit; handed++ {
 		pendingBytes := v.Log.Total(handed) - v.Log.Total(v.Applied)
-		if a.pending >= 2 && pendingBytes >= 2*stepBytes {
+		hasTwoSteps := a.pending >= 2 && pendingBytes >= 2*limits.BatchBytes
+		if hasTwoSteps && (a.pending >= entriesAhead || pendingBytes >= limits.WindowBytes/windowPart) {
 			return
 		}
 		a.pending++
@@ -46,7 +53,7 @@ func (a *applier) requestFor(e *raftpb.Entry, f *frontend.Frontend) *state.Apply
 	request := a.newRequest()
 	request.Index = e.GetIndex()
 	request.Term = e.GetTerm()
-	request.Entry = memlog.Decode(e)
+	request.Entry = memlog.DecodeWith(&request.Decoder, e)
 	request.Bytes = memlog.EntryBytes(e)
 	noteAwaited := func(b *wire.Batch) {
 		for _, command := range b.GetCommands() {
@@ -73,11 +80,11 @@ func (a *applier) newRequest() *state.Apply {
 }
 
 func (a *applier) recycle(e *state.Apply) {
-	const maxSpare = 4
-	if len(a.spare) < maxSpare {
+	if len(a.spare) < entriesAhead/4 {
 		clear(e.Awaited)
 		clear(e.Outcomes)
-		*e = state.Apply{Awaited: e.Awaited[:0], Outcomes: e.Outcomes[:0]}
+		e.Decoder.Reset()
+		*e = state.Apply{Decoder: e.Decoder, Awaited: e.Awaited[:0], Outcomes: e.Outcomes[:0]}
 		a.spare = append(a.spare, e)
 	}
 }
@@ -141,14 +148,18 @@ func (r *Replica) tailBytes() int {
 }
 
 func (r *Replica) answerEntry(e *state.Apply) {
+	v := r.frontendView()
 	for i := range e.Outcomes {
 		outcome := &e.Outcomes[i]
 		if outcome.Renewed != nil {
-			r.frontend.AnswerRenewals(r.frontendView(), outcome.Batch, outcome.Renewed)
+			r.frontend.AnswerRenewals(v, outcome.Batch, outcome.Renewed)
 			continue
 		}
-		r.summary.Auth = outcome.Auth // A refusal is judged by the users that it met.
-		r.frontend.AnswerWrite(r.frontendView(), outcome.Batch, outcome.Command, outcome.Result)
+		if outcome.Auth != r.summary.Auth { // A refusal is judged by the users that it met.
+			r.summary.Auth = outcome.Auth
+			v = r.frontendView()
+		}
+		r.frontend.AnswerWrite(v, outcome.Batch, outcome.Command, outcome.Result)
 	}
 	r.summary.Auth = e.After.Auth
 }

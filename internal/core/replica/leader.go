@@ -43,7 +43,7 @@ func (r *Replica) resetLeaderState() {
 	r.clock.NewTerm(r.now)
 	r.disks.NewTerm(r.now)
 	r.reconfig.NewTerm()
-	elider := fanout.NewElider()
+	elider := fanout.NewElider(r.memLog.Checksum)
 	r.leaderState = leaderState{
 		readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
 		proposer: proposer.New(proposer.Config{

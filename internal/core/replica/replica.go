@@ -171,7 +171,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.startFrontend()
 	r.direct = direct.New(direct.Config{From: r.limits.DirectFrom, Send: r.send, Release: r.leaderState.readRounds.Release})
 	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, laggardAfter)
-	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
+	r.filler = fanout.NewFiller(r.limits.WindowBytes/2, r.memLog.Checksum)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
 	r.walQueue = walqueue.New(cfg.ID, from.State)
 	r.startCheckpoints(from)
@@ -318,7 +318,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.drainRaft()
 
 	r.stepDirect()
-	r.applier.supply(r.view(), &r.handoff, r.frontend, r.limits.BatchBytes)
+	r.applier.supply(r.view(), &r.handoff, r.frontend, &r.limits)
 	r.stepReads()
 	if r.applier.pending == 0 {
 		if forecast := r.judge.NextForecast(r.view()); forecast != nil {

@@ -17,6 +17,7 @@ type Apply struct {
 	Index, Term uint64
 	Entry       *wire.Entry // nil if it holds nothing
 	Bytes       int
+	Decoder     wire.Decoder // owns the commands of Entry
 	// Awaited are the commands whose whole result a client is waiting for here. See store.AnswerOnly.
 	Awaited []*api.Command
 

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -22,6 +21,7 @@ const (
 // A batch is left out once for each follower. So whatever goes wrong with a gap, Raft's next sending
 // mends it, and a follower can drop a copy that it has used.
 type Elider struct {
+	checksum Checksum
 	batches  recent[*copied]
 	supplies map[route]supply // only those that have had misses
 	last     cutEntry
@@ -43,8 +43,8 @@ type supply struct {
 }
 
 // NewElider returns one that knows of no copies.
-func NewElider() *Elider {
-	return &Elider{batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
+func NewElider(checksum Checksum) *Elider {
+	return &Elider{checksum: checksum, batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
 }
 
 // Note is told who has copies of a batch that is about to be logged, in so many bytes, less some commands.
@@ -73,7 +73,7 @@ func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
 		return
 	}
 	l.last.cut(e.Data, e.Gaps, len(e.Data)-elided)
-	e.Checksum = l.last.checksum
+	e.Checksum = l.checksum(e.Data)
 	e.Data = l.last.rest
 }
 
@@ -81,12 +81,11 @@ func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
 type cutEntry struct {
 	whole, rest []byte
 	gaps        []*wire.Gap
-	checksum    uint32
 }
 
 func (c *cutEntry) cut(whole []byte, gaps []*wire.Gap, restBytes int) {
 	if sameBytes := len(whole) == len(c.whole) && &whole[0] == &c.whole[0]; !sameBytes {
-		*c = cutEntry{whole: whole, checksum: crc32.Checksum(whole, castagnoli)}
+		*c = cutEntry{whole: whole}
 	}
 	samePlace := func(a, b *wire.Gap) bool { return a.At == b.At && a.Size == b.Size }
 	if slices.EqualFunc(gaps, c.gaps, samePlace) {

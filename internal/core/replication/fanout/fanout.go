@@ -10,7 +10,6 @@ package fanout
 
 import (
 	"cmp"
-	"hash/crc32"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -26,7 +25,8 @@ const narrowLasts = 30 * time.Second
 // overhead is about what a remembered batch or append costs in memory beyond its data.
 const overhead = 128
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+// A Checksum returns the CRC-32C of an entry's data.
+type Checksum func(data []byte) uint32
 
 // LeastBytes is the size from which a batch is copied. Smaller ones are not worth the packets: if every follower
 // forwarded one in each spacing, the leader would pass them all on with half of its link.

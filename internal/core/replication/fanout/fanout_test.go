@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntr
 func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 	whole, cut := batchOf(1, 2), batchOf(1, 1)
 	for _, entry := range [][]byte{entryOf(whole, cut), entryOf(cut, whole)} {
-		sent := NewElider().Supply(entry, []*wire.Gap{{Incarnation: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
+		sent := NewElider(crc32.ChecksumIEEE).Supply(entry, []*wire.Gap{{Incarnation: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
 		if len(sent) != 1 || !bytes.Equal(sent[0].Data, copyOf(whole).Data) {
 			t.Errorf("the leader sent %v", sent)
 		}
@@ -51,7 +52,7 @@ func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 }
 
 func TestABatchThatIsLoggedTwiceNeedsOneCopy(t *testing.T) {
-	l, f, b := NewElider(), NewFiller(1<<20), batchOf(1, 2)
+	l, f, b := NewElider(crc32.ChecksumIEEE), NewFiller(1<<20, crc32.ChecksumIEEE), batchOf(1, 2)
 	f.Keep(copyOf(b))
 	for range 2 {
 		note(l, b)
@@ -70,7 +71,7 @@ func TestABatchThatIsLoggedTwiceNeedsOneCopy(t *testing.T) {
 }
 
 func TestCopiesThatAreNeverLoggedAreBounded(t *testing.T) {
-	f := NewFiller(200_000)
+	f := NewFiller(200_000, crc32.ChecksumIEEE)
 	for number := range uint64(1000) {
 		f.Keep(copyOf(batchOf(number+1, 1)))
 		if kept := len(f.copies.young) + len(f.copies.old); kept > 100 || kept < min(int(number), 40) {
@@ -80,7 +81,7 @@ func TestCopiesThatAreNeverLoggedAreBounded(t *testing.T) {
 }
 
 func TestALeaderSendsWholeWhatKeepsGoingMissing(t *testing.T) {
-	l := NewElider()
+	l := NewElider(crc32.ChecksumIEEE)
 	number := uint64(0)
 	missed := func(now time.Duration) bool {
 		number++
@@ -103,7 +104,7 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 	whole, cut := batchOf(1, 3), batchOf(1, 2)
 	whole.Commands[1].Session = 9
 	for source, kept := range map[string]*wire.Batch{"frontend": whole, "leader": cut} {
-		l, f := NewElider(), NewFiller(1<<20)
+		l, f := NewElider(crc32.ChecksumIEEE), NewFiller(1<<20, crc32.ChecksumIEEE)
 		l.Note(wire.BatchID{Incarnation: 7, Number: 1}, cut.SizeVT(), []uint32{2}, []uint64{follower})
 		a, e := appendOf(l, entryOf(cut), 0)
 		f.Keep(copyOf(kept))
@@ -120,12 +121,12 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 func TestFollowersWithDifferentCopiesEachRebuildTheEntry(t *testing.T) {
 	batches := []*wire.Batch{batchOf(1, 2), batchOf(2, 2), batchOf(3, 2)}
 	holders := [][]uint64{{2, 3}, {4}, {2, 3, 4, 5}}
-	l, entry := NewElider(), entryOf(batches...)
+	l, entry := NewElider(crc32.ChecksumIEEE), entryOf(batches...)
 	for i, b := range batches {
 		l.Note(wire.BatchID{Incarnation: b.Incarnation, Number: b.Number}, b.SizeVT(), nil, slices.Clone(holders[i]))
 	}
 	for id := uint64(2); id <= 5; id++ {
-		f := NewFiller(1 << 20)
+		f := NewFiller(1<<20, crc32.ChecksumIEEE)
 		for i, b := range batches {
 			if slices.Contains(holders[i], id) {
 				f.Keep(copyOf(b))

@@ -3,7 +3,6 @@ package fanout
 import (
 	"bytes"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -19,8 +18,9 @@ var ErrDiffers = errors.New("a copy of a batch differs from the leader's; it wil
 //   - An entry leaves only with the checksum that the leader gave it.
 //   - A copy is dropped once it is in an entry, so only those on their way to the log take memory.
 type Filler struct {
-	limit  int
-	copies recent[[]byte]
+	checksum Checksum
+	limit    int
+	copies   recent[[]byte]
 
 	appends []heldAppend
 	asked   int // how many of them have been looked at for missing batches
@@ -45,8 +45,8 @@ type heldAppend struct {
 type Tally struct{ Filled, Missed int }
 
 // NewFiller returns one that keeps about so many bytes, half for copies and half for appends.
-func NewFiller(bytes int) *Filler {
-	return &Filler{copies: recent[[]byte]{limit: bytes / 2}, limit: bytes}
+func NewFiller(bytes int, checksum Checksum) *Filler {
+	return &Filler{checksum: checksum, copies: recent[[]byte]{limit: bytes / 2}, limit: bytes}
 }
 
 // Keep takes a copy of a batch. When there are too many, the older half goes.
@@ -83,7 +83,7 @@ func (f *Filler) Pop() (Append, error) {
 			continue
 		}
 		f.fill(e)
-		if crc32.Checksum(e.Data, castagnoli) != e.Checksum {
+		if f.checksum(e.Data) != e.Checksum {
 			return Append{}, ErrDiffers
 		}
 	}

@@ -27,9 +27,12 @@ func HoldsChange(e *raftpb.Entry) bool { return bytes.HasPrefix(e.Data, changeTa
 
 // Decode returns what a replica applies for an entry, sharing the entry's bytes. It returns nil for an
 // entry that holds nothing, or nothing readable. Every replica then skips that entry alike.
-func Decode(e *raftpb.Entry) *wire.Entry {
+func Decode(e *raftpb.Entry) *wire.Entry { return DecodeWith(new(wire.Decoder), e) }
+
+// DecodeWith is Decode, with commands that last until the decoder is reset.
+func DecodeWith(d *wire.Decoder, e *raftpb.Entry) *wire.Entry {
 	decoded := new(wire.Entry)
-	if len(e.Data) == 0 || decoded.Decode(e.Data) != nil {
+	if len(e.Data) == 0 || d.Entry(e.Data, decoded) != nil {
 		return nil
 	}
 	return decoded

@@ -36,6 +36,8 @@ type Log struct {
 
 	applied []appliedMark // the oldest first
 
+	summed [16]summed // the newest first; as many as a busy leader proposes in one step
+
 	initial *raftpb.HardState
 	voters  *raftpb.ConfState
 }
@@ -53,8 +55,29 @@ type heldEntry struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func entrySum(term uint64, data []byte) uint32 {
-	return crc32.Update(uint32(term^term>>32), castagnoli, data)
+func entrySum(term uint64, dataSum uint32) uint32 { return dataSum ^ uint32(term^term>>32) }
+
+// Checksum returns the CRC-32C of an entry's data, which must never change. It remembers the latest few, since the log, the leader's
+// appends and the check of a follower's gaps all want them, and each pass over a large entry waits for memory.
+func (l *Log) Checksum(data []byte) uint32 {
+	if len(data) == 0 {
+		return 0
+	}
+	for _, known := range l.summed {
+		if known.first == &data[0] && known.length == len(data) {
+			return known.sum
+		}
+	}
+	copy(l.summed[1:], l.summed[:])
+	l.summed[0] = summed{&data[0], len(data), crc32.Checksum(data, castagnoli)}
+	return l.summed[0].sum
+}
+
+// A summed is the checksum of the data at an address.
+type summed struct {
+	first  *byte
+	length int
+	sum    uint32
 }
 
 // Recover starts the log with the entries that were read from the disk, which follow base.
@@ -103,7 +126,7 @@ func (l *Log) At(index uint64) *raftpb.Entry {
 	if e.raftForm != nil {
 		return e.raftForm
 	}
-	intact.Require(e.sum == entrySum(e.term, e.data), "an entry of the log")
+	intact.Require(e.sum == entrySum(e.term, crc32.Checksum(e.data, castagnoli)), "an entry of the log")
 	return &raftpb.Entry{Index: new(index), Term: new(e.term), Data: e.data}
 }
 
@@ -133,7 +156,7 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	total := l.Total(l.Last().Index)
 	for _, e := range entries {
 		total += EntryBytes(e)
-		l.entries = append(l.entries, heldEntry{raftForm: e, term: e.GetTerm(), data: e.Data, sum: entrySum(e.GetTerm(), e.Data), end: total})
+		l.entries = append(l.entries, heldEntry{raftForm: e, term: e.GetTerm(), data: e.Data, sum: entrySum(e.GetTerm(), l.Checksum(e.Data)), end: total})
 	}
 }
 

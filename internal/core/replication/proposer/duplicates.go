@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // When the leader's link has a queue, clients hedge, and a second frontend forwards the same write. Logging it
@@ -43,12 +44,25 @@ func (f *duplicateFilter) take(c *api.Command, boot, applied, next uint64) bool 
 	return lent || f.note(c, applied, next)
 }
 
+// setOf returns the set in which a write would be.
+func (f *duplicateFilter) setOf(c *api.Command) *[4]takenWrite {
+	place, _ := bits.Mul64(splitmix.Hash(f.seed^c.Session, c.Sequence), uint64(len(f.sets)))
+	return &f.sets[place]
+}
+
+// prefetch asks for the sets that take is about to need, so that the processor waits for them together.
+func (f *duplicateFilter) prefetch(commands []*api.Command, boot uint64) {
+	for _, c := range commands {
+		if c.Session != boot {
+			prefetch.Value(f.setOf(c))
+		}
+	}
+}
+
 // note records a write, unless it has a copy after applied, and reports whether it did.
 func (f *duplicateFilter) note(c *api.Command, applied, next uint64) bool {
-	credential := crc32.ChecksumIEEE(c.Credential)
-	fingerprint := splitmix.Hash(f.seed^c.Session, c.Sequence, uint64(credential))
-	place, _ := bits.Mul64(fingerprint, uint64(len(f.sets)))
-	set := &f.sets[place]
+	fingerprint := splitmix.Hash(f.seed^c.Session, c.Sequence, uint64(crc32.ChecksumIEEE(c.Credential)))
+	set := f.setOf(c)
 	oldest := &set[0]
 	for i := range set {
 		if set[i].fingerprint == fingerprint && set[i].index > applied {

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -49,6 +50,7 @@ type Config struct {
 type Proposer struct {
 	cfg        Config
 	duplicates *duplicateFilter // nil until the first batch
+	decoder    wire.Decoder
 
 	batches     []wire.EncodedBatch
 	bytes       int  // taken since the queue was last empty
@@ -79,23 +81,27 @@ func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes [
 	if p.duplicates == nil {
 		p.duplicates = newDuplicateFilter(p.cfg.WindowBytes/windowBytesAWrite, p.cfg.Seed)
 	}
-	id := f.Batch.ID()
-	hasLongWrite := false
-	omitted, err := f.Batch.Refused(func(c *api.Command) bool {
-		switch {
-		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
-			return false
-		case p.cfg.IsChange(c):
-			changes = append(changes, proto.CloneOf(c))
-			return false
-		case !p.duplicates.take(c, id.Incarnation, f.Applied, next):
-			return false
-		}
-		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
-		return true
-	})
+	defer p.decoder.Reset()
+	batch, err := p.decoder.Batch(f.Batch)
 	if err != nil {
 		return nil
+	}
+	id := f.Batch.ID()
+	var omitted []uint32
+	hasLongWrite := false
+	for i, c := range batch.Commands {
+		if i%prefetch.Window == 0 {
+			p.duplicates.prefetch(batch.Commands[i:min(i+prefetch.Window, len(batch.Commands))], id.Incarnation)
+		}
+		switch {
+		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
+		case p.cfg.IsChange(c):
+			changes = append(changes, proto.CloneOf(c))
+		case p.duplicates.take(c, id.Incarnation, f.Applied, next):
+			hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
+			continue
+		}
+		omitted = append(omitted, uint32(i+1))
 	}
 	rest := f.Batch.Without(omitted)
 	if full {

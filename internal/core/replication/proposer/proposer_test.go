@@ -10,7 +10,7 @@ import (
 
 func TestAnEntryWaitsForTheLastOnesSyncButNotForLong(t *testing.T) {
 	const spacing, now = time.Millisecond, time.Second
-	p := New(Config{WindowBytes: 1 << 20, BatchBytes: 1 << 10, Spacing: spacing, Elider: fanout.NewElider()})
+	p := New(Config{WindowBytes: 1 << 20, BatchBytes: 1 << 10, Spacing: spacing, Elider: fanout.NewElider(nil)})
 	if p.DueAt(true) > 0 {
 		t.Error("the first entry waits")
 	}
