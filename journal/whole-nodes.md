@@ -49,10 +49,12 @@ The [checker](lab.md) judges every answer. The harness adds these rules:
 
 | Patch | Layer | First caught by | As |
 |---|---|--:|---|
-| `nodes-synced-before-sync` | `node`'s writer | seed 1 | two acknowledged writes with one revision |
-| `nodes-relay-resumes-one-late` | `relay/feeds` | seed 2 | a watch that missed a change |
+| `nodes-synced-before-sync` | `node`'s writer | seed 2 | two acknowledged writes with one revision |
+| `nodes-relay-resumes-one-late` | `relay/feeds` | seed 1 | a watch that missed a change |
 | `nodes-hedge-without-identity` | `node/forward` | seed 3 | one put at two revisions |
-| `nodes-write-sent-elsewhere` | `etcdapi` | seed 1 | the same |
+| `nodes-write-sent-elsewhere` | `etcdapi` | seed 3 | the same |
+
+Those are single runs, and another may need a few more seeds. The script allows 100.
 
 ## What it found
 
@@ -66,10 +68,15 @@ The checker now allows 5 s *with a healthy quorum* for those leases. It does so 
 
 The checker at first ran inside the test's virtual time, where the limit of 2 s on its search never came. One seed searched until the watchdog stopped it.
 
+We ran 332 seeds as the harness grew. The last 152 had users, TLS, and full and failing disks. None lost a write, gave a wrong answer, or failed to recover.
+All 17 failures are described above, and about the last 100 seeds all passed. That bounds false alarms only to about 3 in 100 seeds. One seed also passed under the race detector.
+
+A seed of three replicas took 4 s of one core on a quieter machine, and the average was 15 s on a saturated one. The profile is flat, with a third in the replicas' loops. `scripts/test` runs 16 fresh seeds, and its quick gate four fixed ones.
+
 ## What lies outside
 
 - **Real sockets.** `rawtcp`, `epoll` and the pollers do not run, nor do the writes that are tried without blocking. The servers use the goroutine for each connection that they use off Linux. Their parsing and their handlers are the same.
 - **The kernel's counts,** from which a replica learns its link's rate, its losses and its unread input.
 - **Processors.** Computing takes no time, so nothing is ever starved or overloaded, and no process can be frozen. A race shows only if it fits within one instant, or spans a wait.
 - **Flags and memory.** `cmd/steadyhand` and `heap` do not run.
-- **Features that the load does not use:** changes of members, backups, JSON, elections and proxies.
+- **Features that the load does not use:** changes of members, backups, JSON, elections, JWTs and proxies.
