@@ -76,11 +76,15 @@ func (t *table) find(key []byte) ref    { return t.byHash.Find(key) }
 // live returns the present version of an entry, or nil if there is no such entry or the key
 // is deleted.
 func (t *table) live(e ref) *record {
-	if e == 0 || t.entry(e).Head == 0 {
-		intact.Require(e == 0 || t.entry(e).Size() > 0, damagedRecord)
+	if e == 0 {
 		return nil
 	}
-	r := t.record(t.entry(e).Head)
+	entry := t.entry(e)
+	if entry.Head == 0 {
+		intact.Require(entry.Size() > 0, damagedRecord)
+		return nil
+	}
+	r := t.record(entry.Head)
 	t.checkNumbers(r)
 	intact.Require(r.Entry == e, damagedRecord)
 	if t.arena.Overflowing() {

@@ -152,7 +152,8 @@ func (s *Store) change(e ref, r record, value []byte) {
 	if s.quotas.HasPrefixes() || s.reserve.HasKeys() {
 		tenants{s}.noteChange(e, &r, value)
 	}
-	if head := s.table.entry(e).Head; head != 0 {
+	entry := s.table.entry(e)
+	if head := entry.Head; head != 0 {
 		old := s.table.record(head)
 		if d := s.table.hiddenBy(old, latest); d != nil {
 			r.PrevRev = d.rev
@@ -164,9 +165,9 @@ func (s *Store) change(e ref, r record, value []byte) {
 		}
 	}
 	s.nextSeq++
-	s.written += usualRecordPrefix + s.table.entry(e).Size() + int64(len(value))
-	s.added += index.RecordBytes + s.table.entry(e).Size() + int64(len(value))
-	s.spent += recordCharge + s.table.entry(e).Size() + cost
+	s.written += usualRecordPrefix + entry.Size() + int64(len(value))
+	s.added += index.RecordBytes + entry.Size() + int64(len(value))
+	s.spent += recordCharge + entry.Size() + cost
 	r.Spent = s.spent
 	s.table.addRecord(&r, value)
 }
@@ -183,18 +184,18 @@ func (s *Store) hasRoomFor(growth int64) bool {
 	return growth <= 0 || !s.noSpace && s.table.liveBytes+growth <= s.quotaLimit
 }
 
-// checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0. When it is
+// checkPut returns how much a put would add to the live bytes. Old is its key's present version, or nil. When it is
 // memory that has run out, a new key's overhead counts too, or one value could be traded for many keys.
-func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) {
+func (s *Store) checkPut(o *request.Operation, old *record) (growth int64, err error) {
 	if o.Lease != 0 {
 		if !s.leases.Has(o.Lease) {
 			return 0, rpctypes.ErrGRPCLeaseNotFound
 		}
-		if s.leaseIsFull(o.Lease, s.table.live(e)) {
+		if s.leaseIsFull(o.Lease, old) {
 			return 0, api.ErrLeaseFull
 		}
 	}
-	switch old := s.table.live(e); {
+	switch {
 	case old == nil && (o.IgnoreValue || o.IgnoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
 	case old == nil && s.noSpace && s.rules >= 1:
@@ -210,12 +211,13 @@ func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) 
 
 func (w *writer) checkedPut(o *request.Operation) error {
 	e := w.find(o.Key)
+	old := w.live(e)
 	cost := w.estimate()
-	cost.put(o, w.live(e))
+	cost.put(o, old)
 	if err := cost.err(); err != nil {
 		return err
 	}
-	growth, err := w.s.checkPut(o, e)
+	growth, err := w.s.checkPut(o, old)
 	if err != nil {
 		return err
 	}
@@ -336,7 +338,7 @@ func (s *Store) decide(t *request.Txn, m *meter) (growth int64, err error) {
 				err = s.checkRevision(o.Rev)
 			}
 		case request.OpPut:
-			n, err = s.checkPut(o, s.table.find(o.Key))
+			n, err = s.checkPut(o, s.table.live(s.table.find(o.Key)))
 		case request.OpTxn:
 			n, err = s.decide(o.Txn, m)
 		}

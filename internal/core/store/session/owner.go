@@ -39,10 +39,10 @@ func (ss *Cache) ReserveLent(id uint64, lent bool) bool {
 	if lent {
 		ss.willChange(s)
 		ss.dropResults(s)
-		ss.hash -= s.hash()
+		ss.hash -= s.counted
 		ss.setOwner(s, DoorOwner)
 		s.lowest, s.minBorn = 0, ss.minBorn // which covers whatever the door lent before this session opened
-		ss.hash += s.hash()
+		ss.count(s)
 	}
 	return lent
 }

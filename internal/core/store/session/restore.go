@@ -104,9 +104,9 @@ func (ss *Cache) RestoreOwners(d *codec.Decoder) (ok bool) {
 		if s == nil {
 			return false
 		}
-		ss.hash -= s.hash()
+		ss.hash -= s.counted
 		ss.setOwner(s, uint32(d.Uint())&OwnerMask)
-		ss.hash += s.hash()
+		ss.count(s)
 	}
 	return true
 }

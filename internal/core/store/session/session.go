@@ -86,6 +86,7 @@ type Session struct {
 	minBorn  uint64 // the floor for its sender when this one opened
 	maxBorn  uint64
 	lastUsed int64
+	counted uint64 // its hash, as the cache's includes it
 	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
 
 	small ring
@@ -94,6 +95,12 @@ type Session struct {
 
 func (s *Session) hash() uint64 {
 	return splitmix.Hash(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
+}
+
+// count adds a session's hash to the cache's. Whoever changes the session takes that off first, and counts it again afterwards.
+func (ss *Cache) count(s *Session) {
+	s.counted = s.hash()
+	ss.hash += s.counted
 }
 
 func (s *Session) hashOf(r *smallResult) uint64 {
@@ -200,11 +207,11 @@ func (ss *Cache) Admit(c *api.Command, owner uint32, users *auth.State, index ui
 		s = ss.open(Session{id: c.Session, owner: newOwnerID(owner), lastUsed: clock})
 	}
 	ss.uses++
-	ss.hash -= s.hash()
+	ss.hash -= s.counted
 	ss.setOwner(s, ss.nextOwner(s, owner, users, clock))
 	s.use, s.lastUsed, s.minBorn = ss.uses, clock, minBorn
 	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
-	ss.hash += s.hash()
+	ss.count(s)
 
 	result, ran := s.result(c.Sequence)
 	switch {
@@ -260,9 +267,9 @@ func (ss *Cache) giveUp(s *Session, sequence uint64) {
 		return
 	}
 	ss.willChange(s)
-	ss.hash -= s.hash()
+	ss.hash -= s.counted
 	s.lowest = sequence + 1
-	ss.hash += s.hash()
+	ss.count(s)
 	ss.releaseSmall(s)
 	ss.releaseSpilled(s)
 }
@@ -276,9 +283,9 @@ func (ss *Cache) close(s *Session) {
 	}
 	ss.willChange(s)
 	ss.dropResults(s)
-	ss.hash -= s.hash()
+	ss.hash -= s.counted
 	s.minBorn = max(s.minBorn, s.maxBorn+1)
-	ss.hash += s.hash()
+	ss.count(s)
 }
 
 func (ss *Cache) addSmall(s *Session, sequence uint64, body []byte) (fits bool) {
@@ -364,8 +371,8 @@ func (ss *Cache) unlist(n *node[outcome]) {
 }
 
 func (ss *Cache) open(s Session) *Session {
-	ss.hash += s.hash()
 	opened := ss.table.add(s)
+	ss.count(opened)
 	ss.enrol(opened)
 	return opened
 }
@@ -380,7 +387,7 @@ func (ss *Cache) forget(s *Session) {
 func (ss *Cache) drop(s *Session) {
 	ss.willChange(s)
 	ss.dropResults(s)
-	ss.hash -= s.hash()
+	ss.hash -= s.counted
 	ss.withdraw(s)
 	ss.table.remove(s)
 }
