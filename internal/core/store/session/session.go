@@ -86,7 +86,7 @@ type Session struct {
 	minBorn  uint64 // the floor for its sender when this one opened
 	maxBorn  uint64
 	lastUsed int64
-	counted uint64 // its hash, as the cache's includes it
+	counted  uint64                             // its hash, as the cache's includes it
 	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
 
 	small ring
