@@ -44,8 +44,10 @@ var layers = []string{
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
+	"egress uplink",
+	"linkowner",
 	"service wire vfs queue rawtcp idle pace admission background",
-	"routing epoll idmap callstats uplink",
+	"routing epoll idmap callstats",
 	"api arrival latency chart version invariant intact damage knownbug share splitmix pipeline netpath bandwidth cgroup prefetch",
 }
 
@@ -53,11 +55,11 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
-	"poll":    "api queue rawtcp epoll arrival",
+	"poll":    "api queue rawtcp epoll arrival egress linkowner",
 	"lab":     "api client checker secure chart heap",
-	"etcdapi": "api service queue poll share h2 callstats arrival",
-	"h2":      "api service queue poll share callstats arrival",
-	"native":  "api service queue poll share hedge idle version arrival",
+	"etcdapi": "api service queue poll share h2 callstats arrival egress",
+	"h2":      "api service queue poll share callstats arrival egress",
+	"native":  "api service queue poll share hedge idle version arrival egress",
 }
 
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.

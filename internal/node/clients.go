@@ -19,6 +19,8 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.TraceWith(n.observer)
 	etcdServer.TraceWith(n.observer)
 	nativeServer.ReuseCalls()
+	nativeServer.SendBy(n.link)
+	etcdServer.SendBy(n.link)
 	nativeServer.RestWith(n.cfg.Idle)
 	nativeServer.GateHedges(&n.hedges, n.now)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)

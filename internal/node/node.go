@@ -38,6 +38,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 	"github.com/quarrystone/steadyhand/internal/server/netio/unread"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -76,6 +77,7 @@ type node struct {
 	logins     *login.Authenticator
 	received   atomic.Uint64
 	transport  *peer.Transport
+	link       *egress.Link
 	forwarder  *forward.Switch
 	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
 	starvation *starvation
@@ -226,9 +228,10 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 // connect prepares the transport, which learns of its peers from the replica.
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
+	n.link = egress.New(n.cfg.Budget.Limits.LinkBytesASecond)
 	n.transport = peer.New(peer.Config{
 		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.witnesses.doubt, Forwarded: n.serveForwarded,
-		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log, Idle: n.cfg.Idle,
+		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log, Idle: n.cfg.Idle, Link: n.link,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())
 			if m.Vitals != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 )
 
 // Waking a sender costs more than a short write does. So one goroutine may gather its messages, and then write them
@@ -56,6 +57,7 @@ func (s *sender) tryWrite() bool {
 	clear(s.taken)
 	s.buffer = frames[:0]
 	l.flow.sentWhole(len(frames))
+	s.owner.Sent(linkowner.Quorum, len(frames))
 	s.traffic.sentBytes.Add(uint64(len(frames)))
 	if written := l.socket.TryWrite(frames); written < len(frames) {
 		go l.finishWrite(bytes.Clone(frames[written:]))

@@ -10,6 +10,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 // A sender writes one lane's messages to one connection. They keep their order, except that some may pass a long one.
 type sender struct {
 	link   *link
+	lane   wire.Lane
+	owner  *egress.Link
 	outbox *queue.Queue[*wire.Message]
 	limit  int // of outbox, and of held
 
@@ -30,6 +34,7 @@ type sender struct {
 	traffic *traffic
 	taken   []*wire.Message // by tryWrite, for its memory
 	buffer  []byte          // frames that have yet to be written
+	class   linkowner.Class // of the latest of those
 	// held are the messages that came during a long one, and may not pass it.
 	held      []*wire.Message
 	heldBytes int
@@ -37,10 +42,13 @@ type sender struct {
 
 // send writes a lane's messages to l, until it fails or ctx ends. It stops between frames unless it fails.
 func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane) error {
-	s := &sender{link: l, outbox: to.lanes[lane], limit: laneBytes[lane], traffic: &to.traffic}
+	s := &sender{link: l, lane: lane, owner: t.uplink.owner, outbox: to.lanes[lane], limit: laneBytes[lane], traffic: &to.traffic}
 	s.packets = packetCounter{total: &to.packets[lane], socket: l.raw}
 	if l.raw != nil {
 		s.packets.last, _ = readCounts(l.raw)
+	}
+	if lane == wire.Bulk && l.raw != nil {
+		keepUnsentShort(l.raw)
 	}
 	if lane != wire.Control {
 		defer t.uplink.watch(l, to.id, lane)()
@@ -88,6 +96,7 @@ func (s *sender) await(ctx context.Context, opened <-chan struct{}) error {
 func (s *sender) write(ctx context.Context, messages []*wire.Message) error {
 	for i, m := range messages {
 		start := len(s.buffer)
+		s.class = linkowner.ClassOf(s.lane, m)
 		s.buffer = s.link.appendFrame(s.buffer, m)
 		encoded := s.link.messageOf(s.buffer[start:])
 		paced := m.Piece != nil // by its receiver's credit
@@ -157,7 +166,7 @@ func (s *sender) flush() error {
 	if len(s.buffer) == 0 {
 		return nil
 	}
-	err := s.link.writeFrames(s.buffer)
+	err := s.writeInTurn(s.buffer)
 	s.traffic.sentBytes.Add(uint64(len(s.buffer)))
 	s.buffer = s.buffer[:0]
 	if cap(s.buffer) > 8*writeBytes {
@@ -167,4 +176,18 @@ func (s *sender) flush() error {
 		s.packets.update(time.Now())
 	}
 	return err
+}
+
+// writeInTurn writes whole frames, in the pieces that the link's owner allows.
+func (s *sender) writeInTurn(frames []byte) error {
+	s.link.writing.Lock()
+	defer s.link.writing.Unlock()
+	for len(frames) > 0 {
+		piece := s.owner.Take(s.class, len(frames))
+		if _, err := s.link.stream.Write(frames[:piece]); err != nil {
+			return err
+		}
+		frames = frames[piece:]
+	}
+	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 )
 
 // Socket options of Linux 6.15, in microseconds.
@@ -36,6 +38,13 @@ func TuneSocket(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
+// keepUnsentShort has a write wait until the kernel has nearly sent the last. What the kernel holds, the link's owner cannot hold back.
+func keepUnsentShort(conn syscall.RawConn) {
+	_ = conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, backlogBytes)
+	})
+}
+
 func readCounts(conn syscall.RawConn) (counts socketCounts, ok bool) {
 	_ = conn.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
@@ -52,10 +61,19 @@ func readProgress(conn syscall.RawConn) (progress socketProgress, ok bool) {
 			return
 		}
 		unsent := uint64(info.Notsent_bytes)
+		// The count of bytes sent includes those that the device refused, so the socket's queue is asked for instead.
+		held, inDevice := unsent, uint64(0)
+		if info.Unacked > 0 {
+			bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+			held, inDevice = max(uint64(bytes), unsent), inDeviceQueue(fd)
+		}
 		progress = socketProgress{
-			written: info.Bytes_sent - info.Bytes_retrans + unsent,
+			written: info.Bytes_acked + held,
 			acked:   info.Bytes_acked,
-			queued:  unsent + inDeviceQueue(fd),
+			queued:  unsent + inDevice,
+			Progress: linkowner.Progress{
+				Sent: info.Bytes_acked + held - unsent, Packets: info.Segs_out, Acked: info.Bytes_acked, InDevice: inDevice,
+			},
 		}
 		ok = true
 	})

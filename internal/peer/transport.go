@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 )
 
 const (
@@ -49,6 +51,8 @@ var laneBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Log: 32 << 20, wire.
 type Config struct {
 	// Idle may be nil. It is stirred by any message that could help to fill a link.
 	Idle *idle.Gate
+	// Link is shared with the servers of clients, if there are any.
+	Link *egress.Link
 
 	ClusterID, ID uint64
 	ClientURLs    []string          // told to peers
@@ -85,7 +89,7 @@ type Transport struct {
 // New returns a transport, which does nothing until Run.
 func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, changed: make(chan struct{}, 1), clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs}}
-	t.uplink, t.tune = newUplinkWatch(), TuneSocket
+	t.uplink, t.tune = newUplinkWatch(cmp.Or(cfg.Link, egress.New(0))), TuneSocket
 	t.peers.Store(new(peers))
 	addresses := map[uint64][]string{}
 	for id, address := range cfg.Peers {

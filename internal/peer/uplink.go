@@ -6,19 +6,23 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 )
 
 // socketProgress is how far the kernel has got with one connection's bytes.
 type socketProgress struct {
 	written, acked uint64
 	queued         uint64 // that have yet to leave this machine
+	linkowner.Progress
 }
 
 // An uplinkWatch looks at the outgoing connections. It has a goroutine of its own, since a sender is
 // blocked just when the link is full, and a look can wait for a socket's lock.
 type uplinkWatch struct {
 	asked chan struct{}
+	owner *egress.Link
 
 	mu      sync.Mutex
 	sockets map[*watchedSocket]struct{}
@@ -30,10 +34,11 @@ type watchedSocket struct {
 	peer uint64
 	lane wire.Lane
 	last socketProgress
+	linkowner.Connection
 }
 
-func newUplinkWatch() *uplinkWatch {
-	return &uplinkWatch{asked: make(chan struct{}, 1), sockets: map[*watchedSocket]struct{}{}}
+func newUplinkWatch(owner *egress.Link) *uplinkWatch {
+	return &uplinkWatch{owner: owner, asked: make(chan struct{}, 1), sockets: map[*watchedSocket]struct{}{}}
 }
 
 // Uplink returns the latest look at the connections to peers, and asks for another unless the process is idle.
@@ -54,6 +59,7 @@ func (t *Transport) Uplink() uplink.Sample {
 // watch includes a connection in the samples, until the function that it returns is called.
 func (w *uplinkWatch) watch(l *link, peer uint64, lane wire.Lane) (stop func()) {
 	s := &watchedSocket{link: l, peer: peer, lane: lane}
+	s.Marks = lane == wire.Log
 	s.last, _ = s.progress() // it may have been watched before
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -68,6 +74,7 @@ func (w *uplinkWatch) watch(l *link, peer uint64, lane wire.Lane) (stop func()) 
 func (w *uplinkWatch) run(ctx context.Context) {
 	began := time.Now()
 	var sockets []*watchedSocket
+	var connections []*linkowner.Connection
 	var delivered uint64
 	waiting := map[uint64]bool{} // by peer
 	for {
@@ -76,10 +83,10 @@ func (w *uplinkWatch) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		sockets = sockets[:0]
+		sockets, connections = sockets[:0], connections[:0]
 		w.mu.Lock()
 		for s := range w.sockets {
-			sockets = append(sockets, s)
+			sockets, connections = append(sockets, s), append(connections, &s.Connection)
 		}
 		w.mu.Unlock()
 
@@ -89,13 +96,14 @@ func (w *uplinkWatch) run(ctx context.Context) {
 				waiting[s.peer] = true
 			}
 		}
+		sample.Load = w.owner.Look(connections)
 		sample.Waiting = len(waiting)
 		clear(waiting)
 		delivered = sample.Delivered
 		w.mu.Lock()
 		w.latest = sample
 		w.mu.Unlock()
-		time.Sleep(uplink.SampleEvery)
+		time.Sleep(linkowner.LookEvery)
 	}
 }
 
@@ -118,6 +126,10 @@ func (s *watchedSocket) add(sample *uplink.Sample) (waits bool) {
 		sample.Peers++
 		// The kernel's figure for its queue includes overheads, so the acknowledgements must bear it out.
 		waits = waits || (now.written-s.last.written < now.queued && now.acked < s.last.written)
+	}
+	if now.Acked >= s.Progress.Acked {
+		now.Sent = max(now.Sent, s.Progress.Sent) // It is worked out from two looks at the socket.
+		s.Progress = now.Progress
 	}
 	s.last = now
 	return waits

@@ -1426,23 +1426,29 @@ type Report struct {
 	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
 	// Its health.Capacity.
-	CpuLimit      uint32 `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
-	CpuUsed       uint32 `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
-	CpuCores      uint32 `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
-	Cost          int64  `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
-	LinkRecent    int64  `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these five are its uplink.Figures
-	LinkBest      int64  `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
-	LinkLimit     int64  `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
-	LinkFull      int64  `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
-	LinkQueues    bool   `protobuf:"varint,450,opt,name=link_queues,json=linkQueues,proto3" json:"link_queues,omitempty"`
-	DiskHolds     int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
-	MemoryHolds   int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
-	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
-	LogRoom       int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // if no base has fitted for more than a moment: what its log could still take
-	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
-	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its frontend has waited
-	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
-	RelayWait     int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
+	CpuLimit       uint32 `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
+	CpuUsed        uint32 `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
+	CpuCores       uint32 `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
+	Cost           int64  `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
+	LinkRecent     int64  `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these five are its uplink.Figures
+	LinkBest       int64  `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
+	LinkLimit      int64  `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
+	LinkFull       int64  `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
+	LinkQueues     bool   `protobuf:"varint,450,opt,name=link_queues,json=linkQueues,proto3" json:"link_queues,omitempty"`
+	LinkCapacity   int64  `protobuf:"varint,208,opt,name=link_capacity,json=linkCapacity,proto3" json:"link_capacity,omitempty"` // these six are its linkowner.Load
+	LinkCarried    int64  `protobuf:"varint,209,opt,name=link_carried,json=linkCarried,proto3" json:"link_carried,omitempty"`
+	LinkRate       int64  `protobuf:"varint,210,opt,name=link_rate,json=linkRate,proto3" json:"link_rate,omitempty"`
+	LinkSpare      int64  `protobuf:"varint,211,opt,name=link_spare,json=linkSpare,proto3" json:"link_spare,omitempty"`
+	LinkQuorumWait int64  `protobuf:"varint,212,opt,name=link_quorum_wait,json=linkQuorumWait,proto3" json:"link_quorum_wait,omitempty"`
+	LinkAnswerWait int64  `protobuf:"varint,213,opt,name=link_answer_wait,json=linkAnswerWait,proto3" json:"link_answer_wait,omitempty"`
+	DiskHolds      int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
+	MemoryHolds    int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
+	NoRoomForBase  bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
+	LogRoom        int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // if no base has fitted for more than a moment: what its log could still take
+	RefusingPuts   bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
+	RenewalWait    int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its frontend has waited
+	UnreadWait     int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
+	RelayWait      int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
 	Tick          *Mark   `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
 	TickAge       int64   `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
@@ -1855,6 +1861,48 @@ func (x *Report) GetLinkQueues() bool {
 		return x.LinkQueues
 	}
 	return false
+}
+
+func (x *Report) GetLinkCapacity() int64 {
+	if x != nil {
+		return x.LinkCapacity
+	}
+	return 0
+}
+
+func (x *Report) GetLinkCarried() int64 {
+	if x != nil {
+		return x.LinkCarried
+	}
+	return 0
+}
+
+func (x *Report) GetLinkRate() int64 {
+	if x != nil {
+		return x.LinkRate
+	}
+	return 0
+}
+
+func (x *Report) GetLinkSpare() int64 {
+	if x != nil {
+		return x.LinkSpare
+	}
+	return 0
+}
+
+func (x *Report) GetLinkQuorumWait() int64 {
+	if x != nil {
+		return x.LinkQuorumWait
+	}
+	return 0
+}
+
+func (x *Report) GetLinkAnswerWait() int64 {
+	if x != nil {
+		return x.LinkAnswerWait
+	}
+	return 0
 }
 
 func (x *Report) GetDiskHolds() int64 {
@@ -2319,6 +2367,7 @@ type Piece struct {
 	Entries       []*LogEntry            `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	Chunk         []byte                 `protobuf:"bytes,8,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Spent         int64                  `protobuf:"varint,340,opt,name=spent,proto3" json:"spent,omitempty"`                             // of the stream's credit, this piece included
+	Spare         bool                   `protobuf:"varint,207,opt,name=spare,proto3" json:"spare,omitempty"`                             // the donor sends it with only what its link has to spare
 	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2415,6 +2464,13 @@ func (x *Piece) GetSpent() int64 {
 		return x.Spent
 	}
 	return 0
+}
+
+func (x *Piece) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 func (x *Piece) GetStateBytes() int64 {
@@ -2800,7 +2856,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xd0\x13\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xae\x15\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2868,7 +2924,14 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"link_limit\x18\\ \x01(\x03R\tlinkLimit\x12\x1b\n" +
 	"\tlink_full\x18] \x01(\x03R\blinkFull\x12 \n" +
 	"\vlink_queues\x18\xc2\x03 \x01(\bR\n" +
-	"linkQueues\x12\x1d\n" +
+	"linkQueues\x12$\n" +
+	"\rlink_capacity\x18\xd0\x01 \x01(\x03R\flinkCapacity\x12\"\n" +
+	"\flink_carried\x18\xd1\x01 \x01(\x03R\vlinkCarried\x12\x1c\n" +
+	"\tlink_rate\x18\xd2\x01 \x01(\x03R\blinkRate\x12\x1e\n" +
+	"\n" +
+	"link_spare\x18\xd3\x01 \x01(\x03R\tlinkSpare\x12)\n" +
+	"\x10link_quorum_wait\x18\xd4\x01 \x01(\x03R\x0elinkQuorumWait\x12)\n" +
+	"\x10link_answer_wait\x18\xd5\x01 \x01(\x03R\x0elinkAnswerWait\x12\x1d\n" +
 	"\n" +
 	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12\"\n" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
@@ -2927,7 +2990,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06credit\x18\xd4\x02 \x01(\x03R\x06credit\x12\x13\n" +
 	"\x04more\x18\xd5\x02 \x01(\bR\x04more\x12 \n" +
 	"\vpiece_bytes\x18\xd6\x02 \x01(\rR\n" +
-	"pieceBytesJ\x04\b+\x10,\"\xfa\x02\n" +
+	"pieceBytesJ\x04\b+\x10,\"\x91\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -2938,7 +3001,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"after_term\x18\x06 \x01(\x04R\tafterTerm\x123\n" +
 	"\aentries\x18\a \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x14\n" +
 	"\x05chunk\x18\b \x01(\fR\x05chunk\x12\x15\n" +
-	"\x05spent\x18\xd4\x02 \x01(\x03R\x05spent\x12 \n" +
+	"\x05spent\x18\xd4\x02 \x01(\x03R\x05spent\x12\x15\n" +
+	"\x05spare\x18\xcf\x01 \x01(\bR\x05spare\x12 \n" +
 	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
 	"stateBytes\"H\n" +
 	"\x03End\x12\f\n" +

@@ -1568,6 +1568,48 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LinkAnswerWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkAnswerWait))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LinkQuorumWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkQuorumWait))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.LinkSpare != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSpare))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LinkRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkRate))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LinkCarried != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkCarried))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LinkCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkCapacity))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.KeepAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
 		i--
@@ -2299,6 +2341,18 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Spare {
+		i--
+		if m.Spare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Chunk) > 0 {
 		i -= len(m.Chunk)
@@ -3218,6 +3272,24 @@ func (m *Report) SizeVT() (n int) {
 	if m.KeepAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
 	}
+	if m.LinkCapacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkCapacity))
+	}
+	if m.LinkCarried != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkCarried))
+	}
+	if m.LinkRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkRate))
+	}
+	if m.LinkSpare != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkSpare))
+	}
+	if m.LinkQuorumWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkQuorumWait))
+	}
+	if m.LinkAnswerWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkAnswerWait))
+	}
 	if m.Overloaded {
 		n += 3
 	}
@@ -3430,6 +3502,9 @@ func (m *Piece) SizeVT() (n int) {
 	l = len(m.Chunk)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Spare {
+		n += 3
 	}
 	if m.Spent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Spent))
@@ -7883,6 +7958,120 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 208:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkCapacity", wireType)
+			}
+			m.LinkCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkCapacity |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 209:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkCarried", wireType)
+			}
+			m.LinkCarried = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkCarried |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkRate", wireType)
+			}
+			m.LinkRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkRate |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSpare", wireType)
+			}
+			m.LinkSpare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkSpare |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkQuorumWait", wireType)
+			}
+			m.LinkQuorumWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkQuorumWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkAnswerWait", wireType)
+			}
+			m.LinkAnswerWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkAnswerWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
@@ -9352,6 +9541,26 @@ func (m *Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Chunk = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 207:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)

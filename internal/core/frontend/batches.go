@@ -68,6 +68,9 @@ func (f *Frontend) room(class admission.Class) int {
 	if f.awaited != 0 {
 		return 0
 	}
+	if class == admission.Ordinary {
+		return min(f.admission.Room(class), f.cfg.Link.Room())
+	}
 	return f.admission.Room(class)
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
@@ -37,6 +38,8 @@ const outOfDateAfter = time.Minute
 
 // Config is fixed for a frontend's life. The limits are those of the same names in replica.Limits.
 type Config struct {
+	// Link, unless nil, holds writes back while a link is full. Effects.Forward must tell it of each batch.
+	Link         *linkowner.Intake
 	Incarnation  uint64          // names this run, and is the session whose identities are lent
 	Room         admission.Bytes // for unanswered calls
 	BatchBytes   int

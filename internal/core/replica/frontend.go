@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/throttle"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
@@ -32,6 +33,7 @@ func (r *Replica) startFrontend() {
 		CostUnit:     l.costUnit(),
 		Recorder:     r.cfg.Recorder,
 		Timing:       r.timing,
+		Link:         &r.intake,
 		Effects: frontend.Effects{
 			Forward:  r.forward,
 			AskIndex: r.askIndex,
@@ -90,7 +92,13 @@ func (r *Replica) stepFrontend() {
 			r.frontend.Swamp(r.now)
 		}
 	}
+	var leaderLink linkowner.Load
+	if leader := r.raft.Leader(); leader != r.cfg.ID {
+		leaderLink = r.health.Link(leader)
+	}
+	r.intake.Step(r.monitor.Link().Load, leaderLink, len(r.group.Peers()), r.now)
 	r.frontend.Step(r.frontendView())
+	r.due(r.intake.ReviewAt())
 	r.frontend.StepReadRounds(r.frontendView())
 }
 
@@ -98,6 +106,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 	encoded := batch.Encode()
 	leader := r.group.Peer(r.raft.Leader())
 	if leader == nil {
+		r.intake.Sent(len(encoded), len(r.group.Peers()), 0)
 		r.takeBatch(proposer.Forwarded{Batch: encoded, Applied: r.applied()})
 		return
 	}
@@ -113,6 +122,8 @@ func (r *Replica) forward(batch *wire.Batch) {
 			}
 		}
 	}
+	sends := max(len(m.Holders), 1)
+	r.intake.Sent(len(encoded), sends, len(r.group.Peers())-sends)
 	r.send(leader, wire.Log, m)
 }
 

@@ -37,6 +37,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/throttle"
 	"github.com/quarrystone/steadyhand/internal/core/reconfig"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
@@ -83,6 +84,7 @@ type Replica struct {
 	wal         walWriter
 	leaderState leaderState
 	forwards    forwards
+	intake      linkowner.Intake
 	clock       *leaseclock.Clock
 	direct      *direct.Agent
 	spreader    *fanout.Spreader

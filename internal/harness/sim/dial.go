@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
@@ -38,6 +39,7 @@ type Connection struct {
 	closed   bool
 
 	turn           time.Duration // its offset for periodic notices
+	held           []func()      // writes that wait for the link
 	verdictChanges int           // the machine's, as of its last notice
 }
 
@@ -82,7 +84,7 @@ func (conn *Connection) Ping() {
 // Probe asks for an answer as soon as all that was sent before has been read.
 func (conn *Connection) Probe(echoed func()) {
 	t, work := conn.machine.threads, conn.work(frameBytes)
-	write := func() { conn.writeAnswer(service.Answer{}, func(service.Answer) { echoed() }) }
+	write := func() { conn.writeAnswer(linkowner.Answers, service.Answer{}, func(service.Answer) { echoed() }) }
 	conn.up.Send(frameBytes, func() { t.clientsIn.Do(work, func() { t.clientsOut.Do(work, write) }) })
 }
 
@@ -98,8 +100,12 @@ type Hedge struct {
 func (conn *Connection) Call(call service.Call, h *Hedge) {
 	m, done := conn.machine, call.Done
 	bytes := frameBytes + len(call.Command.Body)
+	urgency := linkowner.Answers
+	if service.IsRenewal(call.Command) {
+		urgency = linkowner.Renewals
+	}
 	reply := func(a service.Answer) output {
-		return output{m.threads.clientsOut, conn.work(frameBytes + len(a.Body)), func() { conn.writeAnswer(a, done) }}
+		return output{m.threads.clientsOut, conn.work(frameBytes + len(a.Body)), func() { conn.writeAnswer(urgency, a, done) }}
 	}
 	refuse := func(a service.Answer) {
 		o := reply(a)
@@ -109,7 +115,7 @@ func (conn *Connection) Call(call service.Call, h *Hedge) {
 		p, class, began := m.process, hedge.ClassOf(call.Command.Op), m.c.now
 		if h != nil && p != nil && !p.hedges.Admits(class, h.Member, h.Waited, began) {
 			declined := func(service.Answer) { h.Declined() }
-			m.threads.clientsOut.Do(conn.work(frameBytes), func() { conn.writeAnswer(service.Answer{}, declined) })
+			m.threads.clientsOut.Do(conn.work(frameBytes), func() { conn.writeAnswer(linkowner.Answers, service.Answer{}, declined) })
 			return
 		}
 		if h != nil {
@@ -195,14 +201,16 @@ func (p *process) notify() {
 }
 
 func (conn *Connection) sendNotice() {
-	conn.machine.threads.clientsOut.Do(conn.work(noticeBytes), conn.writeNotice)
+	conn.machine.threads.clientsOut.Do(conn.work(noticeBytes), func() {
+		conn.machine.threads.link.toClient(conn, linkowner.Answers, conn.writeNotice)
+	})
 }
 
 func (conn *Connection) writeNotice() {
 	t := conn.machine.threads
 	notice := t.notice
 	conn.verdictChanges = t.verdictChanges
-	conn.down.Send(noticeBytes, func() {
+	conn.write(linkowner.Answers, noticeBytes, func() {
 		if !conn.closed {
 			conn.notice(notice)
 		}
@@ -210,15 +218,22 @@ func (conn *Connection) writeNotice() {
 }
 
 // writeAnswer sends an answer, behind a notice if the verdicts have changed since the last.
-func (conn *Connection) writeAnswer(a service.Answer, done func(service.Answer)) {
-	if conn.verdictChanges != conn.machine.threads.verdictChanges {
-		conn.writeNotice()
-	}
-	conn.down.Send(frameBytes+len(a.Body), func() {
-		if !conn.closed {
-			done(a)
+func (conn *Connection) writeAnswer(class linkowner.Class, a service.Answer, done func(service.Answer)) {
+	conn.machine.threads.link.toClient(conn, class, func() {
+		if conn.verdictChanges != conn.machine.threads.verdictChanges {
+			conn.writeNotice()
 		}
+		conn.write(class, frameBytes+len(a.Body), func() {
+			if !conn.closed {
+				done(a)
+			}
+		})
 	})
+}
+
+func (conn *Connection) write(class linkowner.Class, bytes int, deliver func()) {
+	conn.machine.threads.link.wrote(class, conn.machine.c.rack.Scale*linkowner.OnWire(bytes))
+	conn.down.Send(bytes, deliver)
 }
 
 // MoveLeader has this machine, if it leads, make one attempt to hand over to another.

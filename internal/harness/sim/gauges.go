@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
@@ -38,12 +39,12 @@ func (p *process) Usage() health.Processor {
 
 // Uplink is what the kernel would say of the connections to peers. It is zero without Hardware.
 func (p *process) Uplink() uplink.Sample {
-	if p.threads == nil || p.clock()-p.uplink.At < uplink.SampleEvery {
+	if p.threads == nil || p.clock()-p.uplink.At < linkowner.LookEvery {
 		return p.uplink
 	}
 	before := p.uplinkAt
 	p.uplinkAt = p.c.now
-	p.uplink = uplink.Sample{At: p.clock(), Peers: len(p.threads.peers) - 1}
+	p.uplink = uplink.Sample{At: p.clock(), Peers: len(p.threads.peers) - 1, Load: p.threads.link.look(p.Machine)}
 	for _, lanes := range p.threads.peers {
 		for _, lane := range lanes {
 			p.uplink.Delivered += lane.conn.Delivered()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
@@ -60,6 +61,8 @@ type Hardware struct {
 	Card nic.Card
 	// OldKernel has peers' connections wait as long as clients' before they send again, as before Linux 6.15.
 	OldKernel bool
+	// StatedLink is the rate that the operator has given for each link, in bytes a second, or zero.
+	StatedLink int64
 }
 
 // A rack is the part of Hardware that machines share.
@@ -82,6 +85,7 @@ type threads struct {
 	background            *cpu.Thread // the runtime and the disk's writers, for which nothing waits
 
 	peers [][wire.Lanes]peerLane // by the recipient's index
+	link  *ownedLink
 
 	clients        []*Connection
 	notice         routing.Notice // the latest
@@ -92,6 +96,7 @@ type threads struct {
 type peerLane struct {
 	conn           *nic.Conn
 	writer, reader *cpu.Thread
+	marker         *linkowner.Connection
 }
 
 // metering is what a process needs on Hardware.
@@ -127,6 +132,7 @@ func (c *Cluster) installHardware() {
 		m.threads = &threads{
 			loop: thread(0), background: thread(0),
 			clientsIn: thread(wakeWork), clientsOut: thread(wakeWork),
+			link: &ownedLink{c: c, owner: linkowner.New(c.rack.StatedLink), bulk: map[*linkowner.Connection]*line{}},
 		}
 	}
 	for _, from := range c.Machines {
@@ -140,6 +146,7 @@ func (c *Cluster) installHardware() {
 				from.threads.peers[to.index][lane] = peerLane{
 					conn:   c.rack.network.Connect(from.Card, to.Card, options),
 					writer: from.Cores.NewThread(peerWakeWork),
+					marker: &linkowner.Connection{Marks: wire.Lane(lane) == wire.Log},
 					reader: to.Cores.NewThread(peerWakeWork),
 				}
 			}
@@ -303,7 +310,6 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 	work := peerPacketWork + copyWork(bytes)
 	way := p.threads.peers[to.index][lane]
 	read := func() {
-		way.conn.Read(bytes)
 		received := new(wire.Message)
 		if err := received.UnmarshalVTUnsafe(data); err != nil {
 			panic(err)
@@ -312,8 +318,7 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 			to.process.post(input{from: p.id, message: received})
 		}
 	}
-	arrive := func() { way.reader.Do(work, read) }
-	write := func() { way.conn.Send(bytes, arrive) }
+	write := func() { p.threads.link.toPeer(way, lane, linkowner.ClassOf(lane, m), bytes, work, read) }
 	p.outputs = append(p.outputs, output{way.writer, work, write})
 }
 

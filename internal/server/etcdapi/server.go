@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 )
 
 const (
@@ -116,6 +117,9 @@ func (s *Server) LimitStreams(n int) {
 	defer s.mu.Unlock()
 	s.limits.Streams = cmp.Or(n, s.limits.Streams)
 }
+
+// SendBy has responses wait for their turn on the replica's link. Call it before ServeConn.
+func (s *Server) SendBy(link *egress.Link) { s.limits.Link = link }
 
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
 // Received is what has been read from it already. Closed, unless nil, is called at its end.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -83,6 +84,8 @@ type Limits struct {
 	CallStall time.Duration
 	// WriteStall is how long a socket may accept nothing before it is closed.
 	WriteStall time.Duration
+	// Link, unless nil, gives each write to another machine its turn.
+	Link *egress.Link
 }
 
 // A Socket is a connection from which some bytes may have been read already.
@@ -138,6 +141,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		methods: methods, limits: limits, shards: poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush),
 		conns: map[*conn]struct{}{}, drained: make(chan struct{}), unsettled: unsettled{conns: map[*conn]struct{}{}},
 	}
+	s.shards.SendBy(limits.Link)
 	s.control = newControlLimit(limits.Bytes)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)

@@ -62,6 +62,7 @@ func (c *conn) flush(b *batch, u poll.Urgency) {
 	}
 	data := c.fill(b)
 	rest := data[c.raw.TryWrite(data):]
+	c.flusher.Wrote(u, len(data)-len(rest))
 	if len(rest) > 0 || len(data) >= writeBytes {
 		kept := bytes.Clone(rest)
 		c.server.running.Go(func() { c.drain(kept) })
@@ -86,16 +87,38 @@ func (c *conn) drain(data []byte) {
 
 // writeAll reports whether the writer has more to do.
 func (c *conn) writeAll(data []byte) (more bool) {
+	for len(data) > 0 {
+		piece := c.flusher.AwaitLink(c.drainUrgency(), len(data))
+		if !c.writePiece(data[:piece]) {
+			return false
+		}
+		data = data[piece:]
+	}
+	return c.wrote()
+}
+
+// drainUrgency is Background unless a short response waits behind the long ones, which may be events or a backup.
+func (c *conn) drainUrgency() poll.Urgency {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.brief.empty() && c.ending.empty() {
+		return poll.Background
+	}
+	return poll.Prompt
+}
+
+// writePiece reports whether the connection is still open.
+func (c *conn) writePiece(data []byte) bool {
 	data = data[c.raw.TryWrite(data):]
 	if len(data) == 0 {
-		return c.wrote()
+		return true
 	}
 	_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.limits.WriteStall)) // It fails only if the write will too.
 	if _, err := c.plain.Write(data); err != nil {
 		c.close()
 		return false
 	}
-	return c.wrote()
+	return true
 }
 
 // wrote follows each write, and reports whether the writer has more to do.

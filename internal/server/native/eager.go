@@ -13,10 +13,11 @@ func newFlush() poll.FlushFunc[*conn] {
 
 // An eagerWriter writes what its socket takes at once, and keeps the rest.
 type eagerWriter struct {
-	socket *poll.Socket
-	secure *tlsconn.Conn // nil without TLS
-	sealed []byte        // scratch space
-	rest   []byte        // for the socket itself, beneath TLS
+	socket  *poll.Socket
+	secure  *tlsconn.Conn // nil without TLS
+	sealed  []byte        // scratch space
+	written int
+	rest    []byte // for the socket itself, beneath TLS
 }
 
 func (w *eagerWriter) Write(p []byte) (int, error) {
@@ -28,6 +29,7 @@ func (w *eagerWriter) Write(p []byte) (int, error) {
 	if len(w.rest) == 0 {
 		n = w.socket.TryWrite(p)
 	}
+	w.written += n
 	w.rest = append(w.rest, p[n:]...)
 	return taken, nil
 }

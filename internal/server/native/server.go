@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -117,6 +118,9 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.running.Go(s.announce)
 	return s
 }
+
+// SendBy has answers and events wait for their turn on the replica's link. Call it before ServeConn.
+func (s *Server) SendBy(link *egress.Link) { s.shards.SendBy(link) }
 
 // GateHedges has the server decline the hedges that gate does not admit. The caller tells the gate of its
 // peers' messages, by the same clock; without that, every hedge is run. Call it before ServeConn.

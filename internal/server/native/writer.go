@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,7 @@ type outgoing struct {
 	resultBytes uint32
 	congested   bool
 	notRun      bool
+	renews      bool
 	full        bool
 	unconfirmed bool
 	spared      bool           // see conn.spare
@@ -64,6 +66,9 @@ func (c *conn) enqueue(o outgoing) {
 	}
 	c.addUnsent(o.cost())
 	c.addHint()
+	if o.renews && !c.writing && c.flusher.Pacing() {
+		c.flusher.Schedule(c, &c.listed, poll.Renewal)
+	}
 	switch {
 	case o.kind != api.Kind_KIND_WATCH_DATA:
 		c.wakeWriter(poll.Prompt)
@@ -92,12 +97,32 @@ type batch struct {
 	frames                  []outgoing
 }
 
+// urgency is Background if the batch has nothing but events.
+func (b batch) urgency() poll.Urgency {
+	if slices.ContainsFunc(b.frames, func(o outgoing) bool { return o.kind != api.Kind_KIND_WATCH_DATA }) {
+		return poll.Prompt
+	}
+	return poll.Background
+}
+
 // takeBatch makes its caller the writer if there is anything to send, and otherwise nobody. It needs c.mu.
 func (c *conn) takeBatch() (b batch, ok bool) {
 	if c.writing = !c.closed && len(c.queue)+len(c.fullNotice)+len(c.briefNotice) > 0; c.writing {
 		b = batch{c.fullNotice, c.briefNotice, c.queue}
 		c.fullNotice, c.briefNotice, c.queue = nil, nil, nil
 	}
+	return b, c.writing
+}
+
+// takeRenewals is takeBatch for the answers to renewals alone. It needs c.mu.
+func (c *conn) takeRenewals() (b batch, ok bool) {
+	c.queue = slices.DeleteFunc(c.queue, func(o outgoing) bool {
+		if o.renews {
+			b.frames = append(b.frames, o)
+		}
+		return o.renews
+	})
+	c.writing = len(b.frames) > 0
 	return b, c.writing
 }
 
@@ -109,7 +134,11 @@ func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 		c.mu.Unlock()
 		return
 	}
-	b, ok := c.takeBatch()
+	take := c.takeBatch
+	if u == poll.Renewal {
+		take = c.takeRenewals
+	}
+	b, ok := take()
 	c.mu.Unlock()
 	if !ok {
 		return
@@ -119,6 +148,7 @@ func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 	}
 	*socket = eagerWriter{socket: c.raw, secure: c.secure, sealed: socket.sealed}
 	_ = b.writeTo(socket)
+	c.flusher.Wrote(u, socket.written)
 	if rest := socket.rest; len(rest) > 0 {
 		c.server.running.Go(func() { c.drain(rest, b.frames) })
 		return
@@ -133,7 +163,7 @@ func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 
 // drain sends the rest of a batch, and then all that is queued, waiting for the client to read.
 func (c *conn) drain(rest []byte, frames []outgoing) {
-	socket := &impatientWriter{conn: c.socket, stall: c.server.limits.writeStall}
+	socket := &impatientWriter{conn: c.socket, stall: c.server.limits.writeStall, flusher: c.flusher, urgency: poll.Prompt}
 	if c.secure != nil {
 		socket.conn = c.secure.Socket() // the rest has been sealed
 	}
@@ -147,6 +177,7 @@ func (c *conn) drain(rest []byte, frames []outgoing) {
 		if !ok {
 			return
 		}
+		socket.urgency = b.urgency()
 		frames, err = b.frames, b.writeTo(socket)
 	}
 	c.server.results.unlist(frames)
@@ -277,16 +308,19 @@ type impatientWriter struct {
 	conn     net.Conn
 	stall    time.Duration
 	deadline time.Time
+	flusher  *poll.Flusher[*conn] // has the link
+	urgency  poll.Urgency
 }
 
 func (w *impatientWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
+		piece := w.flusher.AwaitLink(w.urgency, min(len(p)-written, writeBytes))
 		if time.Until(w.deadline) < w.stall {
 			w.deadline = time.Now().Add(w.stall + w.stall/2)
 			_ = w.conn.SetWriteDeadline(w.deadline) // It fails only if the write will too.
 		}
 		var n int
-		n, err = w.conn.Write(p[written:min(len(p), written+writeBytes)])
+		n, err = w.conn.Write(p[written : written+piece])
 		written += n
 	}
 	return written, err

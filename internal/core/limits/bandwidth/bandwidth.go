@@ -128,6 +128,11 @@ func (s *Scheduler) Spend(class Class, bytes int, now time.Duration) {
 // A delay beyond that was made beneath the process, and is not the load's doing.
 func (s *Scheduler) Backlog(now time.Duration) time.Duration { return max(s.idleAt-now, 0) }
 
+// AtLeast raises the backlog to one that has been measured, so that the classes wait until that has drained.
+func (s *Scheduler) AtLeast(backlog, now time.Duration) {
+	s.idleAt = max(s.idleAt, now+min(backlog, s.mostBacklog))
+}
+
 // Waited is the longest that any of the class's work had been ready when it asked, in the last 100 to 200 ms.
 func (s *Scheduler) Waited(class Class, now time.Duration) time.Duration {
 	s.turnWindow(now)

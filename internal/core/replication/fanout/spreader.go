@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
 
@@ -29,7 +30,7 @@ func (s *Spreader) WorthCopying(v group.View, own uplink.Figures, bytes int) boo
 	// Copies multiply what this replica sends. So a link that has lately been full and judged slow takes the burden only while the
 	// leader's has a queue too. Being full is not enough: a burst fills sound links too, and the leader's would then carry everything.
 	slow := v.Health.Slow(v.ID())
-	if own.Full > 0 && slow {
+	if own.Full > 0 && slow || v.Health.Verdict(v.ID()).Resource == health.Narrowed {
 		s.narrowUntil = v.Now + narrowLasts
 	}
 	return v.Now >= s.narrowUntil || !slow && leader.Report.LinkQueues

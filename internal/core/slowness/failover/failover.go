@@ -93,7 +93,7 @@ type Evidence struct {
 	// LongWrite says that it is sending a large write, over a link that may be as good as any.
 	// NoLongWrite says that it is sending none at all.
 	LongWrite, NoLongWrite bool
-	// Starved says that it has used up a smaller CPU quota than its peers have, so waiting would prove nothing.
+	// Starved says that it has used up a smaller CPU quota or a narrower link than its peers have, so waiting would prove nothing.
 	Starved bool
 	// Lossy says the same of packets that are lost on their way to it.
 	Lossy bool

@@ -39,7 +39,7 @@ func NewLinkTest(replacer *replacement.Replacer, routes *detour.Table, log *slog
 
 // Step returns the padding to send now on the bulk lane, once for each time that a peer is listed.
 func (t *LinkTest) Step(v group.View, link uplink.Figures) (padding *wire.Padding, to []*group.Peer) {
-	if toBeat := t.rateToBeat(v); toBeat > 0 {
+	if toBeat := t.rateToBeat(v, link); toBeat > 0 {
 		t.term, t.began, t.toBeat, t.sent = v.Term, v.Now, toBeat, 0
 		t.padding = &wire.Padding{Data: make([]byte, paddingBytes)}
 		t.log.Info("testing whether this link is wider than the leader's", "leader", v.Name(v.Leader))
@@ -53,7 +53,7 @@ func (t *LinkTest) Step(v group.View, link uplink.Figures) (padding *wire.Paddin
 			sinks = append(sinks, p)
 		}
 	}
-	if t.term != v.Term || len(sinks) == 0 || v.Now >= t.began+linkTestLasts || link.Full > 0 && link.Full < t.toBeat {
+	if t.term != v.Term || len(sinks) == 0 || v.Now >= t.began+linkTestLasts || link.Full > 0 && link.Full < t.toBeat || isFull(link) || link.Queues && !v.Health.Accused(v.Leader) {
 		t.padding = nil
 		return nil, nil
 	}
@@ -67,15 +67,22 @@ func (t *LinkTest) Step(v group.View, link uplink.Figures) (padding *wire.Paddin
 
 // rateToBeat returns the rate that this follower's link must beat, if the leader's place depends on whether it can.
 // One follower tests at a time, so that a quorum's links stay free.
-func (t *LinkTest) rateToBeat(v group.View) int64 {
+func (t *LinkTest) rateToBeat(v group.View, link uplink.Figures) int64 {
 	h, leader := v.Health, v.Leader
-	if leader == raft.None || v.Role != raft.StateFollower || !h.Accused(leader) {
+	if leader == raft.None || v.Role != raft.StateFollower || isFull(link) {
+		return 0
+	}
+	if !h.Accused(leader) && !h.Tight(leader) {
 		return 0
 	}
 	first := t.term != v.Term && t.replacer.FirstUntried()
 	// A slow link takes so long to read as full that repeated padding would crowd out its clients.
 	again := h.Rate(leader) >= uplink.SlowRate && v.Now >= t.began+replacement.LinkTestTurn && t.replacer.TurnToTestLink()
 	switch {
+	case !h.Accused(leader):
+		if (first || again) && !link.Queues && v.Peer(leader).Report.LinkQueues {
+			return h.WiderThan(leader)
+		}
 	case again && t.replacer.ExcusedByOverload():
 		return h.RoughRateToBeat(leader)
 	case (first || again) && h.AtSharedLimit(leader):
@@ -85,3 +92,6 @@ func (t *LinkTest) rateToBeat(v group.View) int64 {
 	}
 	return 0
 }
+
+// isFull reports whether a link has been measured, and has had a queue in the last second, so that a test would show nothing new.
+func isFull(link uplink.Figures) bool { return link.Capacity > 0 && link.Queues }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/uplink"
 )
@@ -78,10 +79,12 @@ func (m *Monitor) Assess(v group.View, own Delays) (announce, verdictChanged boo
 	m.assessedAt, m.newAccusations = v.Now, false
 	m.uplink.Observe(m.cfg.Uplink())
 	link := m.uplink.Figures()
-	linkIsNews := link.Full > 0 && link != m.capacity.Link // Probes wait behind the data that fills the link.
+	before := m.capacity.Link
+	linkIsNews := link.Full > 0 && link.Full != before.Full || link.Capacity != before.Capacity // Probes wait behind the data that fills the link.
 	m.capacity = health.Capacity{Processor: m.cfg.Processor(), Cost: m.meter.Cost(v.Now), Link: link}
 	accusationsChanged, changed := m.cfg.Health.Update(health.Testimony{
 		DiskDelay: own.Disk, LoopDelay: m.LoopDelay(v.Now), StateDelay: own.State, DiskBacklogged: own.DiskBacklogged, Capacity: m.capacity,
+		Leading: v.Leads(),
 	}, v.Now)
 	for _, id := range changed {
 		if verdict := m.cfg.Health.Verdict(id); verdict.Resource == health.None {
@@ -101,6 +104,9 @@ func (m *Monitor) Describe(report *wire.Report, own Delays, now time.Duration) {
 	report.CpuLimit, report.CpuUsed, report.CpuCores = uint32(1000*c.Limit), uint32(1000*c.Used), uint32(c.Cores)
 	report.LinkRecent, report.LinkBest, report.LinkLimit = c.Link.Recent, c.Link.Best, c.Link.Limit
 	report.LinkFull, report.LinkQueues = c.Link.Full, c.Link.Queues
+	report.LinkCapacity, report.LinkCarried = c.Link.Capacity, c.Link.Carried
+	report.LinkRate, report.LinkSpare = c.Link.Rate, c.Link.Spare
+	report.LinkQuorumWait, report.LinkAnswerWait = int64(c.Link.QuorumWait), int64(c.Link.AnswerWait)
 	report.Convicts = m.cfg.Health.Convicts()
 	for _, a := range m.cfg.Health.Accusations() {
 		report.Accusations = append(report.Accusations, &wire.Accusation{
@@ -115,7 +121,7 @@ func testimonyIn(report *wire.Report) health.Testimony {
 	t := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
-		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay),
+		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay), Leading: report.Leading,
 		Capacity: health.Capacity{
 			Processor: health.Processor{
 				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
@@ -123,6 +129,10 @@ func testimonyIn(report *wire.Report) health.Testimony {
 			Cost: time.Duration(report.Cost),
 			Link: uplink.Figures{
 				Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull, Queues: report.LinkQueues,
+				Load: linkowner.Load{
+					Capacity: report.LinkCapacity, Carried: report.LinkCarried, Rate: report.LinkRate, Spare: report.LinkSpare,
+					QuorumWait: time.Duration(report.LinkQuorumWait), AnswerWait: time.Duration(report.LinkAnswerWait),
+				},
 			},
 		},
 	}

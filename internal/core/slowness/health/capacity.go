@@ -65,7 +65,9 @@ func throttling(c, usual Capacity) time.Duration {
 
 // Lesser reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
 // That may be enough for a follower, which then has no verdict, and still too little for a leader.
-func (d *Detector) Lesser(id uint64) bool { return d.LesserQuota(id) || d.foundNarrow(id) }
+func (d *Detector) Lesser(id uint64) bool {
+	return d.LesserQuota(id) || d.foundNarrow(id) || d.Narrow(id)
+}
 
 // Starved reports whether id says that it has used up a quota that is smaller than a quorum's.
 func (d *Detector) Starved(id uint64) bool {

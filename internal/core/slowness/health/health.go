@@ -113,6 +113,7 @@ type Testimony struct {
 	StateDelay time.Duration
 	// Interval is the longest that it will wait before it sends something more.
 	Interval time.Duration
+	Leading  bool
 	Capacity
 	Accusations []Accusation
 	// Convicts are the members that it holds to be slow or on probation.
@@ -171,7 +172,7 @@ type member struct {
 	lag       time.Duration
 
 	silentFrom           time.Duration // its latest message of any kind, plus the observer's own pauses since
-	throttling           time.Duration // that its quota explains
+	throttling           time.Duration // that its load explains, given its quota and its link
 	worstPause           recentMax
 	pausesUntil          time.Duration // it counts as a machine that pauses briefly
 	pauses, disk, behind gauge
@@ -187,6 +188,7 @@ type member struct {
 	pauseTail, lagTail   tail
 	charge               Accusation // this observer's own
 	probation            probation
+	filledAsLeader       bool // its link has been measured, and has had a queue since it began to lead
 	slowerToReply        bool // than a quorum, by however little
 	backlogged           bool // its disk, at any time in the present verdict
 	announced            Resource
@@ -444,7 +446,8 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		if i >= len(d.members) && (m.testimony.Interval == 0 || d.quorum == 1) {
 			continue // The learner has yet to start, or there is no other link to compare its own with.
 		}
-		m.throttling = throttling(m.testimony.Capacity, usualCapacity)
+		forProcessor := throttling(m.testimony.Capacity, usualCapacity)
+		m.throttling = max(forProcessor, d.observeLink(m, now))
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
 		if m.longPauses.observe(silence, usualPause, now) {
@@ -467,7 +470,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			// A sync is timed by the process, so it includes any wait for a processor.
-			m.disk.observe(diskRule, m.testimony.DiskDelay-max(m.throttling, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
+			m.disk.observe(diskRule, m.testimony.DiskDelay-max(forProcessor, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
 		}

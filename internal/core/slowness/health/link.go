@@ -155,7 +155,7 @@ func (d *Detector) LinkPause(id uint64) time.Duration {
 // nothing if links are known to fill at the higher rate, where clients' answers can crowd out peers' messages.
 func (d *Detector) narrowed(m *member) bool {
 	link := m.testimony.Link
-	if link.Full == 0 || float64(link.Full) >= narrowedShare*float64(link.Recent) {
+	if link.Full == 0 || link.Capacity > 0 || float64(link.Full) >= narrowedShare*float64(link.Recent) {
 		return false
 	}
 	limit, equal := d.sharedLimit(nil)

@@ -40,7 +40,7 @@ func (r *Replacer) evidence() failover.Evidence {
 		Gross:       h.Gross(leader, now),
 		Proven:      h.Verdict(leader).Proven(),
 		Relapsed:    h.Relapsed(leader),
-		Starved:     h.Starved(leader),
+		Starved:     h.Starved(leader) || h.Verdict(leader).Resource == health.Narrowed && h.Narrow(leader),
 		Lossy:       h.Lossy(leader, now),
 		Reply:       h.Reply(leader, now),
 		LongWrite:   r.view.LongWrite,

@@ -8,11 +8,11 @@ package uplink
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 )
 
 const (
-	// SampleEvery is how often a Meter should be given a sample while the link is busy.
-	SampleEvery = 4 * time.Millisecond
 	// fullWindow is how long data must have waited without a break before the link counts as full.
 	fullWindow = 20 * time.Millisecond
 	// rateWindow is long enough that a burst of acknowledgements does not pass for capacity.
@@ -31,6 +31,7 @@ type Sample struct {
 	// Waiting is how many of the Peers had data that was written before the previous sample, and has
 	// yet to leave this machine.
 	Waiting, Peers int
+	linkowner.Load
 }
 
 // Figures are in bytes a second. Zero means unknown.
@@ -42,6 +43,8 @@ type Figures struct {
 	Full, Limit int64
 	// Queues says that data has lately waited for the link, if only for a moment.
 	Queues bool
+	// Load is of all the replica's traffic, clients' included.
+	linkowner.Load
 }
 
 // A Meter turns samples into Figures. The zero value is ready for use.
@@ -92,6 +95,7 @@ func (m *Meter) Observe(s Sample) {
 		m.queuesUntil = s.At + rateWindows*rateWindow
 	}
 	f.Queues = s.At < m.queuesUntil
+	f.Load = s.Load
 	m.last = s
 	f.Recent = slices.Max(m.rates[:])
 }

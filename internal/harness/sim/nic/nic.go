@@ -175,6 +175,14 @@ func (c *Conn) Delivered() uint64 {
 	return bytes
 }
 
+// Progress returns the bytes that have been given to the card, and those of them that have yet to leave it.
+func (c *Conn) Progress() (sent, inCard uint64) {
+	for i := len(c.flights) - 1; i >= 0 && c.flights[i].leaves > c.net.Clock.Now(); i-- {
+		inCard += uint64(c.flights[i].bytes)
+	}
+	return c.delivered + uint64(c.flightBytes), inCard
+}
+
 // Holds reports whether anything that was sent before a time has yet to leave the card.
 func (c *Conn) Holds(before time.Duration) bool {
 	for _, f := range c.flights {

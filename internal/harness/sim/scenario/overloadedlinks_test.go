@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,14 +77,11 @@ func TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll(t *testing.T) {
 	last := &s.Faults[len(s.Faults)-1]
 	last.For = 8 * second
 	s.Lasts = last.At + last.For
-	expectMiss(t, "B1152", "recovery", s, lastFaultIsLeftBehind)
-}
-
-func lastFaultIsLeftBehind(r *Result) error {
-	if took := r.Recovery(r.Faults[len(r.Faults)-1]); took > 5*second {
-		return fmt.Errorf("recovery %s", text(took))
-	}
-	return nil
+	eachSeed(t, 8, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
+		if took := r.Recovery(r.Faults[len(r.Faults)-1]); took > 5*second {
+			t.Errorf("recovery %s", text(took))
+		}
+	})
 }
 
 func lastVictimIsReplaced(t *testing.T, r *Result) {

@@ -5,6 +5,7 @@
 package poll
 
 import (
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -63,6 +64,14 @@ func (s *Socket) AnswerUrgency() Urgency {
 		return Prompt
 	}
 	return Newcomer
+}
+
+func (s *Socket) leavesMachine() bool {
+	if s == nil {
+		return false
+	}
+	remote, ok := s.RemoteAddr().(*net.TCPAddr)
+	return ok && !remote.IP.IsLoopback()
 }
 
 // An Input is what one read took from a socket. Its memory is the poller's, and is used again for the next.

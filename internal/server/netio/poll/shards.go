@@ -3,6 +3,8 @@ package poll
 import (
 	"runtime"
 	"sync"
+
+	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
 )
 
 const (
@@ -32,8 +34,9 @@ type Shards[C any] struct {
 	stopWriting      chan struct{}
 
 	mu             sync.Mutex
-	shards         []shard[C]
-	assigned       int
+	shards         []shard[C] // the second half send by the link
+	link           *egress.Link
+	assigned       [2]int // to each half
 	elastic        bool
 	stoppedReading bool
 	stoppedWriting bool
@@ -49,18 +52,28 @@ type shard[C any] struct {
 func NewShards[C any](count int, receive func(C, Input), newFlush func() FlushFunc[C]) *Shards[C] {
 	return &Shards[C]{
 		receive: receive, newFlush: newFlush,
-		stopWriting: make(chan struct{}), shards: make([]shard[C], count),
+		stopWriting: make(chan struct{}), shards: make([]shard[C], 2*count),
 	}
 }
+
+// SendBy has writes to other machines wait for their turn on a link. Those connections then have shards of their own,
+// so that clients on this machine wait behind none of them. Call it before Assign.
+func (s *Shards[C]) SendBy(link *egress.Link) { s.link = link }
 
 // Assign gives a new connection to the next shard in turn. Socket may be nil, and so may the poller.
 func (s *Shards[C]) Assign(socket *Socket) (*Poller[C], *Flusher[C]) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := &s.shards[s.assigned%len(s.shards)]
-	s.assigned++
+	half, count := 0, len(s.shards)/2
+	var link *egress.Link
+	if s.link != nil && socket.leavesMachine() {
+		half, link = 1, s.link
+	}
+	next := &s.shards[half*count+s.assigned[half]%count]
+	s.assigned[half]++
 	if next.flusher == nil {
 		next.flusher = newFlusher(s.newFlush(), s.stopWriting)
+		next.flusher.link = link
 		if !s.stoppedWriting {
 			s.writing.Go(next.flusher.run)
 		}
@@ -91,7 +104,7 @@ func (s *Shards[C]) AwaitFlushed() {
 	s.mu.Lock()
 	for _, shard := range s.shards {
 		if f := shard.flusher; f != nil {
-			barriers = append(barriers, f.barrier(Prompt), f.barrier(Newcomer), f.barrier(Background))
+			barriers = append(barriers, f.barrier(Renewal), f.barrier(Prompt), f.barrier(Newcomer), f.barrier(Background))
 		}
 	}
 	s.mu.Unlock()

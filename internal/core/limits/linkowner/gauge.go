@@ -1,0 +1,105 @@
+package linkowner
+
+import "time"
+
+// A gauge measures the link. A rate alone says only how much was asked of the link. It is the
+// link's capacity if the device had a queue all the while.
+type gauge struct {
+	// These count bytes on the wire: those that peers have acknowledged, those written to clients, and those of them that have left.
+	toPeers, toClients, leftForClients float64
+	inDevice                           float64 // for peers, at the latest look
+	lookedAt                           time.Duration
+
+	capacity, carried float64 // as in Load
+	lately            float64 // the latest rate of either kind
+	suspect           float64 // a measure so low that it needs another to bear it out
+
+	// The present window began at one of these, according to whether the device has a queue.
+	calmFrom, fullFrom point
+}
+
+// A point is how many bytes the link had sent by some time. The zero value is none.
+type point struct {
+	bytes float64
+	at    time.Duration
+}
+
+func (p point) rateSince(from point) float64 {
+	return (p.bytes - from.bytes) / (p.at - from.at).Seconds()
+}
+
+// look is given the bytes that have gone to clients since the last look. It reports whether
+// the device has a queue, and whether that has just given a measure of the capacity.
+func (g *gauge) look(toClients float64, connections []*Connection, now time.Duration) (queued, measured bool) {
+	g.toClients += toClients
+	g.inDevice = 0
+	markers, waiting, anyArrived := 0, 0, false
+	for _, c := range connections {
+		g.toPeers += c.delivered()
+		g.inDevice += float64(c.inDevice())
+		if c.Marks {
+			markers++
+			if c.queued() {
+				waiting++
+			}
+		}
+		if left, arrived := c.advance(g.toClients); arrived {
+			g.leftForClients, anyArrived = max(g.leftForClients, left), true
+		}
+	}
+	queued = 2*waiting > markers
+	// A gap between looks may be a pause of this machine, in which the link stood idle.
+	if !queued || now-g.lookedAt > fullWindow {
+		g.fullFrom, g.suspect = point{}, 0
+	}
+	g.lookedAt = now
+	if !queued {
+		g.noteCalm(point{g.toPeers + g.toClients, now})
+		return false, false
+	}
+	g.calmFrom = point{}
+	return true, anyArrived && g.noteFull(point{g.toPeers + g.leftForClients, now})
+}
+
+func (g *gauge) noteCalm(p point) {
+	switch {
+	case g.calmFrom == point{}:
+	case p.at-g.calmFrom.at < carriedWindow:
+		return
+	default:
+		g.lately = p.rateSince(g.calmFrom)
+		g.carried = max(g.carried, g.lately)
+		if g.lately > Wider*g.capacity {
+			g.capacity = 0
+		}
+	}
+	g.calmFrom = p
+}
+
+func (g *gauge) noteFull(p point) (measured bool) {
+	if g.fullFrom == (point{}) {
+		g.fullFrom = p
+	}
+	if p.at-g.fullFrom.at < fullWindow {
+		return false
+	}
+	rate := max(p.rateSince(g.fullFrom), g.suspect)
+	low := Wider*rate < max(g.capacity, g.lately)
+	g.fullFrom = p
+	switch {
+	case low && g.suspect == 0:
+		g.suspect = rate // A host that stops the device for a moment spoils one window, and a narrower link every one.
+		return false
+	case low || rate > Wider*g.capacity:
+		g.capacity = rate
+	default:
+		g.capacity = (g.capacity + rate) / 2
+	}
+	g.lately, g.suspect = g.capacity, 0
+	return true
+}
+
+// queue is how long the device needs for what it holds, just after a measure.
+func (g *gauge) queue() time.Duration {
+	return time.Duration((g.toClients - g.leftForClients + g.inDevice) / g.capacity * float64(time.Second))
+}
