@@ -102,7 +102,9 @@ func (s *Scheduler) Ask(class Class, since, now time.Duration) time.Duration {
 	a := &s.classes[class]
 	a.waited = max(a.waited, now-since)
 	readyAt := s.idleAt - time.Duration(len(s.classes)-int(class))*s.step
-	if a.floor > 0 {
+	if readyAt <= now {
+		a.floorAt = min(a.floorAt, now) // What a class takes of the spare rate is not held against its floor.
+	} else if a.floor > 0 {
 		readyAt = min(readyAt, a.floorAt)
 	}
 	return max(readyAt, now)
@@ -119,8 +121,7 @@ func (s *Scheduler) Spend(class Class, bytes int, now time.Duration) {
 	takes := float64(bytes) / s.rate * float64(time.Second)
 	s.idleAt = min(max(s.idleAt, now)+time.Duration(takes), now+s.mostBacklog)
 	if a.floor > 0 {
-		// What a class took beyond its floor was spare, and is not held against it. A caller that woke late keeps a step.
-		a.floorAt = min(max(a.floorAt, now-s.step), now) + time.Duration(takes/a.floor)
+		a.floorAt = max(a.floorAt, now-s.step) + time.Duration(takes/a.floor) // A caller that woke late keeps a step.
 	}
 }
 

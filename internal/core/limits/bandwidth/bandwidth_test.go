@@ -108,3 +108,14 @@ func TestANewRateAppliesToTheBacklogAndTheFloors(t *testing.T) {
 		t.Errorf("the backlog is %v, and the floor allows a piece at %v", backlog, ready)
 	}
 }
+
+func TestEverySpendAfterOneAskCountsAgainstTheFloor(t *testing.T) {
+	s := newScheduler(0, 0.5)
+	s.Spend(0, rate/10, 0)
+	for range 4 {
+		s.Spend(1, rate/1000, 0)
+	}
+	if ready := s.Ask(1, 0, 0); ready != 8*time.Millisecond {
+		t.Errorf("the floor allows a piece at %v", ready)
+	}
+}
