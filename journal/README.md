@@ -62,6 +62,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 ## Slowness and load
 
 - [who-leads](who-leads.md): replace a leader for silence, or on evidence that load cannot produce, within one budget.
+- [link-owner](link-owner.md): one owner sends just under the link's rate, the quorum first, so that load no longer looks like slowness.
 - [links](links.md): judge a link by its least round trip and by what it delivers when full, and keep backlogs off the leader's.
 - [random-workloads](random-workloads.md): ten random workloads on real replicas; replace a lossy leader at once, and pass over a follower with a small quota.
 - [noisy-machines](noisy-machines.md): give a distant leader more time, in proportion to the round trip; runs on separate machines, and creeping load.
@@ -702,7 +703,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
 - [B1006](bugs/b1006-leaders-swap-on-narrow-links.md): leaders kept changing when the load overloaded every link.
 - [B1150](bugs/b1150-leader-keeps-pausing.md): on noisy machines, a leader that kept pausing stayed.
-- [B1151, and B1152](bugs/b1151-limit-no-longer-shared.md), which is open: a leader was kept for a limit that the other links no longer shared.
+- [B1151 and B1152](bugs/b1151-limit-no-longer-shared.md): a leader was kept for a limit that the other links no longer shared.
 - [B1153](bugs/b1153-busy-replicas-swamped.md): busy replicas refused nearly everything for a slow one's renewals, or a brief stall.
 - [B1200, B1201](bugs/b1200-second-outage.md): a second outage used up leases.
 - [B1260](bugs/b1260-late-answers-end-keepalive.md): with slow commits, KeepAlive gave up leases that it had just renewed.

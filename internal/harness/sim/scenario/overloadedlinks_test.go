@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,10 +79,17 @@ func TestTheLastNarrowLinkIsLeftBehindAfterAnOverloadOfAll(t *testing.T) {
 	last.For = 8 * second
 	s.Lasts = last.At + last.For
 	eachSeed(t, 8, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
-		if took := r.Recovery(r.Faults[len(r.Faults)-1]); took > 5*second {
-			t.Errorf("recovery %s", text(took))
+		if err := lastFaultIsLeftBehind(r); err != nil {
+			t.Error(err)
 		}
 	})
+}
+
+func lastFaultIsLeftBehind(r *Result) error {
+	if took := r.Recovery(r.Faults[len(r.Faults)-1]); took > 5*second {
+		return fmt.Errorf("recovery %s", text(took))
+	}
+	return nil
 }
 
 func lastVictimIsReplaced(t *testing.T, r *Result) {
