@@ -20,6 +20,7 @@ const busyDiskDelay = 25 * time.Millisecond
 
 func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
+		piece.Spare = r.now < from.CatchUp.SlowUntil
 		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Piece: piece})
 	})
 }

@@ -41,10 +41,22 @@ func (r *Replica) noteLaggards() {
 		was := r.links.Of(p).laggard
 		// One that is unfit may be unable to fetch.
 		r.links.Of(p).laggard = r.view().LagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
+		if r.burdensLink(p, was) {
+			r.links.Of(p).laggard = true
+		}
 		if was && !r.links.Of(p).laggard && !p.Report.Unfit {
 			r.resumeAppends(p)
 		}
 	}
+}
+
+// burdensLink reports whether p should fetch its entries however few it lacks. Frontends send no copies to a follower that is
+// slow to reach, so the leader would send it every write, over a link that the quorum needs. That link looks
+// well as soon as it is spared, so such a laggard stays one for as long as it is slow and outside the quorum.
+func (r *Replica) burdensLink(p *group.Peer, isLaggard bool) bool {
+	link := r.monitor.Link()
+	crowded := link.Crowded() || isLaggard && link.Capacity > 0
+	return crowded && p.Report.LastIndex < r.raft.Commit() && !p.Report.Unfit && r.health.Slow(p.ID) && r.view().SlowToReach(p.ID)
 }
 
 // appendsAwaitDisk reports whether raft keeps committed entries from p until p's disk has synced, as it does once

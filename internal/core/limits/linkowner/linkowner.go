@@ -46,6 +46,7 @@ const (
 // Load is what an Owner knows of its link. Rates are in bytes a second, with packets' headers.
 type Load struct {
 	// Capacity is what the link sent when it was last full. It is zero if the link has never been full, or has since sent far more.
+	// A stated rate stands in for it once anything has had to wait.
 	Capacity int64
 	// Carried is the most that the link has sent without a queue.
 	Carried int64
@@ -58,6 +59,9 @@ type Load struct {
 	// AnswerWait is how long the oldest answer has been held back.
 	AnswerWait time.Duration
 }
+
+// Crowded reports whether the quorum and the answers leave under a quarter of a link that is known to fill.
+func (l Load) Crowded() bool { return l.Spare < l.Rate/4 }
 
 // An Owner shares one link.
 type Owner struct {
@@ -136,6 +140,9 @@ func (o *Owner) Look(toClients int, connections []*Connection, now time.Duration
 	o.raiseCatchUp(held(CatchUp), elapsed)
 
 	load := Load{Capacity: int64(g.capacity), Carried: int64(g.carried), Rate: int64(s.Rate()), QuorumWait: s.Backlog(now)}
+	if g.capacity == 0 && o.neededAt > 0 {
+		load.Capacity = int64(o.stated)
+	}
 	if !o.Pacing() {
 		load.QuorumWait = min(now-o.queuedSince, mostBacklog) // It is no more than that.
 		return load

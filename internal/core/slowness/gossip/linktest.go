@@ -80,7 +80,7 @@ func (t *LinkTest) rateToBeat(v group.View, link uplink.Figures) int64 {
 	again := h.Rate(leader) >= uplink.SlowRate && v.Now >= t.began+replacement.LinkTestTurn && t.replacer.TurnToTestLink()
 	switch {
 	case !h.Accused(leader):
-		if (first || again) && !link.Queues && v.Peer(leader).Report.LinkQueues {
+		if (first || again) && !link.Queues && !h.Slow(v.ID()) && v.Peer(leader).Report.LinkQueues {
 			return h.WiderThan(leader)
 		}
 	case again && t.replacer.ExcusedByOverload():

@@ -36,6 +36,7 @@ type Second struct {
 	Copies    [replicas]int // of calls, from clients
 	Dropped   int           // segments, by full cards
 	Pending   int           // writes that the replicas held at its end
+	Verdicts  int           // members that some replica held to be slow then
 	Detours   int           // ends of links that were being bypassed then
 	Swaps     *api.Swaps    // the roster's record then, or nil
 }
