@@ -183,15 +183,20 @@ func (r *run) playSecond(clients *load.Load) {
 	r.cluster.Run(time.Second)
 	tally(+1)
 	copy(second.Copies[:], clients.TakeCopies())
+	slow := map[uint64]bool{}
 	for _, m := range r.cluster.Machines {
 		second.Pending += m.Pending() * r.Scale
 		for _, peer := range m.Status().Members {
+			if peer.Slow != "" {
+				slow[peer.ID] = true
+			}
 			if peer.Via != 0 {
 				second.Detours++
 			}
 		}
 	}
 	second.Leader, second.Swaps = r.index(r.leader), r.cluster.Swaps()
+	second.Verdicts = len(slow)
 	r.Seconds = append(r.Seconds, second)
 }
 
