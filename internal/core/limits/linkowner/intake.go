@@ -42,6 +42,7 @@ func (a *allowance) spend(bytes int) {
 
 // Step is given this replica's Load, and the leader's if that is another.
 func (i *Intake) Step(own, leader Load, followers int, now time.Duration) {
+	own.QuorumWait += own.AnswerWait * LookEvery / leaderIntakeWait // Work that is done goes before work that has not begun.
 	i.own.earn(own, ownIntakeWait, LookEvery, now-i.at)
 	leader.Rate /= 2 // All the followers react to one wait, a round trip late.
 	i.leader.earn(leader, leaderIntakeWait, leaderIntakeWait, now-i.at)

@@ -34,10 +34,11 @@ const (
 	// lapseAfter is how long nothing has waited, here or in the device, before the owner stands aside.
 	lapseAfter = time.Second
 
-	// A frontend sends fewer writes as the wait for its link nears ownIntakeWait. Answers that fill a link keep that
-	// wait at five steps, which leaves writes somewhat more than half of the link.
+	// A frontend sends fewer writes as the wait for its link nears ownIntakeWait. It is a look, which the writes
+	// may fill, on top of the backlog that answers may make.
 	ownIntakeWait = LookEvery + 4*step
 	// The same for the leader's link, which it hears of later. At a much shorter wait the followers would swing between all and nothing.
+	// It is also about how long answers may wait before new writes get only their floor.
 	leaderIntakeWait = 25 * time.Millisecond
 	// leastIntake is the floor of new writes. It is a leader's fair share among five, when the others' writes fill its link.
 	leastIntake = 0.2

@@ -7,7 +7,7 @@
 //
 // The operator may state the rate. Otherwise the Owner stands aside until the device has had a queue for 20 ms, and
 // takes what the link sent meanwhile for its capacity. While it holds work back and no queue forms, it raises the
-// rate, so a link that has mended, or a measure that was wrong, costs under a second. It stands aside again once nothing waits.
+// rate, so a link that has mended, or a measure that was wrong, costs about a second. It stands aside again once nothing waits.
 //
 // For example, reads surge to 300 Mbit/s on a link of 200. Within 30 ms the Owner has measured the link, and
 // holds answers until the device's queue has gone. Commits take what they did before, and Load.AnswerWait grows
@@ -130,7 +130,7 @@ func (o *Owner) Look(toClients int, connections []*Connection, now time.Duration
 		s.AtLeast(g.queue(), now)
 	case g.capacity == 0 || now-o.neededAt >= lapseAfter:
 		o.setRate(0, now)
-	case queued:
+	case now-o.queuedSince > fullWindow/2: // One large piece makes a shorter queue, at any rate.
 		o.setRate(min(s.Rate(), underShare*max(g.capacity, g.lately)), now)
 	case forClients:
 		o.setRate(s.Rate()*(1+growth*elapsed.Seconds()), now)

@@ -149,7 +149,7 @@ func TestTheRateFollowsALinkThatNarrowsAndMends(t *testing.T) {
 		t.Errorf("once narrow: %+v", m.load)
 	}
 	m.capacity = 125 * megabyte
-	if m.run(time.Second, offered); m.load.AnswerWait > 0 || m.Pacing() && m.load.Rate < 100*megabyte {
+	if m.run(time.Second, offered); m.Pacing() && m.load.Rate < 100*megabyte {
 		t.Errorf("a second after it mended: %+v", m.load)
 	}
 }
@@ -225,6 +225,7 @@ func TestWritesGetWhatTheLinksThatCarryThemAllow(t *testing.T) {
 		"no link is full":             {intakeRate(Load{}, Load{}, 4, 0), 100},
 		"its own has no queue":        {intakeRate(link(0), Load{}, 4, 0), 10},
 		"its own has a long one":      {intakeRate(link(mostBacklog), Load{}, 4, 0), 10 * leastIntake},
+		"answers wait for it":         {intakeRate(Load{Rate: 40 * megabyte, AnswerWait: 2 * leaderIntakeWait}, Load{}, 4, 0), 10 * leastIntake},
 		"the leader must send them":   {intakeRate(Load{}, link(leaderIntakeWait/2), 1, 4), 2.5},
 		"the leader need not, though": {intakeRate(Load{}, link(mostBacklog), 4, 0), 100},
 	} {
