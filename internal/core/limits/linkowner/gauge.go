@@ -80,7 +80,7 @@ func (g *gauge) noteFull(p point) (measured bool) {
 	if g.fullFrom == (point{}) {
 		g.fullFrom = p
 	}
-	if p.at-g.fullFrom.at < fullWindow {
+	if p.at-g.fullFrom.at < fullWindow || p.bytes-g.fullFrom.bytes < fullBytes {
 		return false
 	}
 	rate := max(p.rateSince(g.fullFrom), g.suspect)

@@ -18,6 +18,8 @@ const (
 	// fullWindow is how long the link must be busy without a break to be measured. Looks are 4 ms apart, so a measure
 	// may be a fifth out. A longer window would be more exact, but the queue grows until the first one has ended.
 	fullWindow = 20 * time.Millisecond
+	// On a slow link the window lasts for fullBytes, so that one packet more or less for each of four peers is no greater an error.
+	fullBytes = 20 * packetBytes
 	// A connection keeps mostMarks, which span a second of looks. Beyond that its latest mark is only moved.
 	mostMarks = 256
 	// carriedWindow is long enough that a shaper's burst of 128 KB adds only a twentieth to a rate of 200 Mbit/s.

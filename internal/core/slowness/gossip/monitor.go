@@ -80,7 +80,8 @@ func (m *Monitor) Assess(v group.View, own Delays) (announce, verdictChanged boo
 	m.uplink.Observe(m.cfg.Uplink())
 	link := m.uplink.Figures()
 	before := m.capacity.Link
-	linkIsNews := link.Full > 0 && link.Full != before.Full || link.Capacity != before.Capacity // Probes wait behind the data that fills the link.
+	narrowed := link.Capacity > 0 && (before.Capacity == 0 || linkowner.Wider*float64(link.Capacity) < float64(before.Capacity))
+	linkIsNews := link.Full > 0 && link.Full != before.Full || narrowed // Probes wait behind the data that fills the link.
 	m.capacity = health.Capacity{Processor: m.cfg.Processor(), Cost: m.meter.Cost(v.Now), Link: link}
 	accusationsChanged, changed := m.cfg.Health.Update(health.Testimony{
 		DiskDelay: own.Disk, LoopDelay: m.LoopDelay(v.Now), StateDelay: own.State, DiskBacklogged: own.DiskBacklogged, Capacity: m.capacity,
