@@ -80,7 +80,11 @@ func (g *gauge) noteFull(p point) (measured bool) {
 	if g.fullFrom == (point{}) {
 		g.fullFrom = p
 	}
-	if p.at-g.fullFrom.at < fullWindow || p.bytes-g.fullFrom.bytes < fullBytes {
+	window := fullWindow
+	if g.suspect > 0 {
+		window /= 2 // It only has to bear the last one out.
+	}
+	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < fullBytes {
 		return false
 	}
 	rate := max(p.rateSince(g.fullFrom), g.suspect)
