@@ -535,3 +535,14 @@ which is the old limit at the assumed share. Its seed, load and timing are uncha
 After about 3.3 s the peers answer on those that the leader made, and a backup waits up to 3 s for a quorum. The logs show the old leader rejoining 3.6 s after the cut, so it had a quorum again.
 The test did not look at that backup's contents. It now also pauses the other two replicas during the call. Its assertions and limits are unchanged.
 A separate, model-labelled reading found the test wrong, and the new one as strict. Neither would catch a replica that trusted only its own view of being cut off.
+
+## The disk's owner
+
+None of these has yet been checked by anyone but their author.
+
+| Test | Change |
+|---|---|
+| `checkpointer`'s tests of its pacer | Moved to `diskowner`, with the same disks and the same bound on the log's wait. A checkpoint in no hurry now asks for less than all that is spare, so its share is judged against what it asks for, and the cases that wanted over 100 MB a second now say that they need it. |
+| `checkpointer.TestAnUrgentBaseFreesTheOldChainAtOnce`, and the case "another base" of `checkpoint.TestAnOldChainGoesAtOnceWhenItsRoomIsNeeded` | They required the unpaced deletion that was removed. `datadir.TestGarbageIsRoomAndGoesAtThePaceOfTheWritesThatNeedIt` requires what they protected: the old chain counts as room, and a new base never lacks it. |
+| `checkpointer`'s `tightReplica` | Its files go at the pace that the real owner grants, where it modelled two fixed paces. The three tests' loads and limits are unchanged. |
+| `sim.outgrownFollower`, and `TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds` | They took every checkpoint file for part of the chain, which is no longer so while an old chain is being freed. The first now asks the chain for its size, and the second frees the old one before it picks the base. |

@@ -170,6 +170,13 @@ groups:
           summary: "{{ $labels.instance }} has found a bug in itself, and goes on"
           description: Save a backup, keep the earlier ones, and report what steadyhand status says.
 
+      - alert: SteadyhandFileDamaged
+        expr: steadyhand_damaged_files_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file in its data folder"
+          description: It replaces the file by itself. Wait until steadyhand status no longer names it, and then test or replace the disk. A restart ends this alert.
+
       - alert: SteadyhandRelayUnwell
         # A frozen relay cannot be scraped, so go by most of the replicas.
         expr: avg by (job, relay, verdict) (steadyhand_relay_verdict) > 0.5

@@ -87,16 +87,18 @@ tests:
           - {labels: '{alertname="SteadyhandHistoryShort"}', value: 1}
           - {labels: '{alertname="SteadyhandReplicaNotServing"}', value: 2}
 
-  - name: a replica finds its memory damaged
+  - name: a replica finds its memory damaged, and another a file
     interval: 15s
     input_series:
       - {series: 'steadyhand_memory_damage_restarts_total{job="steadyhand", instance="a"}', values: 0x3 1x4}
+      - {series: 'steadyhand_damaged_files_total{job="steadyhand", instance="b"}', values: 0x3 1x4}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 45s, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90s
         exp_samples:
           - {labels: '{alertname="SteadyhandMemoryDamaged"}', value: 1}
+          - {labels: '{alertname="SteadyhandFileDamaged"}', value: 1}
 
   - name: a replica finds a broken invariant
     interval: 15s

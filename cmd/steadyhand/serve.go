@@ -85,6 +85,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	budgetFlags(f, &wishes)
 	retentionFlags(f, &retentionMode, &retention)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
+	f.DurationVar(&cfg.ScrubEvery, "corrupt-check-time", 0, "the longest time between two checks of the files in --data-dir, which replace any that is damaged (default 1h)")
 	f.StringVar(&cfg.RuntimeDir, "runtime-dir", runrecord.DefaultDir,
 		"a folder in memory that outlasts the process, for the record that tells a restart from an old disk; empty for none")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
@@ -131,6 +132,7 @@ func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB, or more with raised limits on requests)")
 	f.Uint64Var(&w.RequestBytes, "max-request-bytes", uint64(store.DefaultRequestLimits.Bytes), "the size of the largest write, up to 32 MiB and 1/48 of the budget")
 	f.Uint64Var(&w.TxnOps, "max-txn-ops", uint64(store.DefaultRequestLimits.TxnOps), "the most operations or comparisons in a list of a transaction, up to 16384")
+	f.Uint32Var(&w.DiskMB, "disk-mb-per-second", 0, "what the disk of --data-dir can write, in MB a second; checkpoints and other background work then never try more (default: learnt, starting from 100)")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; the replica sends just under that, the log first, and a leader uses at most half of it to pass on the others' writes (default: learnt once the link fills)")
 	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that a transaction or a delete with prev_kv may cover, or one lease hold, or 0 for any number")
 }

@@ -48,16 +48,18 @@ type Config struct {
 	// StoreBytes, unless it is nil, is kept at what the store has resident outside the Go heap.
 	StoreBytes         *atomic.Int64
 	WatchProgressEvery time.Duration
-	TrustDisk          bool
-	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
-	Backups            BackupSchedule
-	EnablePprof        bool
-	ConsoleShowsKeys   bool
-	Explaining         Explaining
-	Gateway            gateway.Config
-	Login              login.Config
-	Security           Security
-	ClientLimits       ClientLimits
+	// ScrubEvery, if not zero, is the longest time between two checks of the data folder.
+	ScrubEvery       time.Duration
+	TrustDisk        bool
+	KeepStockClients bool // do not send etcd's own clients away while this replica is slow
+	Backups          BackupSchedule
+	EnablePprof      bool
+	ConsoleShowsKeys bool
+	Explaining       Explaining
+	Gateway          gateway.Config
+	Login            login.Config
+	Security         Security
+	ClientLimits     ClientLimits
 	// RelayNetworks are those from which only relays connect. Their clients count one by one.
 	RelayNetworks []net.IPNet
 

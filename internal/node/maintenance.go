@@ -118,7 +118,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 	if !st.Serving {
 		return api.ErrNotServing
 	}
-	spool := &spool{out: w, dir: n.cfg.DataDir, room: n.writer.DiskRoom}
+	spool := &spool{out: w, dir: n.cfg.DataDir, room: n.writer.DiskRoom, ask: n.askDisk(ctx)}
 	defer func() { err = spool.finish(err) }()
 	out := snapshot.NewWriter(spool, snapshot.Origin{
 		ClusterID: st.ClusterID, Member: n.cfg.Name, Version: version.String(), Began: time.Now().UTC(),

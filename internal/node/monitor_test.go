@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 
@@ -11,7 +12,7 @@ import (
 // when it had been given its vote, `steadyhand status` would fail after a successful replacement.
 func TestVitalsChangeAsSoonAsAReplicaStopsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{monitor: newMonitor()}
+		n := &node{monitor: newMonitor(), log: slog.New(slog.DiscardHandler)}
 		waiting := func() string {
 			synctest.Wait()
 			return (*n.monitor.vitals.Load())[1].Waiting

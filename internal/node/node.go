@@ -138,6 +138,9 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
+	if cfg.ScrubEvery < 0 {
+		return errors.New("--corrupt-check-time must not be negative")
+	}
 	if err := cfg.Backups.check(); err != nil {
 		return err
 	}
@@ -294,11 +297,12 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, Named: n.named, ListenFirst: n.listenFirst(recovered, record), Existing: !n.founds, Limits: n.cfg.Budget.Limits,
-		HeardRoster: heard, KeepRoster: rosters.keep,
+		HeardRoster: heard, KeepRoster: rosters.keep, DiskLearnt: n.writer.learnt(),
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() }, TokenSecret: newTokenSecret,
 		TrustDisk: n.cfg.TrustDisk, Continues: n.trusted, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
+		Scrub: n.writer.scrubber.check, ScrubEvery: n.cfg.ScrubEvery,
 		ReadLog: oldLog.read, Recorder: &n.recorder, Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {

@@ -218,6 +218,9 @@ func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err e
 		if err := n.backupFolder.Note(); err != nil {
 			n.log.Warn("the backups' disk cannot be noted in the data folder", "error", err)
 		}
+		if !n.backupFolder.Apart {
+			w = pacedWriter{w, n.askDisk(ctx)}
+		}
 		return n.backUp(ctx, n.backupHealth.Follow(w), false, func() error { return nil })
 	})
 }

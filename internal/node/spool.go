@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 const spoolPieceBytes = 256 << 10
@@ -21,7 +23,8 @@ var errBackupTooSlow = status.Error(codes.ResourceExhausted,
 type spool struct {
 	out  io.Writer
 	dir  string
-	room func() int64 // on dir's disk
+	room func() int64          // on dir's disk
+	ask  func(bytes int) error // waits for its turn there
 
 	// These are what a copy of the state takes: as it was at first, and at most now. They are zero until known.
 	firstBytes, mostBytes int64
@@ -51,7 +54,8 @@ func (s *spool) Write(b []byte) (int, error) {
 	if s.room() < s.mostBytes {
 		return 0, errBackupTooSlow
 	}
-	n, err := s.file.Write(b)
+	n, err := pacedWriter{s.file, s.ask}.Write(b)
+	vfs.StartWriting(s.file)
 	// Small steps keep dirty pages out of the log's way.
 	if length := s.length.Add(int64(n)); err == nil && length%(32*spoolPieceBytes) < int64(n) {
 		err = s.file.Sync()

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -22,17 +25,18 @@ const (
 	measureEvery  = time.Second
 )
 
-// A writer does the replica's disk work: the log, the log's spare segments, and checkpoints,
+// A writer does the replica's disk work: the log, the log's spare segments, checkpoints and scrubbing,
 // each on its own goroutine. The replica bounds what it queues.
 type writer struct {
 	node     *node
 	files    *datadir.Storage
+	scrubber *scrubber
 	records  *queue.Queue[logWork]
 	chunks   *queue.Queue[checkpointer.Chunk]
 	room     atomic.Int64
 	capacity atomic.Int64
-	logged   atomic.Int64  // bytes of entries, in all
 	release  atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
+	rates    datadir.Rates // as stored
 	failed   chan error    // the log cannot be trusted any more
 }
 
@@ -43,15 +47,13 @@ type logWork struct {
 
 func newWriter(files *datadir.Storage, n *node) *writer {
 	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[checkpointer.Chunk](0), failed: make(chan error, 1)}
-	w.room.Store(files.Log.Room())
+	w.scrubber = newScrubber(files, n.inbox)
+	w.room.Store(files.Room())
 	w.capacity.Store(files.Capacity())
 	return w
 }
 
 func (w *writer) WriteLog(number uint64, r wal.Record) {
-	for _, e := range r.Entries {
-		w.logged.Add(wal.EntryBytes(e))
-	}
 	w.records.Force(logWork{number: number, record: r})
 }
 func (w *writer) ReleaseLog(index uint64) {
@@ -70,6 +72,7 @@ func (w *writer) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.prepareSegments(ctx) })
 	wg.Go(func() { w.writeCheckpoints(ctx) })
+	wg.Go(func() { w.scrubber.run(ctx) })
 	wg.Go(func() { w.measureCapacity(ctx) })
 	if err := w.writeLog(ctx); ctx.Err() == nil {
 		// After a failed sync, nobody knows what the disk holds. Only reading it afresh can tell.
@@ -153,7 +156,7 @@ func (w *writer) prepareSegments(ctx context.Context) {
 		if w.files.Log.Prepare() != nil { // if it matters, the log's next write fails too
 			pause = fullDiskRetry
 		}
-		w.room.Store(w.files.Log.Room())
+		w.room.Store(w.files.Room())
 		if !w.node.cfg.Idle.Sleep(ctx, pause) {
 			return
 		}
@@ -169,52 +172,87 @@ func (w *writer) measureCapacity(ctx context.Context) {
 		}
 		w.capacity.Store(w.files.Capacity())
 		w.node.noInodes.Store(vfs.OutOfInodes(w.node.cfg.DataDir))
+		if f := w.node.monitor.latest.Load(); f != nil {
+			w.remember(f.DiskRates)
+		}
+	}
+}
+
+// learnt is what an earlier process had seen of the disk's rate. It must be called before run.
+func (w *writer) learnt() service.DiskRates {
+	w.rates = w.files.Rates()
+	return service.DiskRates{Proven: float64(w.rates.Proven), Ceiling: float64(w.rates.Ceiling)}
+}
+
+// remember stores the rates once they have moved by a tenth of what any disk is assumed to take. So a quiet replica never does.
+func (w *writer) remember(seen service.DiskRates) {
+	moved := max(math.Abs(seen.Proven-float64(w.rates.Proven)), math.Abs(seen.Ceiling-float64(w.rates.Ceiling)))
+	rates := datadir.Rates{Proven: int64(seen.Proven), Ceiling: int64(seen.Ceiling)}
+	if moved > float64(w.node.cfg.Budget.Limits.ModestDiskBytesASecond)/10 && w.files.KeepRates(rates) {
+		w.rates = rates
+	}
+}
+
+// A pacedWriter writes a backup to the data folder's disk with the bytes that the disk's owner grants.
+type pacedWriter struct {
+	io.Writer
+	ask func(bytes int) error
+}
+
+func (w pacedWriter) Write(b []byte) (int, error) {
+	if err := w.ask(len(b)); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(b)
+}
+
+// askDisk returns a function that waits until a backup may write so many bytes to the data folder's disk.
+func (n *node) askDisk(ctx context.Context) func(bytes int) error {
+	return func(bytes int) error {
+		granted := make(chan error, 1)
+		return n.await(ctx, func(time.Duration) { n.replica.AskDisk(bytes, func() { granted <- nil }) }, granted)
 	}
 }
 
 // writeCheckpoints writes and frees in small steps, since the log's next sync may have to wait for a whole one.
 func (w *writer) writeCheckpoints(ctx context.Context) {
 	var chunks []checkpointer.Chunk
-	var pacer checkpointer.Pacer
 	chain := w.files.Checkpoints
+	var sweep <-chan time.Time
 	for {
-		var sweep <-chan time.Time
-		if chain.Unswept() {
+		if sweep == nil && chain.Unswept() {
 			sweep = time.After(sweepEvery)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-sweep:
-			chain.Sweep()
+			sweep = nil
+			w.files.Sweep()
 		case <-w.chunks.Ready():
 		}
 		chunks = w.chunks.Take(chunks)
 		for _, chunk := range chunks {
-			err := w.writeChunk(chunk, &pacer)
-			rest := pacer.Rest(w.node.now())
-			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, rest, now) }})
+			flushTook, err := w.writeChunk(chunk)
+			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, flushTook, now) }})
 		}
 		clear(chunks)
 	}
 }
 
-func (w *writer) writeChunk(chunk checkpointer.Chunk, pacer *checkpointer.Pacer) error {
-	chain := w.files.Checkpoints
-	w.files.Log.Yield(int64(len(chunk.Data)))
-	err := chunk.WriteTo(chain)
-	began := w.node.now()
-	pacer.Wrote(len(chunk.Data), chunk.Behind, w.logged.Load(), began)
-	if err == nil && pacer.FlushDue(chain.Unflushed(), chunk.Urgent, began) {
-		err = chain.Flush()
-		now := w.node.now()
-		pacer.Flushed(now-began, chunk.LoopDelay, now)
+func (w *writer) writeChunk(chunk checkpointer.Chunk) (flushTook time.Duration, err error) {
+	w.files.MakeRoom(len(chunk.Data))
+	if err = chunk.WriteTo(w.files.Checkpoints); err == nil && chunk.Flush > 0 {
+		began := time.Now()
+		err = w.files.Checkpoints.Flush()
+		flushTook = time.Since(began)
 	}
 	if err != nil {
 		w.records.Force(logWork{}) // in a damaged folder it may be the log that failed, with no record to show it
 	}
 	if chunk.Commit != nil || chunk.Action != checkpointer.Write {
-		w.room.Store(w.files.Log.Room()) // the next file is chosen by it
+		w.files.MakeRoom(0)
+		w.room.Store(w.files.Room()) // the next file is chosen by it
 	}
-	return err
+	return flushTook, err
 }

@@ -112,6 +112,7 @@ func (w *syncingWriter) Write(b []byte) (n int, err error) {
 	}
 	w.unsynced += len(b)
 	n, w.writeErr = w.file.Write(b)
+	vfs.StartWriting(w.file)
 	return n, w.writeErr
 }
 

@@ -32,6 +32,7 @@ type Figures struct {
 
 	// DiskDelay is the latest sync, or the one in progress if that is longer.
 	DiskDelay, LoopDelay time.Duration
+	DiskRates            DiskRates
 
 	// HistorySpan is how far back the history is known to reach, and HistoryPeriod how far it should, or zero.
 	HistorySpan, HistoryPeriod time.Duration
@@ -51,6 +52,7 @@ type Figures struct {
 
 	MemoryDamages    uint64 // for which the replica has restarted itself
 	BrokenInvariants uint64 // that did not stop it
+	DamagedFiles     uint64 // that it has found in its data folder while it ran
 
 	Quotas    QuotaFigures
 	Throttled Throttled
@@ -68,6 +70,16 @@ type QuotaFigures struct {
 
 // Throttled counts the calls that were over their users' rates. Those of a quota that only warns went on at once.
 type Throttled struct{ Delayed, Refused, Warned uint64 }
+
+// DiskRates is what a replica knows of its disk's bandwidth, in bytes a second.
+type DiskRates struct {
+	// Limit is what is now handed out to all work together, and Log what the log has taken over about ten seconds.
+	Limit, Log float64
+	// Proven is the most that the disk has kept up. A bulk load or a catch-up shows that at no cost.
+	Proven float64
+	// Ceiling is the rate at which it becomes late, or zero if that has not been met.
+	Ceiling float64
+}
 
 // Traffic is the part of Figures that the loop adds to as it works.
 type Traffic struct {

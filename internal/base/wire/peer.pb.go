@@ -1411,6 +1411,7 @@ type Report struct {
 	LongWrite      bool   `protobuf:"varint,103,opt,name=long_write,json=longWrite,proto3" json:"long_write,omitempty"`    // from the leader: a large write is crossing its link, or has just crossed
 	AwaitsRest     uint64 `protobuf:"varint,102,opt,name=awaits_rest,json=awaitsRest,proto3" json:"awaits_rest,omitempty"` // the term of a leader whose long message is arriving, ahead of its heartbeats
 	DiskDelay      int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
+	DiskLoad       int64  `protobuf:"varint,202,opt,name=disk_load,json=diskLoad,proto3" json:"disk_load,omitempty"`                  // the part of disk_delay that a well disk would need for the bytes concerned
 	DiskBacklogged bool   `protobuf:"varint,70,opt,name=disk_backlogged,json=diskBacklogged,proto3" json:"disk_backlogged,omitempty"` // the leader will soon stop sending it entries, for want of acknowledgements
 	LoopDelay      int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
 	LinksLosing    uint32 `protobuf:"varint,382,opt,name=links_losing,json=linksLosing,proto3" json:"links_losing,omitempty"` // with fenced: how many of its links had just lost a packet when the fence began
@@ -1445,6 +1446,8 @@ type Report struct {
 	MemoryHolds    int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
 	NoRoomForBase  bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
 	LogRoom        int64  `protobuf:"varint,920,opt,name=log_room,json=logRoom,proto3" json:"log_room,omitempty"`                      // if no base has fitted for more than a moment: what its log could still take
+	WritingBase    bool   `protobuf:"varint,200,opt,name=writing_base,json=writingBase,proto3" json:"writing_base,omitempty"`          // so peers that can wait put off theirs
+	LogRate        int64  `protobuf:"varint,201,opt,name=log_rate,json=logRate,proto3" json:"log_rate,omitempty"`                      // the bytes a second that its disk has for the log; zero if that is not known
 	RefusingPuts   bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait    int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its frontend has waited
 	UnreadWait     int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
@@ -1709,6 +1712,13 @@ func (x *Report) GetDiskDelay() int64 {
 	return 0
 }
 
+func (x *Report) GetDiskLoad() int64 {
+	if x != nil {
+		return x.DiskLoad
+	}
+	return 0
+}
+
 func (x *Report) GetDiskBacklogged() bool {
 	if x != nil {
 		return x.DiskBacklogged
@@ -1929,6 +1939,20 @@ func (x *Report) GetNoRoomForBase() bool {
 func (x *Report) GetLogRoom() int64 {
 	if x != nil {
 		return x.LogRoom
+	}
+	return 0
+}
+
+func (x *Report) GetWritingBase() bool {
+	if x != nil {
+		return x.WritingBase
+	}
+	return false
+}
+
+func (x *Report) GetLogRate() int64 {
+	if x != nil {
+		return x.LogRate
 	}
 	return 0
 }
@@ -2856,7 +2880,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xae\x15\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\x8c\x16\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2895,7 +2919,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vawaits_rest\x18f \x01(\x04R\n" +
 	"awaitsRest\x12\x1d\n" +
 	"\n" +
-	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12'\n" +
+	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12\x1c\n" +
+	"\tdisk_load\x18\xca\x01 \x01(\x03R\bdiskLoad\x12'\n" +
 	"\x0fdisk_backlogged\x18F \x01(\bR\x0ediskBacklogged\x12\x1d\n" +
 	"\n" +
 	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12\"\n" +
@@ -2936,7 +2961,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12\"\n" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
 	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12\x1a\n" +
-	"\blog_room\x18\x98\a \x01(\x03R\alogRoom\x12#\n" +
+	"\blog_room\x18\x98\a \x01(\x03R\alogRoom\x12\"\n" +
+	"\fwriting_base\x18\xc8\x01 \x01(\bR\vwritingBase\x12\x1a\n" +
+	"\blog_rate\x18\xc9\x01 \x01(\x03R\alogRate\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
 	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +

@@ -1610,6 +1610,32 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.DiskLoad != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskLoad))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.LogRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogRate))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.WritingBase {
+		i--
+		if m.WritingBase {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeepAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
 		i--
@@ -3271,6 +3297,15 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.KeepAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
+	}
+	if m.WritingBase {
+		n += 3
+	}
+	if m.LogRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogRate))
+	}
+	if m.DiskLoad != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskLoad))
 	}
 	if m.LinkCapacity != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkCapacity))
@@ -7954,6 +7989,64 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeepAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritingBase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WritingBase = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogRate", wireType)
+			}
+			m.LogRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogRate |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLoad", wireType)
+			}
+			m.DiskLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskLoad |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

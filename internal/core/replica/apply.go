@@ -133,7 +133,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 // Where the disk has no room for what a laggard lacks, that is kept here too.
 func (r *Replica) tailBytes() int {
 	keep := r.limits.TailBytes
-	onDisk := r.checkpoints.RoomBesideBase() > r.summary.WholeExportBytes // With less, its room comes and goes with each base.
+	onDisk := r.checkpoints.KeepsLogForPeers()
 	for _, p := range r.group.Peers() {
 		after := p.Report.KeepAfter
 		lacks := r.memLog.Total(r.applied()) - r.memLog.Total(p.Report.Applied)

@@ -57,6 +57,9 @@ type Config struct {
 	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
 	WatchProgressEvery time.Duration
 
+	// DiskLearnt is what an earlier process had seen of the disk's rate, as in Figures.
+	DiskLearnt service.DiskRates
+
 	// Processor, if not nil, returns the latest that the system has said. It must not block.
 	Processor func() health.Processor
 	// Uplink, if not nil, returns the latest look at the connections to peers. It must not block.
@@ -81,6 +84,12 @@ type Config struct {
 	// ReadLog, if not nil, has entries read back for a peer, as by wal.Reader, and done called later as an event of the
 	// replica's loop. It must not block or call back. At most one read for each peer is outstanding.
 	ReadLog func(span wal.Span, done func([]*raftpb.Entry, error))
+
+	// Scrub, if not nil, has a piece of the data folder checked, as by datadir.Scrubber, and done called later as an event of
+	// the replica's loop. It must not block or call back. One piece at most is outstanding.
+	Scrub func(bytes int, done func(ended bool, damage string))
+	// ScrubEvery, if not zero, replaces checkpointer.DefaultScrubEvery.
+	ScrubEvery time.Duration
 
 	// Rand must differ from process to process, since the incarnation is drawn from it.
 	Rand    *rand.Rand
@@ -128,7 +137,10 @@ type Limits struct {
 	CatchUpTailBytes int
 	// FetchBytes, twice over, bounds the pieces of a catch-up that are on their way, or waiting for the log or the disk.
 	FetchBytes int
-	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients
+	// DiskBytesASecond is what the operator says that the disk can take, or zero. ModestDiskBytesASecond is
+	// what it is assumed to take until it shows otherwise, which is a little less than the smallest cloud disks do.
+	DiskBytesASecond, ModestDiskBytesASecond int64
+	// CopyBytesASecond is the budget that backups and catch-ups share while clients
 	// are not delayed. Each also earns by the writes, which it has to outrun.
 	CopyBytesASecond int
 	// LinkBytesASecond is what a replica's network can send, or zero if that is not known. Batches that
@@ -198,7 +210,8 @@ func DefaultLimits() Limits {
 		IdleProbeEvery:   50 * time.Millisecond,
 		CallTimeout:      7 * time.Second,
 
-		HeavyLogBytesASecond: 32 << 20,
+		HeavyLogBytesASecond:   32 << 20,
+		ModestDiskBytesASecond: 100e6,
 	}
 }
 
@@ -234,10 +247,10 @@ func (c *Config) check() error {
 	case c.Roster != nil && !members.WellFormed(c.Roster):
 		return errors.New("the roster is malformed")
 	case min(l.FrontendBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
-		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
+		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes, l.ModestDiskBytesASecond) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")
-	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.DeleteSliceKeys, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
+	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.DeleteSliceKeys, l.LinkBytesASecond, l.DiskBytesASecond, int64(l.ResponseBytes)) < 0:
 		return errors.New("no limit may be negative")
 	case l.WindowBytes < 2*l.BatchBytes:
 		return errors.New("the window must hold two batches")

@@ -2,21 +2,18 @@ package replica
 
 import (
 	"cmp"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
-
-// busyDiskDelay is the time of a sync from which the log is read only for a peer that has no other way.
-const busyDiskDelay = 25 * time.Millisecond
 
 func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
@@ -61,17 +58,17 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 	want := catchup.Want{After: after, EndsCopy: to.Report.GetKeepAfter() != 0}
 	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.Base().Index))
 	traced := after >= r.summary.Lineage.Horizon() // as in dropUntracedEntries
-	affordable := want.EndsCopy || r.walQueue.Delay(r.now) < busyDiskDelay
-	if r.cfg.ReadLog == nil || !offered || !traced || !affordable {
+	if r.cfg.ReadLog == nil || !offered || !traced {
 		return false
 	}
 	span.Bytes = bytes
-	r.cfg.ReadLog(span, func(entries []*raftpb.Entry, err error) {
+	read := func(entries []*raftpb.Entry, err error) {
 		if err != nil {
 			r.log.Warn("the log could not be read for a peer, which will copy the state instead", "error", err)
 		}
 		done(raftnode.EntriesToWire(entries), afterTerm)
-	})
+	}
+	r.disk.Queue(diskowner.CatchUp, bytes, func() { r.cfg.ReadLog(span, read) })
 	return true
 }
 

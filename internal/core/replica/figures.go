@@ -22,6 +22,7 @@ func (r *Replica) Figures() *service.Figures {
 	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
 		Traffic: traffic, DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.monitor.LoopDelay(r.now),
+		DiskRates: r.disk.Rates(r.now), DamagedFiles: r.checkpoints.DamagedFiles(),
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),

@@ -37,6 +37,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/throttle"
 	"github.com/quarrystone/steadyhand/internal/core/reconfig"
@@ -127,6 +128,7 @@ type Replica struct {
 
 	// Checkpoints, backups and catch-ups, which share the background budget with huge reads.
 	background  *background.Budget
+	disk        *diskowner.Owner
 	checkpoints *checkpointer.Checkpointer
 	disks       *disklimit.Governor
 	exports     exports
@@ -177,7 +179,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
 	r.walQueue = walqueue.New(cfg.ID, from.State)
 	r.startCheckpoints(from)
-	r.wal = walWriter{queue: r.walQueue, process: r.rejoin, checkpoints: r.checkpoints, disk: cfg.Effects, unaltered: from.Unaltered()}
+	r.wal = walWriter{queue: r.walQueue, process: r.rejoin, checkpoints: r.checkpoints, owner: r.disk, disk: cfg.Effects, unaltered: from.Unaltered()}
 	r.judge = authority.New(r.rejoin)
 	r.election = election.New(election.Config{
 		ListenFirst: cfg.ListenFirst, Existing: cfg.Existing, Rand: cfg.Rand, Log: cfg.Log,

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
@@ -41,7 +43,7 @@ func (r *Replica) report() *wire.Report {
 	r.rejoin.Describe(v, report, r.walQueue.State().Whole)
 	r.monitor.Describe(report, r.delays(), r.now)
 	r.clock.Describe(v, report)
-	r.disks.Describe(report)
+	r.disks.Describe(v, report)
 	r.router.Describe(report, r.now)
 	r.replacement.Describe(report, r.now)
 	r.hashes.Describe(report)
@@ -57,8 +59,13 @@ func (r *Replica) overloaded() bool {
 // delays calls the disk backlogged at three quarters of the leader's window. The rest of
 // the window is the time that clients have to leave, before this replica gets its entries late.
 func (r *Replica) delays() gossip.Delays {
+	delay := r.walQueue.Delay(r.now)
+	var load time.Duration
+	if r.view().ClusterVersion() >= version.Fourth {
+		load = min(r.disk.Explains(r.walQueue.DelayedBytes(r.now), r.now), delay)
+	}
 	return gossip.Delays{
-		Disk: r.walQueue.Delay(r.now), State: r.handoff.delay(r.now),
+		Disk: delay, DiskLoad: load, State: r.handoff.delay(r.now),
 		DiskBacklogged: r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > raftnode.WindowAppends/4*3,
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
@@ -21,6 +22,7 @@ type walWriter struct {
 	queue       *walqueue.Queue
 	process     *rejoin.Process
 	checkpoints *checkpointer.Checkpointer
+	owner       *diskowner.Owner
 	disk        Effects
 	unaltered   bool // as in datadir.Recovered
 }
@@ -56,6 +58,7 @@ func (w *walWriter) force(v group.View, record wal.Record, state wal.State) {
 	w.process.LogQueued(v, disk)
 	number := w.queue.Add(record, size, disk, v.Now)
 	w.checkpoints.LogGrew(size)
+	w.owner.Logged(size, v.Now)
 	w.disk.WriteLog(number, record)
 }
 
@@ -92,6 +95,7 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.advance(now)
 	disk := r.rejoin.Synced()
 	r.walQueue.MarkSynced(number, &disk, now)
+	r.disk.Synced(r.walQueue.LastSyncBytes(), r.walQueue.Delay(now), now)
 	r.rejoin.LogSynced(r.view(), disk)
 	r.timing.Synced(disk.Last.Index, r.now)
 	r.walQueue.Release(r.sendRaft)

@@ -34,12 +34,12 @@ var reasons = [...]string{
 
 // Status describes the replica and its view of the cluster, as far as the view and the Gate's parts show them.
 // checkpointsFail says that checkpoints keep failing.
-func (g *Gate) Status(v group.View, checkpointsFail bool) *service.Status {
+func (g *Gate) Status(v group.View, diskTroubles []string) *service.Status {
 	s := &service.Status{
 		MemberID: v.ID(), Leader: v.Leader, Term: v.Term, Commit: v.Commit, Applied: v.Applied,
 		Revision: v.Store.Revision, StateBytes: v.Store.Bytes, QuotaBytes: v.Store.Quota, Alarms: v.Store.Alarms,
 		Serving: g.serving, CutOff: g.cutOff, Behind: g.staleness.behind, Lagging: g.staleness.lags(v.Now),
-		Stalled: g.Stalled(v), Troubles: g.troubles(v, checkpointsFail), Lesser: v.Health.Lesser(v.ID()),
+		Stalled: g.Stalled(v), Troubles: g.troubles(v, diskTroubles), Lesser: v.Health.Lesser(v.ID()),
 		OtherHistory: g.cfg.Forks.Outgrown() || forks.ConflictingVoters(v) > 0,
 		Members:      make([]service.Member, 0, len(v.Roster().Members)),
 	}
@@ -99,16 +99,14 @@ func (g *Gate) waiting(v group.View, led bool) string {
 }
 
 // troubles says what is wrong that needs no verdict. There is no verdict when a majority has the same fault.
-func (g *Gate) troubles(v group.View, checkpointsFail bool) (troubles []string) {
+func (g *Gate) troubles(v group.View, diskTroubles []string) (troubles []string) {
 	if g.Stalled(v) {
 		troubles = append(troubles, "no write has completed for several seconds")
 	}
 	if g.cfg.WAL.Syncing(v.Now) >= group.StalledAfter {
 		troubles = append(troubles, "the disk is full or hung")
 	}
-	if checkpointsFail {
-		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
-	}
+	troubles = append(troubles, diskTroubles...)
 	if g.cfg.Process.RecordFailed() && len(v.Voters()) > group.FewVoters {
 		troubles = append(troubles, "--runtime-dir cannot hold its record, so a restart would count as a reboot")
 	}

@@ -605,13 +605,9 @@ func outgrownFollower(t *testing.T) (*Cluster, *Machine) {
 	const capacity, before, after = 6 << 20, 200, 340
 	c, put := onSmallDisks(t, capacity, 128<<10)
 	away := followers(c)[0]
-	chainBytes := func() (sum int64) {
-		names, _ := away.Disk.List()
-		for _, number := range vfs.Numbers(names, "checkpoint-") {
-			size, _ := vfs.SizeOf(away.Disk, vfs.NumberedName("checkpoint-", number))
-			sum += size
-		}
-		return sum
+	chainBytes := func() int64 {
+		_, bytes := away.process.files.Checkpoints.Latest()
+		return bytes
 	}
 	for i := 0; chainBytes() < capacity*55/100; i++ { // It stops late in its cycle of checkpoints.
 		if err := put(i % before); err != nil || i > 20*before {
@@ -636,6 +632,7 @@ func TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds(t *testing.T) {
 		within(t, c, 30*time.Second, "the return", c.Whole)
 		c.Run(time.Second)
 
+		away.process.files.Checkpoints.SweepAll() // so that the first file is the base
 		away.PowerOff()
 		names, _ := away.Disk.List()
 		base := vfs.NumberedName("checkpoint-", vfs.Numbers(names, "checkpoint-")[0])

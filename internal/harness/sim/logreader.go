@@ -25,3 +25,20 @@ func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
 		})
 	}
 }
+
+// scrubber returns the replica's Config.Scrub. Damage must have a cause.
+func (p *process) scrubber() func(int, func(bool, string)) {
+	files := p.files.NewScrubber()
+	return func(bytes int, done func(bool, string)) {
+		p.onDisk(max(p.Fsync, p.readsHungUntil-p.c.now), &p.filesHungUntil, func() {
+			ended, damage := files.Check(bytes)
+			if damage != "" {
+				p.c.Reached["damage found while running"]++
+				if p.flips == 0 {
+					p.c.fail(damageCheck, "%s: %q", p.name, damage)
+				}
+			}
+			p.post(input{do: func(time.Duration) { done(ended, damage) }})
+		})
+	}
+}

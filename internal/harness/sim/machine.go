@@ -137,7 +137,7 @@ func (m *Machine) start(continues bool) {
 		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay, TokenSecret: c.newTokenSecret,
-		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(),
+		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(), Scrub: p.scrubber(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())
 	if err != nil {

@@ -225,7 +225,7 @@ func (p *process) WriteChunk(chunk checkpointer.Chunk) {
 }
 
 // DiskRoom implements replica.Effects.
-func (p *process) DiskRoom() int64 { return p.files.Log.Room() }
+func (p *process) DiskRoom() int64 { return p.files.Room() }
 
 // DiskCapacity implements replica.Effects.
 func (p *process) DiskCapacity() int64 { return p.files.Capacity() }
@@ -286,7 +286,7 @@ func (p *process) writeLog() {
 
 func (p *process) prepareSegments() {
 	p.onDisk(p.c.around(prepareEvery), &p.filesHungUntil, func() {
-		p.files.Checkpoints.Sweep()
+		p.files.Sweep()
 		if p.files.Log.Prepare() != nil && p.Disk.Crashed() {
 			p.exit(vfs.ErrCrashed)
 			return
@@ -295,30 +295,28 @@ func (p *process) prepareSegments() {
 	})
 }
 
-// busyDiskSync is the sync time above which a disk asks for rests between chunks.
-const busyDiskSync = 10 * time.Millisecond
-
 func (p *process) writeChunk() {
 	chunk, takes := p.chunks[0], p.Fsync/8
 	if chunk.Commit != nil {
 		takes = 2 * p.Fsync
+	} else if chunk.Flush > 0 {
+		takes = p.Fsync
 	}
-	var delay, rest time.Duration
-	if p.DiskBytesASecond > 0 {
-		delay, rest = p.throttleChunk(chunk)
+	if takes = p.c.around(takes); chunk.Flush > 0 {
+		takes += p.throttleDelay(int64(chunk.Flush))
 	}
-	p.onDisk(p.c.around(takes)+delay, &p.filesHungUntil, func() {
-		p.files.Log.Yield(int64(len(chunk.Data)))
+	began := p.c.now
+	p.onDisk(takes, &p.filesHungUntil, func() {
+		p.files.MakeRoom(len(chunk.Data))
 		err := chunk.WriteTo(p.files.Checkpoints)
+		p.files.MakeRoom(0)
 		p.noteChunk(chunk, err)
 		if failure := p.files.Log.Failed(); p.Disk.Crashed() || err != nil && failure != nil {
 			p.exit(cmp.Or(failure, vfs.ErrCrashed))
 			return
 		}
-		if p.Fsync > busyDiskSync {
-			rest = p.Fsync
-		}
-		p.post(input{do: func(now time.Duration) { p.replica.ChunkWritten(err, rest, now) }})
+		flushTook := p.c.now - began
+		p.post(input{do: func(now time.Duration) { p.replica.ChunkWritten(err, flushTook, now) }})
 		if p.chunks = p.chunks[1:]; len(p.chunks) > 0 {
 			p.writeChunk()
 		}

@@ -90,6 +90,7 @@ type Wishes struct {
 	MaxWriteKeys                    uint32       // zero means any number
 	MaxCommandCost                  int64        // zero leaves the default
 	RequestBytes, TxnOps            uint64       // likewise
+	DiskMB                          uint32       // what the disk can write in a second; zero if that is not known
 	LinkMbit                        uint32       // what the network can send; zero if that is not known
 }
 
@@ -130,6 +131,7 @@ func (m machine) share(w Wishes) (Plan, error) {
 	l.Memory.HeldBytes = int64(shrink(fullHeldBytes))
 	l.Memory.SlackBytes = int64(max(shrink(fullSlackBytes), leastSlackBytes))
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
+	l.DiskBytesASecond = int64(w.DiskMB) * 1e6
 	p.planHistory(w)
 
 	l.StateBytes = p.Total - p.reserved()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -51,14 +52,17 @@ type Meta struct {
 // and leaves the chain as it was, so the caller may try again from Begin.
 type Chain struct {
 	fs          vfs.FS
-	latest      trailer // zero when there is no checkpoint
+	latest      trailer                 // zero when there is no checkpoint
+	published   atomic.Pointer[trailer] // latest, for other goroutines; it changes before any file is freed
 	bytes       int64
 	beforeLast  Prefix // zero if the latest is a base
 	evidence    string // the file for Tidy to set aside
 	unfinished  *draft
 	deferred    []deferredFile // oldest first
-	superseded  []uint64       // files before the base, which Sweep has yet to free
-	discarded   bool           // those keep the room for the next base
+	garbage     []garbageFile  // what Sweep has yet to free, in order
+	unswept     atomic.Int64   // its size, unless discarded
+	discarded   bool           // the garbage keeps the room for the next base
+	abandoned   uint64         // how many files have been
 	beforeBegin func() error
 }
 
@@ -90,12 +94,9 @@ func (c *Chain) Begin(base bool) error {
 			return err
 		}
 	}
-	c.dropUnfinished()
+	c.abandonUnfinished()
 	if !base && c.bytes == 0 && len(c.deferred) == 0 {
 		return ErrNoBase
-	}
-	if base {
-		c.SweepAll()
 	}
 	file, err := c.fs.Create(unfinishedName)
 	if err != nil {
@@ -152,15 +153,7 @@ func (d *draft) flush() error {
 	return d.file.Flush()
 }
 
-// Unflushed is how many bytes of the unfinished file the disk has yet to be given.
-func (c *Chain) Unflushed() int64 {
-	if c.unfinished == nil {
-		return 0
-	}
-	return c.unfinished.length - c.unfinished.flushed
-}
-
-// Flush gives them to it. It promises nothing: its use is to keep the disk's work in small steps.
+// Flush gives the disk what has been appended. It promises nothing: its use is to keep the disk's work in small steps.
 func (c *Chain) Flush() error {
 	if c.unfinished == nil {
 		return ErrNotBegun
@@ -202,60 +195,32 @@ func (c *Chain) Commit(m Meta) error {
 	return nil
 }
 
+func (c *Chain) setLatest(t trailer) {
+	c.latest = t
+	c.published.Store(&t)
+}
+
 // extend notes that a file has joined the chain.
 func (c *Chain) extend(t trailer, bytes int64) {
 	if t.number != c.latest.number {
 		c.beforeLast = Prefix{c.latest.Cursor, c.bytes}
 	}
-	c.latest = t
+	c.setLatest(t)
 	c.bytes = c.beforeLast.Bytes + bytes
 	if t.base == t.number {
 		c.beforeLast, c.bytes, c.discarded = Prefix{}, bytes, false
-		c.findSuperseded()
+		c.findGarbage()
 	}
-}
-
-// findSuperseded may miss files. The checkpoint stands regardless, and the next base or restart tries again.
-func (c *Chain) findSuperseded() {
-	names, _ := c.fs.List()
-	c.superseded = slices.DeleteFunc(vfs.Numbers(names, filePrefix), func(n uint64) bool { return n >= c.latest.base })
 }
 
 // Discard has the chain freed as the next base needs its room, so that no other program gets that first.
 // Until that is committed the folder is damaged, and a restart will find it so, since the base goes first.
 func (c *Chain) Discard() {
-	c.latest, c.bytes = trailer{number: c.latest.number, base: c.latest.number + 1}, 0
-	c.beforeLast = Prefix{}
-	c.findSuperseded()
+	c.setLatest(trailer{number: c.latest.number, base: c.latest.number + 1})
+	c.bytes, c.beforeLast = 0, Prefix{}
 	c.discarded = true
+	c.findGarbage()
 	c.Sweep()
-}
-
-// sweepFor frees as much of a discarded chain as the next write needs.
-func (c *Chain) sweepFor(bytes int) {
-	for c.discarded && len(c.superseded) > 0 && c.fs.Free() < int64(bytes)+sweptAheadBytes {
-		c.Sweep()
-	}
-}
-
-// Unswept reports whether any of the chain that the latest base replaced is still on the disk.
-func (c *Chain) Unswept() bool { return len(c.superseded) > 0 && !c.discarded }
-
-// Sweep frees a little of it. Whatever is left when a file fails, or the next base begins, is freed at once.
-func (c *Chain) Sweep() {
-	if len(c.superseded) == 0 {
-		return
-	}
-	if left, err := vfs.Shrink(c.fs, fileName(c.superseded[0])); left == 0 || err != nil {
-		c.superseded = c.superseded[1:]
-	}
-}
-
-// SweepAll frees the rest.
-func (c *Chain) SweepAll() {
-	for c.Unswept() {
-		c.Sweep()
-	}
 }
 
 // seal gives the unfinished file its trailer, and makes its contents durable.
@@ -306,7 +271,7 @@ func (c *Chain) dropUnfinished() {
 		c.unfinished.file.Close()
 		c.unfinished = nil
 		if c.discarded && c.fs.Rename(unfinishedName, fileName(0)) == nil { // No chain has that number.
-			c.findSuperseded() // It keeps its room for the next attempt.
+			c.findGarbage() // It keeps its room for the next attempt.
 			c.sweepFor(0)
 			return
 		}

@@ -100,7 +100,6 @@ func TestACrashWhileSweepingLeavesTheNewChain(t *testing.T) {
 
 func TestAnOldChainGoesAtOnceWhenItsRoomIsNeeded(t *testing.T) {
 	for name, need := range map[string]func(*vfs.Mem, *Chain) bool{
-		"another base": func(_ *vfs.Mem, c *Chain) bool { return c.Begin(true) == nil },
 		"a full disk": func(mem *vfs.Mem, c *Chain) bool {
 			mem.SetCapacity(mem.Used())
 			return errors.Is(add(c, false, "z"), vfs.ErrFull)
@@ -222,9 +221,7 @@ func FuzzFile(f *testing.F) {
 func TestAFailedFlushAbandonsTheFile(t *testing.T) {
 	mem, c := threeFiles(t)
 	must(t, errors.Join(c.Begin(false), c.Append([]byte("g"))))
-	if c.Unflushed() == 0 || c.Flush() != nil || c.Unflushed() != 0 {
-		t.Fatalf("after a flush, %d bytes are unflushed", c.Unflushed())
-	}
+	must(t, c.Flush())
 	must(t, c.Append([]byte("h")))
 	mem.FailNextSync()
 	if flush, commit := c.Flush(), c.Commit(Meta{Index: 'g'}); !errors.Is(flush, vfs.ErrSyncFailed) || !errors.Is(commit, ErrNotBegun) {

@@ -101,57 +101,94 @@ func readTrailer(file io.ReaderAt, size int64) (trailer, error) {
 // readFile checks the numbered file's trailer and, unless visit is nil, passes
 // it each chunk, in memory that it then uses again.
 func readFile(fs vfs.FS, number uint64, visit func(chunk []byte) error) (t trailer, size int64, err error) {
-	file, err := fs.Open(fileName(number))
+	r, err := openFile(fs, number, false)
 	if err != nil {
 		return trailer{}, 0, err
 	}
-	defer file.Close()
-	if size, err = file.Size(); err != nil {
-		return trailer{}, 0, err
-	}
-	if t, err = readTrailer(file, size); err != nil {
-		return trailer{}, 0, err
-	}
-	if t.number != number || t.base > number {
-		return trailer{}, 0, damage("belongs elsewhere in the chain")
-	}
-	if visit != nil {
-		err = readChunks(file, size-trailerBytes-int64(len(t.Cursor)), t.lastSum, visit)
-	}
-	return t, size, err
-}
-
-func readChunks(file io.ReaderAt, end int64, lastSum uint32, visit func(chunk []byte) error) error {
-	in := bufio.NewReader(io.NewSectionReader(file, 0, end))
-	var header [chunkHeaderBytes]byte
-	var sum uint32
-	var chunk []byte // reused: fresh memory costs more than all the rest
-	for at := int64(0); at < end; {
-		corrupt := func() error { return damage(fmt.Sprintf("is corrupt at byte %d", at)) }
-		if end-at < chunkHeaderBytes {
-			return corrupt()
+	defer r.file.Close()
+	for visit != nil {
+		chunk, err := r.next()
+		if errors.Is(err, errNoMoreChunks) {
+			break
 		}
-		if _, err := io.ReadFull(in, header[:]); err != nil {
-			return err
-		}
-		length := int64(le.Uint32(header[:]))
-		if length > min(end-at-chunkHeaderBytes, maxChunkBytes) {
-			return corrupt()
-		}
-		chunk = slices.Grow(chunk[:0], int(length))[:length]
-		if _, err := io.ReadFull(in, chunk); err != nil {
-			return err
-		}
-		if sum = chunkSum(sum, header[:4], chunk); sum != le.Uint32(header[4:]) {
-			return corrupt()
+		if err != nil {
+			return trailer{}, 0, err
 		}
 		if err := visit(chunk); err != nil {
-			return unimportable(err)
+			return trailer{}, 0, unimportable(err)
 		}
-		at += chunkHeaderBytes + length
 	}
-	if sum != lastSum {
-		return damage("has lost chunks")
+	return r.trailer, r.size, nil
+}
+
+var errNoMoreChunks = errors.New("the file has no more chunks")
+
+// A fileReader reads and checks the chunks of one file, in order. Its user closes the file.
+type fileReader struct {
+	trailer
+	file          vfs.File
+	in            *bufio.Reader
+	size, at, end int64
+	sum           uint32
+	chunk         []byte // reused: fresh memory costs more than all the rest
+}
+
+// openFile checks the trailer. With distrust, what is read is the disk's and not the cache's.
+func openFile(fs vfs.FS, number uint64, distrust bool) (_ *fileReader, err error) {
+	r := new(fileReader)
+	if r.file, err = fs.Open(fileName(number)); err != nil {
+		return nil, err
 	}
-	return nil
+	defer func() {
+		if err != nil {
+			r.file.Close()
+		}
+	}()
+	if distrust {
+		if err := r.file.DropCache(); err != nil {
+			return nil, err
+		}
+	}
+	if r.size, err = r.file.Size(); err != nil {
+		return nil, err
+	}
+	if r.trailer, err = readTrailer(r.file, r.size); err != nil {
+		return nil, err
+	}
+	if r.number != number || r.base > number {
+		return nil, damage("belongs elsewhere in the chain")
+	}
+	r.end = r.size - trailerBytes - int64(len(r.Cursor))
+	r.in = bufio.NewReader(io.NewSectionReader(r.file, 0, r.end))
+	return r, nil
+}
+
+// next returns a chunk that is valid until the next call, or errNoMoreChunks at the end of a sound file.
+func (r *fileReader) next() ([]byte, error) {
+	corrupt := func() error { return damage(fmt.Sprintf("is corrupt at byte %d", r.at)) }
+	switch left := r.end - r.at; {
+	case left == 0 && r.sum != r.lastSum:
+		return nil, damage("has lost chunks")
+	case left == 0:
+		return nil, errNoMoreChunks
+	case left < chunkHeaderBytes:
+		return nil, corrupt()
+	}
+	var header [chunkHeaderBytes]byte
+	if _, err := io.ReadFull(r.in, header[:]); err != nil {
+		return nil, err
+	}
+	length := int64(le.Uint32(header[:]))
+	if length > min(r.end-r.at-chunkHeaderBytes, maxChunkBytes) {
+		return nil, corrupt()
+	}
+	r.chunk = slices.Grow(r.chunk[:0], int(length))[:length]
+	if _, err := io.ReadFull(r.in, r.chunk); err != nil {
+		return nil, err
+	}
+	if r.sum = chunkSum(r.sum, header[:4], r.chunk); r.sum != le.Uint32(header[4:]) {
+		return nil, corrupt()
+	}
+	r.at += chunkHeaderBytes + length
+	return r.chunk, nil
 }

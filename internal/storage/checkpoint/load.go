@@ -32,6 +32,7 @@ func Load(fs vfs.FS, into Importer) (c *Chain, report []string, err error) {
 		return nil, nil, err
 	}
 	c = &Chain{fs: fs}
+	c.setLatest(trailer{})
 	for numbers := vfs.Numbers(names, filePrefix); len(numbers) > 0; {
 		bad, err := c.load(numbers, into)
 		if err == nil {
@@ -77,7 +78,8 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 		}
 		before, loaded = loaded, Prefix{t.Cursor, loaded.Bytes + size}
 	}
-	c.latest, c.bytes, c.beforeLast = last, loaded.Bytes, before
+	c.setLatest(last)
+	c.bytes, c.beforeLast = loaded.Bytes, before
 	return 0, nil
 }
 

@@ -20,22 +20,25 @@ const (
 
 // KeepRoster durably replaces the encoded roster that id has heard of.
 func KeepRoster(folder vfs.FS, id Identity, roster []byte) error {
-	return replaceFile(folder, rosterName, sealRoster(id, roster))
+	return replaceFile(folder, rosterName, seal(id, roster))
 }
 
 // HeardRoster returns what KeepRoster last stored for id, or nil if that cannot be read whole.
-func HeardRoster(folder vfs.FS, id Identity) []byte {
-	file, err := folder.Open(rosterName)
+func HeardRoster(folder vfs.FS, id Identity) []byte { return readSealed(folder, rosterName, id) }
+
+// readSealed returns what was sealed for id in a file, or nil.
+func readSealed(folder vfs.FS, name string, id Identity) []byte {
+	file, err := folder.Open(name)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
 	contents, _ := io.ReadAll(io.NewSectionReader(file, 0, maxRosterBytes)) // The checksum shows a short read.
-	roster := contents[min(len(contents), len(sealRoster(id, nil))):]
-	if !bytes.Equal(contents, sealRoster(id, roster)) {
+	body := contents[min(len(contents), len(seal(id, nil))):]
+	if !bytes.Equal(contents, seal(id, body)) {
 		return nil
 	}
-	return roster
+	return body
 }
 
 // ForgetRoster undoes KeepRoster. That is durable once the folder has been synced.
@@ -46,8 +49,8 @@ func ForgetRoster(folder vfs.FS) error {
 	return nil
 }
 
-func sealRoster(id Identity, roster []byte) []byte {
+func seal(id Identity, contents []byte) []byte {
 	le := binary.LittleEndian
-	body := append(le.AppendUint64(le.AppendUint64(nil, id.ClusterID), id.MemberID), roster...)
+	body := append(le.AppendUint64(le.AppendUint64(nil, id.ClusterID), id.MemberID), contents...)
 	return append(le.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
 }

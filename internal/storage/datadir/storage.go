@@ -73,6 +73,7 @@ type Storage struct {
 	Checkpoints *checkpoint.Chain
 
 	fs      vfs.FS
+	id      Identity
 	mu      sync.Mutex   // held across I/O, by the first of the two to write
 	resume  func() error // nil once it has succeeded
 	resumed atomic.Bool  // the same, for those who must not wait
@@ -107,7 +108,7 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 
 	// Nothing has been altered so far. Resume records Whole first of all.
 	how.State = got.State
-	s := &Storage{Checkpoints: chain, fs: fs, resume: func() error {
+	s := &Storage{Checkpoints: chain, fs: fs, id: id, resume: func() error {
 		if _, err := log.Resume(how); err != nil {
 			return err
 		}
@@ -277,6 +278,31 @@ func (got *Recovered) noteMissingFiles(label labelState, log *wal.Recovery) {
 	}
 	if label != labelMissing && !log.Exists() && len(log.Damage) == 0 {
 		got.Damage = append(got.Damage, "The log is missing.")
+	}
+}
+
+// Room is the folder's free space, with all that MakeRoom could free. Any goroutine may call it.
+func (s *Storage) Room() int64 {
+	room := s.Log.Room()
+	return max(room, room+s.Checkpoints.UnsweptBytes()) // the sum may overflow
+}
+
+// MakeRoom frees just enough for a checkpoint to grow by bytes, and for the log to go on: old checkpoints first, and then
+// spare segments. So on a tight disk files are deleted at the pace at which others are written. It is for the checkpoints' goroutine.
+func (s *Storage) MakeRoom(bytes int) {
+	for s.Checkpoints.Unswept() && s.Log.Crowded(int64(bytes)) {
+		s.Checkpoints.Sweep()
+	}
+	if bytes > 0 {
+		s.Log.Yield(int64(bytes))
+	}
+}
+
+// Sweep takes one step in freeing old checkpoints, and more if the log needs their room. It is for the checkpoints' goroutine.
+func (s *Storage) Sweep() {
+	if s.Checkpoints.Unswept() {
+		s.Checkpoints.Sweep()
+		s.MakeRoom(0)
 	}
 }
 

@@ -34,6 +34,7 @@ type Mem struct {
 	failSync bool
 	crashIn  int // operations until the crash; 0 when none is planned
 	crashed  bool
+	lastUsed int64 // what Free last found, or zero if anything may have changed since
 }
 
 // A link gives a file a new name in place of any other. Without a name it removes the file.
@@ -82,6 +83,7 @@ func (m *Mem) Kill() {
 
 func (m *Mem) reboot() {
 	m.boot++
+	m.lastUsed = 0
 	m.crashIn, m.crashed = 0, false
 }
 
@@ -124,7 +126,10 @@ func (m *Mem) Free() int64 {
 	if m.capacity == 0 {
 		return math.MaxInt64
 	}
-	return max(m.capacity-m.used(), 0)
+	if m.lastUsed == 0 { // A simulated replica asks many times in each step.
+		m.lastUsed = m.used()
+	}
+	return max(m.capacity-m.lastUsed, 0)
 }
 
 // Used returns the total size of the files.
@@ -193,6 +198,7 @@ func (m *Mem) sortedNames() []string { return slices.Sorted(maps.Keys(m.names)) 
 
 // step counts one changing operation, and says whether it may go ahead.
 func (m *Mem) step() error {
+	m.lastUsed = 0
 	if m.crashIn > 0 {
 		m.crashIn--
 		m.crashed = m.crashIn == 0

@@ -23,6 +23,12 @@ func (f osFile) Flush() error {
 	return err
 }
 
+// StartWriting has the disk begin on what has been written to a file, and does not wait. The disk then gets a
+// writer's bytes at the writer's pace, and not all at once at its next sync. It is only a hint.
+func StartWriting(file *os.File) {
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
+
 func (f osFile) DropCache() error {
 	return f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
 }

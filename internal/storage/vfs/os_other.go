@@ -4,10 +4,14 @@ package vfs
 
 import (
 	"errors"
+	"os"
 	"syscall"
 )
 
 func (f osFile) Flush() error { return f.Sync() }
+
+// StartWriting does nothing here.
+func StartWriting(*os.File) {}
 
 // DropCache does nothing here: after a failed sync, reboot before restarting.
 func (f osFile) DropCache() error { return nil }

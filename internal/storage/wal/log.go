@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -115,6 +116,8 @@ type Log struct {
 	made       *tip   // the next segment, until the pointer names it
 	uncached   span   // the new space of the segment last made, as far as it has no memory yet
 
+	condemned atomic.Uint64 // the latest segment that a Scrubber has found damaged
+
 	mu          sync.Mutex // never held across I/O
 	live        []segment  // oldest first, each with a durable opening
 	released    []segment  // to be moved to the pool
@@ -209,7 +212,7 @@ func (l *Log) makeRoom(bytes int64) error {
 	a := l.active
 	bytes += frameHeaderBytes
 	slack := a.size / 16
-	if a.end+bytes+slack <= a.size {
+	if a.end+bytes+slack <= a.size && l.condemned.Load() != a.number {
 		return nil
 	}
 	if a.end >= 2*l.segmentBytes { // a caller that rarely syncs must still get new segments

@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// pageBytes is the unit in which the kernel caches files.
-var pageBytes = int64(os.Getpagesize())
+// pageBytes is the unit in which the log is written: a file system's block, and on most machines the kernel's page.
+const pageBytes = 4 << 10
+
+// kernelPageBytes is the unit in which the kernel caches files. Where that is larger, a commit must find its page cached.
+// Writing such pages whole would fill a disk of 125 MB a second with 2,000 small commits.
+var kernelPageBytes = int64(os.Getpagesize())
 
 // pages writes the active segment in whole pages. To change part of a page that it has not cached, the kernel
 // first reads the rest, so once memory is short a commit would wait for a read in every recycled segment.

@@ -78,7 +78,8 @@ type span struct {
 }
 
 // cacheAhead spares Write the first touch of memory, which in a virtual machine can take 10 ms for
-// a megabyte. New space is known to hold zeros, so caching it reads nothing from the disk.
+// a megabyte. New space is known to hold zeros, so caching it reads nothing from the disk. Old space is cached
+// only where the kernel's pages are larger than the log's.
 func (l *Log) cacheAhead() {
 	s := &l.uncached
 	if s.from == s.to {
@@ -144,6 +145,11 @@ func (l *Log) trimPool() error {
 	if limit == 0 || l.pool.bytes() <= limit { // until a Release, there is nothing to go by
 		return nil
 	}
+	return l.shrinkPool()
+}
+
+// shrinkPool frees a little of the smallest spare.
+func (l *Log) shrinkPool() error {
 	smallest := &l.pool.spares[0]
 	left, err := vfs.Shrink(l.fs, smallest.name)
 	if err != nil {
@@ -163,17 +169,21 @@ func (l *Log) Room() int64 {
 	return max(free, free+l.pool.bytes()) // the sum may overflow
 }
 
-// Yield gives up spare segments until the folder has room for another file to grow by bytes, and
-// for the log's next segment, or until none is left. Any goroutine may call it.
+// Crowded reports whether the folder lacks the free space for another file to grow by bytes, and for the log's next segments.
+// Any goroutine may call it.
+func (l *Log) Crowded(bytes int64) bool { return l.fs.Free() < bytes+2*l.segmentBytes }
+
+// Yield gives up spare segments, a step at a time, until the folder is not Crowded or none is left. Any goroutine may call it.
 func (l *Log) Yield(bytes int64) {
-	short := func() bool { return l.fs.Free() < bytes+2*l.segmentBytes }
-	if !short() {
+	if !l.Crowded(bytes) {
 		return
 	}
 	l.filing.Lock()
 	defer l.filing.Unlock()
-	for len(l.pool.spares) > 0 && short() && l.fs.Remove(l.pool.spares[0].name) == nil {
-		l.pool.spares = l.pool.spares[1:]
+	for len(l.pool.spares) > 0 && l.Crowded(bytes) {
+		if l.shrinkPool() != nil {
+			return
+		}
 	}
 }
 
@@ -246,6 +256,9 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
 	err = t.format(l.owner, size, urgent)
 	grown := span{segmentName(t.number), s.size, t.size}
+	if kernelPageBytes > pageBytes {
+		grown.from = 0
+	}
 	s.size = t.size
 	if err == nil {
 		err = l.fs.Rename(s.name, segmentName(t.number))

@@ -4,6 +4,7 @@
 //
 // Invariants:
 //   - A minority's disks limit nothing while the other voters work.
+//   - The history gives way to the log, by the log's usual rate.
 //   - Less history and fewer results are kept first, then growth is refused, and last every put. Deletes and renewals never are.
 //
 // For example, three of five disks hold a base of 4 GB. As the state nears that size the leader's ticks lower the limit on
@@ -37,6 +38,7 @@ type disks struct {
 	Quorum     int
 	StateBytes int64 // in a base, without the history
 	KeptBytes  int64 // the results for retries, among those
+	LogNeeds   int64 // the room that the log takes during a base and a fault, at its usual rate
 	// The history's limit lies between these.
 	LeastHistory, MostHistory int64
 }
@@ -145,10 +147,14 @@ func (d disks) allowedBy(s survey) decision {
 	if s.anyShort && s.withRoom < d.Quorum {
 		return decision{NoGrowth: true, NoPuts: true, HistoryBytes: d.LeastHistory, KeptBytes: d.keptLimit(min(left, d.logRoom()))}
 	}
-	// The history's limit lags by a tick, so it has only half of what is left.
-	history := min(max((s.holds-d.StateBytes)/2, d.LeastHistory), d.MostHistory)
+	history := min(max(d.historyWithin(s.holds-d.StateBytes), d.LeastHistory), d.MostHistory)
 	return decision{NoGrowth: d.baseBytes() >= s.holds, HistoryBytes: history, KeptBytes: d.keptLimit(left)}
 }
+
+// historyWithin divides what a base could hold beyond the state between the history and the log. There are two bases on a disk,
+// so each byte of history that is given up is two for the log, which then has twice what it needs: bases take up half of the time.
+// The history's limit lags by a tick, so it never has over half. It keeps an eighth, so that a watch can resume after a failover.
+func (d disks) historyWithin(spare int64) int64 { return min(max(spare-d.LogNeeds, spare/8), spare/2) }
 
 // keptLimit gives results a quarter of the room that is left, which the newest may pass by half. They cannot be refused as growth is.
 func (d disks) keptLimit(left int64) int64 {

@@ -1,6 +1,7 @@
 package disklimit
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -26,6 +28,7 @@ type Config struct {
 	HistoryCeiling func(footprint int64) int64
 
 	Checkpoints *checkpointer.Checkpointer
+	Owner       *diskowner.Owner
 	WAL         *walqueue.Queue
 	Log         *slog.Logger
 }
@@ -52,10 +55,13 @@ func NewGovernor(cfg Config) *Governor { return &Governor{cfg: cfg} }
 func (g *Governor) NewTerm(now time.Duration) { g.term = term{unblockedAt: now} }
 
 // Describe adds this replica's disk, and its decision as a leader, to a report.
-func (g *Governor) Describe(report *wire.Report) {
+func (g *Governor) Describe(v group.View, report *wire.Report) {
 	report.DiskHolds = g.cfg.Checkpoints.DiskHolds()
 	report.NoRoomForBase = g.cfg.Checkpoints.NoRoomForBase()
 	report.LogRoom = g.logRoom()
+	if v.ClusterVersion() >= version.Fourth {
+		report.WritingBase, report.LogRate = g.cfg.Checkpoints.WritingBase(), int64(g.cfg.Owner.LogRate(v.Now))
+	}
 	report.RefusingPuts = g.term.limiter.limit.NoPuts
 }
 
@@ -84,7 +90,7 @@ func (g *Governor) disks(v group.View, unfit bool, voters []voter) disks {
 	}
 	state := v.Store.ExportBytes
 	return disks{
-		Voters: voters, Quorum: v.Quorum(), StateBytes: state, KeptBytes: v.Store.KeptResultBytes,
+		Voters: voters, Quorum: v.Quorum(), StateBytes: state, KeptBytes: v.Store.KeptResultBytes, LogNeeds: g.cfg.Checkpoints.LogNeeds(v.Now),
 		LeastHistory: min(max(state/64, int64(g.cfg.BatchBytes)), g.cfg.HistoryBytes),
 		MostHistory:  g.cfg.HistoryCeiling(v.Store.Footprint),
 	}
@@ -97,7 +103,7 @@ func (g *Governor) Decide(v group.View, unfit bool) (announce bool) {
 	t.limiter.decide(g.disks(v, unfit, make([]voter, 0, 8)), v.Now)
 	limit := t.limiter.limit
 	if limit.NoGrowth && !before.NoGrowth && v.Now >= t.warnAt {
-		t.warnAt = v.Now + warnEvery
+		t.warnAt = v.Now + checkpointer.WarnEvery
 		g.cfg.Log.Warn("a quorum's disks are too small for more data, so growth is refused: delete some, or give them room",
 			"state_bytes", v.Store.ExportBytes)
 	}
@@ -112,6 +118,25 @@ func (g *Governor) LimitEntry(v group.View, e *wire.Entry, putsWait bool) {
 	if v.ClusterVersion() >= version.Third {
 		e.KeptResultBytes = limit.KeptBytes
 	}
+}
+
+// QuorumLogRate is the bytes a second that the logs of a quorum can take beside their checkpoints, as in diskowner.Owner.LogRate.
+// It is zero if there is no known limit: a quorum is not present, or has not been told its disks' rates.
+func (g *Governor) QuorumLogRate(v group.View) float64 {
+	rates := make([]float64, 0, 8)
+	if self := v.Self(); self != nil && !self.Learner {
+		rates = append(rates, cmp.Or(g.cfg.Owner.LogRate(v.Now), math.Inf(1)))
+	}
+	for _, p := range v.Peers() {
+		if p.PresentVoter(v.Now) {
+			rates = append(rates, cmp.Or(float64(p.Report.LogRate), math.Inf(1)))
+		}
+	}
+	slices.Sort(rates)
+	if slowest := len(rates) - v.Quorum(); slowest >= 0 && slowest < len(rates) && !math.IsInf(rates[slowest], 1) {
+		return rates[slowest]
+	}
+	return 0
 }
 
 // HistoryLimit is the leader's limit on the history's bytes, which goes in its ticks.

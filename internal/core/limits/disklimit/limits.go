@@ -16,8 +16,6 @@ const (
 	// resignAfter is how long a leader lets a copy block the quorum. A voter that has its record resumes sooner,
 	// after two leader timeouts (package rejoin).
 	resignAfter = 3 * group.LeaderTimeout
-	// warnEvery keeps a state that hovers at its limit from filling the server's log.
-	warnEvery = time.Minute
 
 	// roomLasts is how long the room that is left would last at the rate that it allows. That rate falls with
 	// the room, which so never runs out. It is meant to be time enough for an operator to answer an alert.

@@ -14,7 +14,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
@@ -38,6 +38,8 @@ type Limits struct {
 	MinLogBytes, MaxLogBytes  int64
 	HistoryBytes              int64
 	HeavyLogBytesASecond      int64
+	// ScrubEvery is the longest rest between two rounds of reading the files back.
+	ScrubEvery time.Duration
 }
 
 // Hooks ask the replica what is seldom needed.
@@ -52,16 +54,18 @@ type Hooks struct {
 	PutsRefused func() bool
 	// OthersHaveItAll reports whether a quorum without this replica has every write that it has.
 	OthersHaveItAll func() bool
+	// Scrub, if not nil, has datadir.Scrubber.Check called, and done called later with its results. It must not block or call back.
+	Scrub func(bytes int, done func(ended bool, damage string, now time.Duration))
 }
 
 // Config is what a Checkpointer needs for good.
 type Config struct {
 	Limits
 	Hooks
-	Disk   Disk
-	Store  *state.Summary // the replica keeps it current
-	Budget *background.Budget
-	Log    *slog.Logger
+	Disk  Disk
+	Store *state.Summary // the replica keeps it current
+	Owner *diskowner.Owner
+	Log   *slog.Logger
 }
 
 // A View is what the replica knows at the time of a call.
@@ -70,6 +74,7 @@ type View struct {
 	Applied       uint64
 	SyncedCommit  uint64 // a restart would replay the log at least this far
 	Rank, Members int    // this replica's place among the members, and their number
+	PeersAtBases  int    // how many of the others are writing a base
 	Copying       bool   // state is being copied from a peer, or is about to be
 	CopyWaits     bool   // that copy lets a checkpoint end first
 	Diverged      bool   // the store is known to be wrong
@@ -94,26 +99,25 @@ type Checkpointer struct {
 	discarded      bool   // the chain was given up for a copy, which has yet to replace it
 	discardedAt    uint64 // the applied index then
 	notOverdueAt   time.Duration
-	failures       int     // of files, since the last that was written
-	lastRoomRate   float64 // of the last of its own files
+	warnAt         time.Duration // when the log may next say that the disk is too small for its load
+	failures       int           // of files, since the last that was written
+	lastRoomRate   float64       // of the last of its own files
 
 	file    file
 	queued  []Chunk // with the disk
 	failed  bool    // the file has been abandoned
 	retryAt time.Duration
 
+	scrub scrub
+
 	load       load
 	deferred   []file // oldest first
 	publishing *file  // it is with the disk
 
 	exporting bool
-	awaited   bool // the state loop is making a chunk,
-	paced     bool // which is charged to the budget
+	awaited   bool // the state loop is making a chunk
 	cursor    store.Cursor
 	spare     [][]byte
-	// While the disk is busy, one chunk goes at a time, and none before restUntil.
-	diskBusy  bool
-	restUntil time.Duration
 }
 
 type file struct {
@@ -140,6 +144,7 @@ func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 	c.beforeLast, c.smallBytes = from.BeforeLast, cfg.Store.SmallStateBytes
 	c.load = load{since: now, pastReads: cfg.Store.PastReads, leanFrom: now}
 	c.lastRoomRate = mostRoomRate
+	c.scrub = scrub{since: now, restFrom: now}
 	c.startMeasuringDisk(now)
 	return c
 }
@@ -163,14 +168,28 @@ func (c *Checkpointer) FileBytes() int64 { return c.file.bytes }
 // FileIsBase reports whether that file needs no earlier one.
 func (c *Checkpointer) FileIsBase() bool { return c.file.base }
 
+// WritingBase reports whether a base of this replica's own state is under way.
+func (c *Checkpointer) WritingBase() bool { return c.exporting && c.file.base }
+
 // Failed reports whether that file has been abandoned.
 func (c *Checkpointer) Failed() bool { return c.failed }
 
 // Discarded reports whether the chain was given up for a copy, which has yet to replace it.
 func (c *Checkpointer) Discarded() bool { return c.discarded }
 
-// KeepsFailing reports whether an operator should be told that no checkpoint can be written.
-func (c *Checkpointer) KeepsFailing(v View) bool { return c.failures >= troublingFailures && c.due(v) }
+// Troubles says what an operator should be told of the disk.
+func (c *Checkpointer) Troubles(v View) (troubles []string) {
+	if c.failures >= troublingFailures && c.due(v) {
+		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
+	}
+	if c.scrub.damaged {
+		troubles = append(troubles, "a file in the data folder is damaged; do not restart this replica until it has written a new checkpoint")
+	}
+	if c.lacksForLoad(v.Now) > 0 {
+		troubles = append(troubles, "the disk is too small for this rate of writes, which may have to wait for checkpoints; its log says what size would do")
+	}
+	return troubles
+}
 
 // Idle reports whether a file may begin.
 func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && c.cfg.Due(c.retryAt) }
@@ -179,10 +198,12 @@ func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && 
 func (c *Checkpointer) Step(v View) *state.Export {
 	c.longestHistory = max(c.longestHistory, c.cfg.Store.HistoryBytes)
 	c.measureDisk(v.Now)
+	c.warnOfLoad(v.Now)
 	if !c.Overdue(v.Applied) {
 		c.notOverdueAt = v.Now
 	}
 	c.stepDeferred(v)
+	c.stepScrub(v)
 	if v.barsExport() || c.failed {
 		c.exporting = false
 	}
@@ -194,38 +215,27 @@ func (c *Checkpointer) Step(v View) *state.Export {
 			c.giveUpDeferred()
 			return nil
 		}
-		c.beginExport(v)
+		base := c.baseDue(v) && !v.CopyWaits
+		if base && c.awaitsTurn(v) {
+			return nil
+		}
+		c.beginExport(base, v.Now)
 	}
-	paced := !c.urgent(v)
-	if c.awaited || len(c.queued) >= ChunksInFlight || (paced && c.rests(v.Now)) {
+	if c.awaited || len(c.queued) >= ChunksInFlight || !c.cfg.Due(c.cfg.Owner.CheckpointReadyAt(c.demand(v), v.Now)) {
 		return nil
 	}
 	c.awaited = true
-	c.paced = paced
 	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.wantsLean(v)}
 }
 
-func (c *Checkpointer) beginExport(v View) {
-	base := c.baseDue(v) && !v.CopyWaits
+func (c *Checkpointer) beginExport(base bool, now time.Duration) {
 	replaces := !base && c.replacementDue()
-	c.cursor = c.begin(base, v.Now)
+	c.cursor = c.begin(base, now)
 	if replaces {
 		c.cursor, c.file.replaces = c.beforeLast.Cursor, true
 	}
 	c.exporting = true
 	c.file.own = true
-	if c.roomNearlyOut() {
-		c.cfg.Log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
-			"free_bytes", c.cfg.Disk.DiskRoom(), "state_bytes", c.wholeFileBytes())
-	}
-}
-
-// rests reports whether the next chunk must wait, for the disk or for the budget.
-func (c *Checkpointer) rests(now time.Duration) bool {
-	if c.diskBusy && (len(c.queued) > 0 || !c.cfg.Due(c.restUntil)) {
-		return true
-	}
-	return !c.cfg.Due(c.cfg.Budget.ReadyAt(background.Checkpoint, now))
 }
 
 func (c *Checkpointer) takeBuffer() []byte {
@@ -247,10 +257,7 @@ func (c *Checkpointer) Exported(v View, chunk store.Chunk) {
 	}
 	c.cursor = chunk.Next
 	c.exporting = !chunk.Final
-	if c.paced {
-		c.cfg.Budget.Spend(background.Checkpoint, len(chunk.Data))
-	}
-	c.write(v, chunk, false)
+	c.write(chunk, Chunk{Flush: c.cfg.Owner.Checkpointed(len(chunk.Data), chunk.Final, v.Now)})
 }
 
 // BeginFile starts a file for a copy from a peer, and returns the cursor that its chunks must start from.
@@ -273,7 +280,7 @@ func (c *Checkpointer) begin(base bool, now time.Duration) store.Cursor {
 // WriteCopied adds a chunk from a peer to the file.
 func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 	discard := !c.file.begun && c.file.base && c.shouldDiscardChain()
-	c.write(v, chunk, discard)
+	c.write(chunk, Chunk{Discard: discard, Flush: c.cfg.Owner.Copied(len(chunk.Data), chunk.Final, c.cfg.LoopDelay(), v.Now)})
 	if discard {
 		c.cfg.Log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
 		c.discarded, c.discardedAt = true, v.Applied
@@ -282,11 +289,10 @@ func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 	}
 }
 
-func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
+// write completes a Chunk with the store's data, and queues it.
+func (c *Checkpointer) write(chunk store.Chunk, write Chunk) {
 	f := &c.file
-	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
-	write.Replace = f.replaces
-	write.Behind = write.Urgent || c.behind()
+	write.Begin, write.Base, write.Replace, write.Data = !f.begun, f.base, f.replaces, chunk.Data
 	f.begun = true
 	f.bytes += int64(len(chunk.Data))
 	f.omittedUntil = max(f.omittedUntil, chunk.OmittedUntil)
@@ -307,18 +313,18 @@ func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 }
 
 func (c *Checkpointer) enqueue(chunk Chunk) {
-	chunk.RoomShort = c.roomShort()
 	c.queued = append(c.queued, chunk)
 	c.cfg.Disk.WriteChunk(chunk)
 }
 
-// Written takes the outcome of the oldest chunk not yet reported, and for how long the disk should now be left to the log.
-func (c *Checkpointer) Written(err error, rest, now time.Duration) {
-	c.diskBusy = rest > 0
-	c.restUntil = now + rest
+// Written takes the outcome of the oldest chunk not yet reported, and the time of its flush, if it had one.
+func (c *Checkpointer) Written(err error, flushTook, now time.Duration) {
 	done := c.queued[0]
 	c.queued[0] = Chunk{}
 	c.queued = c.queued[1:]
+	if done.Flush > 0 && err == nil {
+		c.cfg.Owner.Flushed(done.Flush, flushTook, now)
+	}
 	if done.Discard { // The log is of no use without the chain.
 		c.cfg.Disk.ReleaseLog(c.discardedAt)
 	}
@@ -330,7 +336,7 @@ func (c *Checkpointer) Written(err error, rest, now time.Duration) {
 	case err != nil:
 		c.fail(err, now)
 	case done.Action == Publish:
-		c.published()
+		c.published(now)
 	case done.Commit != nil:
 		c.ended(done.Action, now)
 	}
@@ -343,7 +349,7 @@ func (c *Checkpointer) ended(action Action, now time.Duration) {
 	}
 	switch {
 	case action == Write:
-		c.committed(c.file)
+		c.committed(c.file, now)
 	case !c.file.givenUp:
 		c.deferred = append(c.deferred, c.file)
 		c.file.omittedUntil = 0
@@ -368,12 +374,13 @@ func (c *Checkpointer) fail(err error, now time.Duration) {
 }
 
 // committed is told that a file has joined the chain.
-func (c *Checkpointer) committed(f file) {
+func (c *Checkpointer) committed(f file, now time.Duration) {
 	c.failures = 0
 	c.disk.ranOut = c.disk.baseRanOut && !f.base
 	if f.base {
 		c.beforeLast = checkpoint.Prefix{}
 		c.discarded = false
+		c.rebased(now)
 	} else if !f.replaces {
 		c.beforeLast = checkpoint.Prefix{Cursor: c.latest.Cursor, Bytes: c.chainBytes}
 	}

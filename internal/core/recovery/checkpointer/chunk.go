@@ -1,8 +1,6 @@
 package checkpointer
 
 import (
-	"time"
-
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 )
 
@@ -41,32 +39,18 @@ type Chunk struct {
 	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
-	// RoomShort says that the room of a replaced chain may be needed at once.
-	RoomShort bool
-	// Behind says that the file should have all that the disk can spare.
-	Behind bool
-	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
-	Urgent bool
-	// LoopDelay is how long the replica has lately waited for a processor. A flush may wait as long on an idle disk.
-	LoopDelay time.Duration
+	// Flush, unless it is zero, has the writer flush the file after this chunk, and report how long that took.
+	// It is the number of bytes that have gathered since the last flush.
+	Flush int
 }
 
-// WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
+// WriteTo carries the chunk out, but for its flush. After a failure, so do all others up to the next Begin.
 func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
-	err := c.perform(chain)
-	extendedChain := c.Action == Publish || (c.Action == Write && c.Commit != nil)
-	if extendedChain && (c.Urgent || c.RoomShort) {
-		chain.SweepAll()
-	}
-	return err
-}
-
-func (c Chunk) perform(chain *checkpoint.Chain) error {
 	if c.Action == Publish {
 		return chain.Publish()
 	}
 	if c.Action == Abandon {
-		chain.Abort()
+		chain.Abandon()
 		return nil
 	}
 	if c.Discard {

@@ -41,7 +41,7 @@ func (l *load) measure(heavyRate int64, now time.Duration) {
 }
 
 func (c *Checkpointer) wantsLean(v View) bool {
-	return c.load.heavy && v.Now >= c.load.leanFrom && !c.urgent(v) && c.hasRoomToDefer()
+	return c.load.heavy && v.Now >= c.load.leanFrom && !c.urgent(v) && !c.scrub.damaged && c.hasRoomToDefer()
 }
 
 // stepDeferred publishes the files that the log now makes up for, or gives them all up.
@@ -126,11 +126,11 @@ func (c *Checkpointer) nextBaseBytes() int64 {
 	return min(c.wholeFileBytes(), keyBytes+max(keyBytes, deferredBytes))
 }
 
-func (c *Checkpointer) published() {
+func (c *Checkpointer) published(now time.Duration) {
 	f := *c.publishing
 	c.publishing = nil
 	if len(c.deferred) > 0 { // or else the others have been given up meanwhile
 		c.deferred = c.deferred[1:]
 	}
-	c.committed(f)
+	c.committed(f, now)
 }

@@ -1,11 +1,15 @@
 package checkpointer
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
+)
 
 // This file decides when a file is due, of which kind, and how pressing it is.
 
 const (
-	// urgentFactor times the largest log between checkpoints ends the pacing of one. Until then
+	// urgentFactor times the largest log between checkpoints is where one is planned to have ended. Until then
 	// the log may grow, which is how a busy disk is left to the clients.
 	urgentFactor = 6
 	// overdueFactor times the largest log between checkpoints stops the replica taking
@@ -38,15 +42,39 @@ func (c *Checkpointer) WaitsBriefly(now time.Duration) bool {
 	return now-c.notOverdueAt < briefWait && !c.shortage() && c.logBytes <= c.LogLimit()
 }
 
-// urgent reports whether clients had better feel the checkpoint than have it become
-// overdue on every replica. While this one is copying state, or waiting to, it has no clients.
+// urgent reports whether the log must be freed as soon as it can be.
 func (c *Checkpointer) urgent(v View) bool {
-	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes+c.logForHistory() || c.roomNearlyOut() || v.Copying
+	return c.logBytes > c.plannedLogLimit() || c.roomNearlyOut() || v.Copying
 }
 
-// behind reports whether the file should have all that the disk can spare.
-func (c *Checkpointer) behind() bool {
-	return c.file.logSince > c.cfg.MaxLogBytes/2 || (c.file.base && c.roomShort())
+func (c *Checkpointer) plannedLogLimit() int64 {
+	return urgentFactor*c.cfg.MaxLogBytes + c.logForHistory()
+}
+
+// demand tells the disk's owner the even pace at which the file under way would end just as the log has used its room.
+// That rises by itself if the file falls behind. The file is never taken to be within a window of its end, since its size is an estimate.
+func (c *Checkpointer) demand(v View) diskowner.Demand {
+	f := &c.file
+	left, room := c.wholeFileBytes()+f.logSince/outdatingPart-f.bytes, c.RoomBesideBase()-c.lastRoom()
+	if !f.base {
+		left = min(left, c.logBytes-c.newest().covers-f.bytes)
+		room -= max(left, 0)
+	}
+	left = max(left, c.cfg.WindowBytes)
+	room = max(min(room, c.plannedLogLimit()-c.logBytes), 1)
+	return diskowner.Demand{
+		Least:     c.cfg.Owner.UsualLogRate(v.Now) * (float64(left)/float64(room) + 1.0/outdatingPart),
+		Chasing:   f.logSince > c.cfg.MaxLogBytes/2,
+		LoopDelay: c.cfg.LoopDelay(),
+		Alone:     v.Copying || c.Overdue(v.Applied),
+	}
+}
+
+// awaitsTurn reports whether a base that is due should wait, because as many peers as a quorum can do without are writing theirs.
+// It waits only while that costs it no haste later, so a peer that never ends delays nobody for long.
+func (c *Checkpointer) awaitsTurn(v View) bool {
+	canWait := c.RoomBesideBase() > c.logDuringBase() && c.logBytes-c.newest().covers < 2*c.logBetweenFiles() && !c.shortage()
+	return canWait && !c.scrub.damaged && v.PeersAtBases >= max((v.Members-1)/2, 1)
 }
 
 func (c *Checkpointer) logBetweenFiles() int64 {
@@ -57,16 +85,16 @@ func (c *Checkpointer) logBetweenFiles() int64 {
 func (c *Checkpointer) due(v View) bool {
 	d := &c.disk
 	retry := d.ranOut && (d.baseMayFit || !d.baseRanOut)
-	return (c.logIsLong(v) || retry) && v.Applied > c.newest().Index
+	return (c.logIsLong(v) || retry) && v.Applied > c.newest().Index || c.repairDue(v)
 }
 
 // logIsLong staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
 func (c *Checkpointer) logIsLong(v View) bool {
 	limit := c.logBetweenFiles()
-	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
 	if c.roomShort() {
 		limit = min(limit, max(c.RoomBesideBase()/4, c.minLogBytes()))
 	}
+	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
 	if c.shortage() {
 		limit = min(limit, max(c.LogRoom()/4, int64(c.cfg.ChunkBytes)))
 	}
@@ -79,6 +107,9 @@ func (c *Checkpointer) baseDue(v View) bool {
 	chainBytes, rebased := c.futureChainBytes()
 	if rebased || !c.disk.baseMayFit {
 		return false
+	}
+	if c.repairDue(v) {
+		return true
 	}
 	if c.disk.baseRanOut {
 		return !c.incrementHasItsTurn(v)

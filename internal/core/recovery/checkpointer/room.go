@@ -15,6 +15,8 @@ const (
 	ShortageLasts    = 15 * time.Second
 	shortageMeasures = int(ShortageLasts / measureEvery)
 	measureEvery     = 100 * time.Millisecond
+	// WarnEvery keeps a state that hovers at a limit from filling the server's log.
+	WarnEvery = time.Minute
 	// leastCapacity is less than any disk has, unless something else has filled it.
 	leastCapacity = 1 << 20
 	// One part in outdatingPart of the log is taken to outdate what a base has written already.
@@ -98,6 +100,39 @@ func (c *Checkpointer) DiskHolds() int64 {
 	return max(holds, 1)
 }
 
+// LogNeeds is the room that the log takes at its usual rate, during one base and one fault of ShortageLasts.
+func (c *Checkpointer) LogNeeds(now time.Duration) int64 {
+	base := float64(c.wholeFileBytes()+c.wholeFileBytes()/outdatingPart) / c.cfg.Owner.SurePace(now)
+	return int64(c.cfg.Owner.UsualLogRate(now) * (base + ShortageLasts.Seconds()))
+}
+
+// lacksForLoad is how much larger the disk would have to be, for the log never to wait for a base at its usual rate. It is zero if the disk suffices.
+func (c *Checkpointer) lacksForLoad(now time.Duration) int64 {
+	holds := c.DiskHolds()
+	if holds == 0 {
+		return 0
+	}
+	return max(c.LogNeeds(now)-c.minLogBytes()-2*max(holds-c.wholeFileBytes(), 0), 0)
+}
+
+func (c *Checkpointer) warnOfLoad(now time.Duration) {
+	if now < c.warnAt {
+		return
+	}
+	if lacks := c.lacksForLoad(now); lacks > 0 {
+		c.warnAt = now + WarnEvery
+		c.cfg.Log.Warn("the disk is too small for this rate of writes, so they may have to wait for checkpoints",
+			"ample_disk_bytes", c.disk.capacity+lacks+c.LogNeeds(now), // with which bases would take half of the time
+			"log_bytes_a_second", int64(c.cfg.Owner.UsualLogRate(now)), "base_bytes", c.wholeFileBytes())
+	}
+}
+
+// KeepsLogForPeers reports whether the disk can hold the log that a laggard lacks, at every point in the round of its checkpoints:
+// beside the longest chain, which is two bases, the next base, and as much again. The room of the moment would come and go with each base.
+func (c *Checkpointer) KeepsLogForPeers() bool {
+	return c.disk.capacity/4 > c.wholeFileBytes()+c.logBetweenFiles()/2 && c.RoomBesideBase() > c.wholeFileBytes()
+}
+
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
 func (c *Checkpointer) wholeFileBytes() int64 {
 	return c.cfg.Store.WholeExportBytes
@@ -144,7 +179,7 @@ func (c *Checkpointer) logUntilBaseEnds() int64 {
 	return int64(float64(max(c.wholeFileBytes()-c.file.bytes, 0)) * c.roomRate())
 }
 
-// lastRoom is what is left to the log when a checkpoint stops giving way to it.
+// lastRoom is what the log should still have when a checkpoint ends.
 func (c *Checkpointer) lastRoom() int64 { return min(c.wholeFileBytes()/8, c.cfg.MaxLogBytes) }
 
 // hasRoomToDefer reports whether the log could also be kept for as long as lean files need it.
@@ -157,8 +192,7 @@ func (c *Checkpointer) roomShort() bool {
 	return c.RoomBesideBase()-c.baseWritten() < c.wholeFileBytes()
 }
 
-// roomNearlyOut reports whether the log will have to wait unless the file goes faster. Hurrying a base just
-// while this holds gives it the lowest even pace that ends it in time.
+// roomNearlyOut reports whether the log will have to wait unless the file goes faster.
 func (c *Checkpointer) roomNearlyOut() bool {
 	return c.RoomBesideBase() < c.lastRoom()+c.logUntilBaseEnds()
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/limits/background"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
@@ -16,10 +16,10 @@ const (
 	tightCapacity   = 8.3e9
 	tightBaseBytes  = 3e9
 	tightChunkBytes = 256 << 10
-	tightTick       = 10 * time.Millisecond
+	tightTick       = time.Millisecond
 )
 
-// A tightReplica has a disk of 125 MB a second, which holds less than three bases. Files get 55 of those unless they are urgent.
+// A tightReplica has a disk of 125 MB a second, which holds less than three bases. Files get what its owner grants.
 type tightReplica struct {
 	*Checkpointer
 	summary   state.Summary
@@ -39,12 +39,12 @@ func newTightReplica() *tightReplica {
 	r.Checkpointer = New(Config{
 		Limits: Limits{ChunkBytes: tightChunkBytes, WindowBytes: 64 << 20, BacklogBytes: 128 << 20, MinLogBytes: 64 << 20, MaxLogBytes: 1 << 30},
 		Hooks: Hooks{
-			Due:              func(time.Duration) bool { return true },
+			Due:              func(at time.Duration) bool { return at <= r.now },
 			LoopDelay:        func() time.Duration { return 0 },
 			UnsyncedLogBytes: func() int { return 0 },
 			PutsRefused:      func() bool { return false },
 		},
-		Disk: r, Store: &r.summary, Budget: background.New(1e9, tightChunkBytes, 1), Log: slog.New(slog.DiscardHandler),
+		Disk: r, Store: &r.summary, Owner: diskowner.New(diskowner.Config{Modest: 100e6}, 0), Log: slog.New(slog.DiscardHandler),
 	}, datadir.Recovered{Checkpoint: checkpoint.Meta{Cursor: []byte{1}}, CheckpointBytes: tightBaseBytes}, 0)
 	return r
 }
@@ -68,6 +68,8 @@ func (r *tightReplica) run(lasts time.Duration, logRate float64, hangs bool) {
 			r.stoodFor += tightTick
 		} else {
 			r.LogGrew(int(logRate * tightTick.Seconds()))
+			r.cfg.Owner.Logged(int(logRate*tightTick.Seconds()), r.now)
+			r.cfg.Owner.Synced(int(logRate*tightTick.Seconds()), tightTick, r.now)
 			r.summary.Index++
 		}
 		if !hangs {
@@ -76,7 +78,7 @@ func (r *tightReplica) run(lasts time.Duration, logRate float64, hangs bool) {
 	}
 }
 
-func (r *tightReplica) writeChunks(urgentRate float64) {
+func (r *tightReplica) writeChunks(spareRate float64) {
 	v := View{Now: r.now, Applied: r.summary.Index, SyncedCommit: r.summary.Index, Members: 1}
 	for r.credit = min(r.credit, 0) + tightTick.Seconds(); r.credit > 0 && r.Step(v) != nil; {
 		size := int64(tightBaseBytes)
@@ -85,13 +87,12 @@ func (r *tightReplica) writeChunks(urgentRate float64) {
 		}
 		final := r.file.bytes+tightChunkBytes >= size
 		r.Exported(v, store.Chunk{Data: r.data, Next: []byte{1}, Final: final, Current: final})
-		seconds := tightChunkBytes / 55e6
-		if r.queued[0].Urgent {
-			seconds = tightChunkBytes / urgentRate
+		seconds := tightChunkBytes / spareRate
+		if r.urgent(v) {
 			r.urgentFor += time.Duration(seconds * float64(time.Second))
 		}
 		r.credit -= seconds
-		r.Written(nil, 0, r.now)
+		r.Written(nil, tightTick, r.now)
 	}
 }
 
@@ -120,5 +121,35 @@ func TestALightLoadOnATightDiskHurriesNoFile(t *testing.T) {
 	r.run(30*time.Minute, 5e6, false)
 	if r.urgentFor > 0 || r.files < 5 {
 		t.Errorf("files were urgent for %v, and %d were written", r.urgentFor, r.files)
+	}
+}
+
+func TestADiskIsCalledTooSmallBeforeItStopsTheLog(t *testing.T) {
+	for _, c := range []struct {
+		logRate float64
+		warns   bool
+	}{{5e6, false}, {20e6, false}, {45e6, true}, {70e6, true}} {
+		r := newTightReplica()
+		for len(r.Troubles(View{Now: r.now})) == 0 && r.now < 5*time.Minute {
+			r.run(time.Second, c.logRate, false)
+		}
+		if warned := r.now < 5*time.Minute; warned != c.warns || r.stoodFor > 0 {
+			t.Errorf("at %.0f MB/s the warning is %v after %v, and the log had stood still for %v", c.logRate/1e6, warned, r.now, r.stoodFor)
+		}
+	}
+}
+
+func TestABaseAwaitsItsTurnOnlyWhileItCanAffordTo(t *testing.T) {
+	for _, c := range []struct {
+		peersAtBases int
+		logBytes     int64
+		waits        bool
+	}{{1, 0, false}, {2, 0, true}, {2, 1.5e9, false}} {
+		r := newTightReplica()
+		r.lastRoomRate, r.logBytes = 0.3, c.logBytes
+		r.measureDisk(0)
+		if got := r.awaitsTurn(View{Members: 5, PeersAtBases: c.peersAtBases}); got != c.waits {
+			t.Errorf("beside %d other bases, with %d bytes of log, waiting is %v", c.peersAtBases, c.logBytes, got)
+		}
 	}
 }

@@ -50,6 +50,7 @@ type Queue struct {
 
 	syncStarted time.Duration
 	lastSync    time.Duration // how long the latest took
+	lastBytes   int           // and how much it held
 	retiming    uint64        // the latest record that was written only to be timed
 }
 
@@ -115,10 +116,12 @@ func (q *Queue) Add(record wal.Record, bytes int, disk DiskState, now time.Durat
 
 // MarkSynced is told that the records up to number are durable, and brings disk up to date with them.
 func (q *Queue) MarkSynced(number uint64, disk *DiskState, now time.Duration) {
+	q.lastBytes = 0
 	for ; q.synced < number; q.synced++ {
 		record := q.unsynced[0]
 		q.unsynced = q.unsynced[1:]
 		q.backlog -= record.bytes
+		q.lastBytes += record.bytes
 		q.syncedCommit = record.commit
 		*disk = record.disk
 	}
@@ -170,6 +173,17 @@ func (q *Queue) Syncing(now time.Duration) time.Duration {
 
 // Delay is how long the latest sync took, or the one in progress if that is longer.
 func (q *Queue) Delay(now time.Duration) time.Duration { return max(q.lastSync, q.Syncing(now)) }
+
+// LastSyncBytes is the size of the records that the latest sync made durable.
+func (q *Queue) LastSyncBytes() int { return q.lastBytes }
+
+// DelayedBytes is the most that the sync which Delay times has had to write.
+func (q *Queue) DelayedBytes(now time.Duration) int {
+	if q.Syncing(now) > q.lastSync {
+		return q.backlog
+	}
+	return q.lastBytes
+}
 
 // RetimeAt returns when to sync once more, if the latest sync was very slow and no other has followed.
 // Without a leader none would, and one hang would be held against the disk for good.

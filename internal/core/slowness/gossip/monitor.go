@@ -64,6 +64,8 @@ func (m *Monitor) Link() uplink.Figures { return m.capacity.Link }
 // Delays is what the replica knows of its own queues.
 type Delays struct {
 	Disk, State time.Duration
+	// DiskLoad is as in health.Testimony.
+	DiskLoad time.Duration
 	// DiskBacklogged says that what waits for the disk has nearly filled the leader's window.
 	DiskBacklogged bool
 }
@@ -84,7 +86,7 @@ func (m *Monitor) Assess(v group.View, own Delays) (announce, verdictChanged boo
 	linkIsNews := link.Full > 0 && link.Full != before.Full || narrowed // Probes wait behind the data that fills the link.
 	m.capacity = health.Capacity{Processor: m.cfg.Processor(), Cost: m.meter.Cost(v.Now), Link: link}
 	accusationsChanged, changed := m.cfg.Health.Update(health.Testimony{
-		DiskDelay: own.Disk, LoopDelay: m.LoopDelay(v.Now), StateDelay: own.State, DiskBacklogged: own.DiskBacklogged, Capacity: m.capacity,
+		DiskDelay: own.Disk, DiskLoad: own.DiskLoad, LoopDelay: m.LoopDelay(v.Now), StateDelay: own.State, DiskBacklogged: own.DiskBacklogged, Capacity: m.capacity,
 		Leading: v.Leads(),
 	}, v.Now)
 	for _, id := range changed {
@@ -101,6 +103,7 @@ func (m *Monitor) Assess(v group.View, own Delays) (announce, verdictChanged boo
 func (m *Monitor) Describe(report *wire.Report, own Delays, now time.Duration) {
 	c := m.capacity
 	report.DiskDelay, report.StateDelay, report.DiskBacklogged = int64(own.Disk), int64(own.State), own.DiskBacklogged
+	report.DiskLoad = int64(own.DiskLoad)
 	report.LoopDelay, report.Cost = int64(m.LoopDelay(now)), int64(c.Cost)
 	report.CpuLimit, report.CpuUsed, report.CpuCores = uint32(1000*c.Limit), uint32(1000*c.Used), uint32(c.Cores)
 	report.LinkRecent, report.LinkBest, report.LinkLimit = c.Link.Recent, c.Link.Best, c.Link.Limit
@@ -120,7 +123,7 @@ func (m *Monitor) Describe(report *wire.Report, own Delays, now time.Duration) {
 // testimonyIn is the converse of Describe.
 func testimonyIn(report *wire.Report) health.Testimony {
 	t := health.Testimony{
-		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
+		DiskDelay: time.Duration(report.DiskDelay), DiskLoad: time.Duration(report.DiskLoad), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
 		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay), Leading: report.Leading,
 		Capacity: health.Capacity{

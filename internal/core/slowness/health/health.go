@@ -104,6 +104,8 @@ func (a Accusation) Proven() bool { return a.Resource == Narrowed || a.Loss > 0 
 type Testimony struct {
 	// DiskDelay is its latest sync, or the one in progress if that is longer.
 	DiskDelay time.Duration
+	// DiskLoad is the part of that which a well disk would need for the bytes concerned. It is no sign of slowness.
+	DiskLoad time.Duration
 	// DiskBacklogged says that so much waits for its disk that the leader will soon send it no more.
 	DiskBacklogged bool
 	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
@@ -470,7 +472,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			// A sync is timed by the process, so it includes any wait for a processor.
-			m.disk.observe(diskRule, m.testimony.DiskDelay-max(forProcessor, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
+			m.disk.observe(diskRule, m.testimony.DiskDelay-m.testimony.DiskLoad-max(forProcessor, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
 		}

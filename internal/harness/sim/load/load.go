@@ -40,6 +40,8 @@ type Config struct {
 	Bursts   []Burst
 	// Keys, if not zero, is fewer than the usual number, which a light load takes long to write.
 	Keys int
+	// ColdKeys is how many more there are, of the same size, which are written once beforehand.
+	ColdKeys int
 	// Pinned, if not zero, gives each client one endpoint, among so many from the leader on. Like etcd's
 	// clients, it then has no way round a replica that is late.
 	Pinned int
@@ -116,6 +118,12 @@ func (l *Load) prepare() error {
 			}
 		})
 		c.Run(l.gap(l.cfg.Rate / 2))
+	}
+	// One simulated key holds the values of many real ones, since they matter only for their size.
+	const together = 8
+	for i := range l.cfg.ColdKeys / l.scale / together {
+		send(api.Op_OP_PUT, encode(&pb.PutRequest{Key: fmt.Appendf(nil, "cold%07d", i), Value: make([]byte, together*l.cfg.ValueBytes)}))
+		c.Run((together - 1) * l.gap(l.cfg.Rate/2))
 	}
 	if l.cfg.Reads > 0 {
 		for _, put := range l.puts {

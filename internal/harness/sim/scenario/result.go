@@ -35,6 +35,7 @@ type Second struct {
 	SentBytes [replicas]float64
 	Copies    [replicas]int // of calls, from clients
 	Dropped   int           // segments, by full cards
+	Behind    []bool        // at its end, each machine that lacked over a second of entries
 	Pending   int           // writes that the replicas held at its end
 	Verdicts  int           // members that some replica held to be slow then
 	Detours   int           // ends of links that were being bypassed then
@@ -116,6 +117,17 @@ func (r *Result) Recovery(f Fault) time.Duration {
 		}
 	}
 	return r.Sheet.Recovery(2*r.Healthy(0.99), f.At, end)
+}
+
+// CatchUp is how long after a fault's end its victim was level with the others again, in whole seconds, or score.Endless.
+func (r *Result) CatchUp(fault int) time.Duration {
+	end := r.Faults[fault].At + r.Faults[fault].For
+	for i := int(end / time.Second); i < len(r.Seconds); i++ {
+		if !r.Seconds[i].Behind[r.Victims[fault]] {
+			return time.Duration(i+1)*time.Second - end
+		}
+	}
+	return score.Endless
 }
 
 // Imbalance is the busiest machine's calls from clients, as a multiple of the mean of the others

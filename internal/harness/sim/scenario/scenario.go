@@ -56,6 +56,10 @@ type Machines struct {
 	Card            nic.Card
 	// DiskBytesASecond, if not zero, limits each disk.
 	DiskBytesASecond float64
+	// DiskStated says that the replicas are told that limit.
+	DiskStated bool
+	// DiskBytes, if not zero, is the size of each disk. The history then borrows memory, as a server's does, so only the disk limits it.
+	DiskBytes int64
 	// Quota, if not zero, is in cores.
 	Quota float64
 	// Pauses stop each replica on its own, and SharedPauses all at once. Steal stops single threads.
@@ -92,7 +96,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	var violation error
 	c := sim.New(sim.Config{
 		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Spares: s.Standbys,
-		Limits: limits(s.Scale, s.Machines.LinkMbit), Trace: trace, Verbose: verbose,
+		Limits: limits(s.Scale, s.Machines), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel, StatedLink: s.Machines.LinkMbit * 1e6 / 8},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
@@ -129,7 +133,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 }
 
 // limits are the default ones, for commands that each stand for many.
-func limits(scale int, linkMbit int64) replica.Limits {
+func limits(scale int, m Machines) replica.Limits {
 	l := replica.DefaultLimits()
 	for _, bytes := range []*int{
 		&l.FrontendBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes,
@@ -137,10 +141,18 @@ func limits(scale int, linkMbit int64) replica.Limits {
 	} {
 		*bytes /= scale
 	}
-	for _, bytes := range []*int64{&l.MinLogBytes, &l.MaxLogBytes, &l.HeavyLogBytesASecond, &l.HistoryBytes} {
+	for _, bytes := range []*int64{&l.MinLogBytes, &l.MaxLogBytes, &l.HeavyLogBytesASecond, &l.HistoryBytes, &l.ModestDiskBytesASecond} {
 		*bytes /= int64(scale)
 	}
-	l.LinkBytesASecond = cmp.Or(linkMbit*1e6/8, fanout.ModestLink) / int64(scale)
+	l.LinkBytesASecond = cmp.Or(m.LinkMbit*1e6/8, fanout.ModestLink) / int64(scale)
+	if m.DiskStated {
+		l.DiskBytesASecond = int64(m.DiskBytesASecond) / int64(scale)
+	}
+	if m.DiskBytes > 0 {
+		const memory = 16 << 30
+		l.HistoryBorrows, l.StateBytes, l.CatchUpTailBytes = true, memory/2/int64(scale), memory/8/scale
+		return l
+	}
 	// With 2 GB of state a checkpoint follows a gigabyte of log, and the state here is small.
 	l.MinLogBytes = l.MaxLogBytes
 	return l
@@ -155,6 +167,7 @@ func (r *run) addNoise() {
 	for _, m := range c.Machines {
 		m.Cores.Quota = machines.Quota
 		m.DiskBytesASecond = machines.DiskBytesASecond
+		m.Disk.SetCapacity(machines.DiskBytes / int64(r.Scale))
 		m.Cores.Pauses = slices.Clone(shared)
 		if n := machines.Pauses; n.Share > 0 {
 			m.Cores.Pauses = append(m.Cores.Pauses, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
@@ -180,11 +193,13 @@ func (r *run) playSecond(clients *load.Load) {
 		}
 	}
 	tally(-1)
+	committed := r.leader.Status().Commit
 	r.cluster.Run(time.Second)
 	tally(+1)
 	copy(second.Copies[:], clients.TakeCopies())
 	slow := map[uint64]bool{}
 	for _, m := range r.cluster.Machines {
+		second.Behind = append(second.Behind, m.Status().Applied < committed)
 		second.Pending += m.Pending() * r.Scale
 		for _, peer := range m.Status().Members {
 			if peer.Slow != "" {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -52,7 +53,7 @@ func eachSeed(t *testing.T, usual int, draw func(seed uint64) Scenario, check fu
 	}
 	for seed := *first; seed < *first+uint64(usual); seed++ {
 		s := draw(seed)
-		s.Seed, s.Scale = seed, *scale
+		s.Seed, s.Scale = seed, cmp.Or(s.Scale, *scale)
 		t.Run(fmt.Sprint(s.Name, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			var logs io.Writer

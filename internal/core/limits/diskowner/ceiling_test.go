@@ -1,4 +1,4 @@
-package checkpointer
+package diskowner
 
 import (
 	"testing"
@@ -24,11 +24,12 @@ func TestACeilingNeedsTwoSpellsAndFades(t *testing.T) {
 
 // A disk that has been idle takes one ration more than its rate, which a first period would take for its ceiling.
 func TestAFirstBurstIsNotTakenForTheDisksRate(t *testing.T) {
-	var p Pacer
-	p.Wrote(1<<20, true, 0, time.Second)
-	p.Flushed(time.Millisecond, 0, time.Second)
-	p.Wrote(30<<20, true, 0, time.Second+100*time.Millisecond)
-	p.Flushed(100*time.Millisecond, 0, time.Second+reviewPeriod)
+	p := newGauge(Config{Modest: modest}, 0)
+	p.stored(1<<20, time.Second)
+	p.flushed(time.Millisecond, 0, true, time.Second)
+	p.stored(30<<20, time.Second+reviewPeriod/2)
+	p.flushed(time.Millisecond, 0, true, time.Second+reviewPeriod/2)
+	p.flushed(100*time.Millisecond, 0, true, time.Second+reviewPeriod)
 	p.ceiling.becameLate(123e6, 4*time.Second)
 	p.ceiling.becameLate(123e6, 7*time.Second)
 	if got := p.ceiling.allows(65e6, 8*time.Second); got > 118e6 {

@@ -1,19 +1,8 @@
-package checkpointer
+package diskowner
 
 import (
 	"math"
 	"time"
-)
-
-const (
-	// ceilingLasts is how long a disk's ceiling is trusted. It then rises, so slowly at first that an unchanged
-	// disk is hardly passed, and has doubled after ceilingDoubles.
-	ceilingLasts   = 20 * time.Second
-	ceilingDoubles = 30 * time.Second
-	// leastShare of the log's rate is left to checkpoints by any ceiling, since a busy host can feign one.
-	leastShare = 0.25
-	// usablePart of what the log leaves goes to checkpoints. The rest is for the log's bursts, and the file system's own writes.
-	usablePart = 5.0 / 6
 )
 
 // A ceiling remembers the rate at which a disk becomes late. A rationed disk gives no warning before it
@@ -27,28 +16,38 @@ type ceiling struct {
 	trustedUntil time.Duration
 }
 
-// becameLate takes the rate that was being written when a late spell began.
-func (c *ceiling) becameLate(rate float64, now time.Duration) {
+// becameLate takes the rate that was being written when a late spell began, and reports whether that shows the ceiling.
+func (c *ceiling) becameLate(rate float64, now time.Duration) (found bool) {
 	tookMoreLately := rate < cutFactor*c.rate && now-c.seenAt < ceilingLasts+ceilingDoubles
 	if now < c.trustedUntil || tookMoreLately {
-		return
+		return false
 	}
 	c.seenAt = now
 	lower, higher := min(c.rate, rate), max(c.rate, rate)
 	if lower < cutFactor*higher {
 		c.rate = rate
-		return
+		return false
 	}
 	c.rate = (lower + higher) / 2
 	c.trustedUntil = now + ceilingLasts
+	return true
 }
 
-// allows returns the most bytes a second that the log and a checkpoint should write together.
+func (c *ceiling) found() bool { return c.trustedUntil != 0 }
+
+// suffices is told of time in which no work was short of bytes. That raises no doubt, so a disk with enough is never probed.
+func (c *ceiling) suffices(elapsed, now time.Duration) {
+	if c.found() && now > c.trustedUntil {
+		c.trustedUntil = min(c.trustedUntil+elapsed, now)
+	}
+}
+
+// allows returns the most bytes a second that all classes should take together.
 func (c *ceiling) allows(logRate float64, now time.Duration) float64 {
-	if neverFound := c.trustedUntil == 0; neverFound {
+	if !c.found() {
 		return math.Inf(1)
 	}
 	doubt := float64(max(now-c.trustedUntil, 0)) / float64(ceilingDoubles)
 	spare := c.rate*(1+doubt*doubt) - logRate
-	return logRate + max(usablePart*spare, leastShare*logRate)
+	return logRate + max(usablePart*spare, shareBesideLog*logRate)
 }
