@@ -142,6 +142,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
 - [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
 - [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
+- [disk-owner](disk-owner.md): all work on the disk asks one scheduler, and on small disks the history gives way to the log.
 - [offline-salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 
 ## etcd's API, and operators
@@ -753,4 +754,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1751](bugs/b1750-misleading-stages.md#b1751-a-pause-that-left-no-trace): the last minute did not show a pause during which no call was read.
 - [B1752](bugs/b1750-misleading-stages.md#open-b1752): at a paused replica, a later request hides how long an earlier one has waited. Open.
 - [B1760](bugs/b1760-replaced-acknowledgement.md): the simulator took a lawful replacement of an entry for a forgotten acknowledgement.
+- [B1536](bugs/b1536-large-pages.md): with pages of 64 KiB, each commit wrote 64 KiB.
+- [B1541](bugs/b1541-damage-found-too-late.md): a damaged checkpoint was found only by the restart that needed it.
+- [B1800](bugs/b1800-small-disks-under-load.md): on small disks, bases failed commands.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

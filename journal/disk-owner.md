@@ -1,0 +1,54 @@
+# One owner for the disk
+
+**All work on a replica's disk now asks one pure scheduler for bytes, and on a small disk the history gives way to the log.** This replaces the [pacer](disk-share.md), which knew only checkpoints, and the states *behind* and *urgent*, the last of which had no pacing at all.
+
+## The problem
+
+On five machines with disks of 8 GB and 125 MB/s, four faults of six missed their target and 60,261 commands failed. With 24 GB, or with a history of 64 MiB, none did. The replicas' logs showed five causes.
+
+1. The history had half of what a base could hold beyond the keys, whatever the log's rate. Two bases of 3.0 GB left 1.4 GB for a log of 27 MB/s.
+2. A base that would not end in time went unpaced, and the old chain was then freed at once. All five did so together, since a short disk overrode their stagger.
+3. A replica that had been slow caught up beside that base, and its log could stop.
+4. A donor kept a laggard's log in memory only while its disk seemed to lack room. As a base ended, the freed chain and the new base were both counted as room for a few milliseconds, and the log was dropped.
+5. Nobody was told. The warning was considered only as a file began.
+
+The simulator had never had a large state on a small disk. `scenario.TestTwoSlowOnSmallDisks` now has: 2.3 GB on 7.2 GB, a log of about 30 MB/s, and three pairs of faults.
+
+## The design
+
+**Space.** The leader works out what the log takes during one base and one fault of 15 s, at its rate over the last ten seconds. The history gets what is left, between an eighth and a half of what a base could hold beyond the keys.
+The same figure gives the warning in `status`. Files that are no longer wanted count as room, and are freed as others need it. A donor goes by its disk's size, which does not flicker.
+
+**Bandwidth.** A checkpoint's *floor* is the log's rate, times what the file has left, over what room the log has left. That is the even pace that ends it just in time, and it rises by itself after a stall. So no state of urgency is needed.
+The floors together are held to three fifths of the disk, which is just enough for one class to go half again as fast as a log that has the rest.
+
+The owner is on the consensus loop, and not in the writer, so the simulator runs the same code, down to which chunk is flushed.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Does the log wait for the owner? | No, it is only charged. | A rate that was learnt too low would cap the cluster's writes. Where the log alone fills the disk, only admission helps. |
+| Do fetched entries wait? | No, they are log. | Their replica has no clients to protect, and until it is level the cluster has less room for a fault. |
+| Does a base wait while the log stands still? | Only for a stated rate. | Held to a guess of 100 MB/s, a base of 130 MB on a quick disk would stop the log for over a second, and that [changes the leader](bugs/b1132-small-disks.md). This was worked out, and not run. |
+| What is the disk's rate? | The most that it has kept up for two seconds, which a bulk load shows for nothing. It is probed only for a file that is short. | A small disk used to count as always behind, and so was probed twice a minute, at the log's expense. |
+| Which rate does admission get? | Only a stated one. | Two slow spells under a steady load look like a ceiling at that load. |
+| Strict turns at bases? | A base waits only while it can afford to. | On 7 GB each replica writes a base for over half of the time, so two at a time is impossible. What matters is that a base is not felt. |
+
+## What failed
+
+- **Reporting a sync's time less what its bytes explain.** Admission reads the same figure, to open its window when a majority's disks are slow. `TestABacklogThatDrainsFailsNothing/slow-majority` then failed 12,950 commands.
+  The load's part is now a field of its own, which only the detector subtracts. It is zero unless the rate is known, because a slow sync gathers bytes, and would excuse itself.
+- **A leisurely pace for every file that is in no hurry,** of 30 MB/s and 1.5 times the log. After a bulk load of 1 GB, a restarted replica had written no checkpoint in 10 s, and replayed the whole log three times. A replica that does not wait for a processor goes at 100 MB/s again.
+- **Floors as a share of the stated rate itself.** On a model of 60 MB/s, they and the log came to 59, and the log waited 18 ms. They are shares of the five sixths that are handed out.
+
+## What it gains
+
+In the simulator, with one seed:
+
+| `TestTwoSlowOnSmallDisks` | Base, GB | p99 of the run | Over 25 ms for | Recoveries |
+|---|--:|--:|--:|---|
+| `ad269896` | 2.9 to 3.0 | 1.9 s | 75.9 s of 96 | none of six |
+| With the owner | 2.6 | 5.3 ms | 0 | 0 to 100 ms |
+
+With a log of about 36 MB/s the same disks are too small. The warning came at the end of the bulk load, and writes first waited 79 s later, for up to 1.2 s at the ends of bases. No command failed.
