@@ -633,6 +633,9 @@ func TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds(t *testing.T) {
 		c.Run(time.Second)
 
 		away.process.files.Checkpoints.SweepAll() // so that the first file is the base
+		if err := away.Disk.SyncDir(); err != nil {
+			t.Fatal(err)
+		}
 		away.PowerOff()
 		names, _ := away.Disk.List()
 		base := vfs.NumberedName("checkpoint-", vfs.Numbers(names, "checkpoint-")[0])
