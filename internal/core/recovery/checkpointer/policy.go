@@ -90,11 +90,12 @@ func (c *Checkpointer) due(v View) bool {
 
 // logIsLong staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
 func (c *Checkpointer) logIsLong(v View) bool {
-	limit := c.logBetweenFiles()
+	staggered := func(bytes int64) int64 { return bytes - bytes*int64(v.Rank)/int64(2*max(v.Members, 1)) }
+	limit := staggered(c.logBetweenFiles())
 	if c.roomShort() {
-		limit = min(limit, max(c.RoomBesideBase()/4, c.minLogBytes()))
+		// On a full disk the log stops at its least. A base that began before that would be outdated as it went, and might not fit.
+		limit = min(limit, max(staggered(c.RoomBesideBase()/4), c.minLogBytes()))
 	}
-	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
 	if c.shortage() {
 		limit = min(limit, max(c.LogRoom()/4, int64(c.cfg.ChunkBytes)))
 	}
