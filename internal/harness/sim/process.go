@@ -28,6 +28,7 @@ const (
 	handOverTime  = time.Second
 	fullDiskRetry = 250 * time.Millisecond
 	prepareEvery  = 100 * time.Millisecond
+	sweepEvery    = 20 * time.Millisecond
 )
 
 // A process is one run of a replica. It does what package node does with goroutines: a loop,
@@ -57,6 +58,7 @@ type process struct {
 	lastRecord uint64
 	release    uint64
 	logging    bool
+	sweeping   bool
 	chunks     []checkpointer.Chunk
 	throttle   throttle
 
@@ -286,12 +288,24 @@ func (p *process) writeLog() {
 
 func (p *process) prepareSegments() {
 	p.onDisk(p.c.around(prepareEvery), &p.filesHungUntil, func() {
-		p.files.Sweep()
 		if p.files.Log.Prepare() != nil && p.Disk.Crashed() {
 			p.exit(vfs.ErrCrashed)
 			return
 		}
 		p.prepareSegments()
+	})
+}
+
+// sweep frees old checkpoints a step at a time, while there are any.
+func (p *process) sweep() {
+	if p.sweeping || !p.files.Checkpoints.Unswept() {
+		return
+	}
+	p.sweeping = true
+	p.onDisk(sweepEvery, &p.filesHungUntil, func() {
+		p.sweeping = false
+		p.files.Sweep()
+		p.sweep()
 	})
 }
 
@@ -310,6 +324,7 @@ func (p *process) writeChunk() {
 		p.files.MakeRoom(len(chunk.Data))
 		err := chunk.WriteTo(p.files.Checkpoints)
 		p.files.MakeRoom(0)
+		p.sweep()
 		p.noteChunk(chunk, err)
 		if failure := p.files.Log.Failed(); p.Disk.Crashed() || err != nil && failure != nil {
 			p.exit(cmp.Or(failure, vfs.ErrCrashed))

@@ -165,21 +165,29 @@ func (l *Log) shrinkPool() error {
 func (l *Log) Room() int64 {
 	l.filing.Lock()
 	defer l.filing.Unlock()
-	free := l.fs.Free()
-	return max(free, free+l.pool.bytes()) // the sum may overflow
+	free, unused := l.fs.Free(), l.pool.bytes()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.released {
+		unused += s.size
+	}
+	return max(free, free+unused) // the sum may overflow
 }
 
 // Crowded reports whether the folder lacks the free space for another file to grow by bytes, and for the log's next segments.
 // Any goroutine may call it.
 func (l *Log) Crowded(bytes int64) bool { return l.fs.Free() < bytes+2*l.segmentBytes }
 
-// Yield gives up spare segments, a step at a time, until the folder is not Crowded or none is left. Any goroutine may call it.
+// Yield gives up spare and released segments, a step at a time, until the folder is not Crowded or none is left. Any goroutine may call it.
 func (l *Log) Yield(bytes int64) {
 	if !l.Crowded(bytes) {
 		return
 	}
 	l.filing.Lock()
 	defer l.filing.Unlock()
+	if l.resumed && l.Failed() == nil {
+		_ = l.failUnlessFull(l.recycle()) // The next base may follow the last sooner than a Prepare does.
+	}
 	for len(l.pool.spares) > 0 && l.Crowded(bytes) {
 		if l.shrinkPool() != nil {
 			return
