@@ -6,8 +6,15 @@ import (
 	"time"
 )
 
-// countEvery is the least time between two looks at the kernel's counts for one connection.
-const countEvery = 5 * time.Millisecond
+const (
+	// countEvery is the least time between two looks at the kernel's counts for one connection.
+	countEvery = 5 * time.Millisecond
+	// If one packet in a thousand is lost, CUBIC's window stays near 56 KB. With lossPatience losses in each lossSpan
+	// it stays near 180 KB. From farRoundTrip on, that is less than a busy log needs.
+	lossPatience = 3
+	lossSpan     = 30_000
+	farRoundTrip = 10 * time.Millisecond
+)
 
 // A packetCount adds up a lane's packets over all the connections that it has had.
 type packetCount struct{ sent, lost atomic.Uint64 }
@@ -16,6 +23,19 @@ type packetCount struct{ sent, lost atomic.Uint64 }
 type socketCounts struct {
 	sent, resent uint32
 	needless     uint32 // resent, but the peer said that it had them already
+
+	roundTrip time.Duration // the least
+	waiting   bool          // there are bytes that TCP may not send yet
+}
+
+// heldBackByLoss reports whether the connection would do better with BBR. Others keep CUBIC, since BBR all but
+// stops for 200 ms in every ten seconds. See journal/bugs/b1540-far-and-lossy.md.
+func (c *packetCounter) heldBackByLoss(counts socketCounts) bool {
+	if counts.sent-c.spanFrom.sent > lossSpan {
+		c.spanFrom = counts
+	}
+	lost := int32(counts.resent - c.spanFrom.resent - (counts.needless - c.spanFrom.needless))
+	return counts.waiting && counts.roundTrip >= farRoundTrip && lost >= lossPatience
 }
 
 // A packetCounter moves one connection's counts into its lane's. Only the lane's sender uses it.
@@ -25,6 +45,9 @@ type packetCounter struct {
 	at     time.Time
 	last   socketCounts
 	lost   int64 // not yet added to total; negative if too many were
+
+	spanFrom    socketCounts
+	ignoresLoss bool
 }
 
 func (c *packetCounter) update(now time.Time) {
@@ -34,6 +57,10 @@ func (c *packetCounter) update(now time.Time) {
 	c.at = now
 	if counts, ok := readCounts(c.socket); ok {
 		c.add(counts)
+		if !c.ignoresLoss && c.heldBackByLoss(counts) {
+			ignoreLoss(c.socket)
+			c.ignoresLoss = true
+		}
 	}
 }
 

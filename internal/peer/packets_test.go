@@ -3,6 +3,7 @@ package peer
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestOnlyPacketsThatWereReallyLostCount(t *testing.T) {
@@ -20,9 +21,27 @@ func TestOnlyPacketsThatWereReallyLostCount(t *testing.T) {
 		{600, 8, 3, 4},
 		{700, 8, 3, 5},
 	} {
-		c.add(socketCounts{start + step.sent, step.resent, step.needless})
+		c.add(socketCounts{sent: start + step.sent, resent: step.resent, needless: step.needless})
 		if sent, lost := c.total.sent.Load(), c.total.lost.Load(); sent != uint64(step.sent) || lost != step.wantLost {
 			t.Errorf("step %d: %d sent and %d lost, want %d and %d", i, sent, lost, step.sent, step.wantLost)
+		}
+	}
+}
+
+func TestOnlyAFarConnectionThatLossHoldsBackLeavesCUBIC(t *testing.T) {
+	const far, near = 50 * time.Millisecond, 2 * time.Millisecond
+	for name, c := range map[string]struct {
+		counts socketCounts
+		want   bool
+	}{
+		"far, lossy and waiting":    {socketCounts{sent: 5000, resent: 5, roundTrip: far, waiting: true}, true},
+		"near":                      {socketCounts{sent: 5000, resent: 500, roundTrip: near, waiting: true}, false},
+		"its window is enough":      {socketCounts{sent: 5000, resent: 5, roundTrip: far}, false},
+		"packets were only late":    {socketCounts{sent: 5000, resent: 5, needless: 6, roundTrip: far, waiting: true}, false},
+		"few losses in a long life": {socketCounts{sent: 5e6, resent: 5, roundTrip: far, waiting: true}, false},
+	} {
+		if got := new(packetCounter).heldBackByLoss(c.counts); got != c.want {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

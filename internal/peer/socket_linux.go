@@ -2,6 +2,7 @@ package peer
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,11 @@ func TuneSocket(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
+// ignoreLoss gives a connection BBR, which does not take loss for congestion, if the kernel allows that.
+func ignoreLoss(conn syscall.RawConn) {
+	_ = conn.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+}
+
 // keepUnsentShort has a write wait until the kernel has nearly sent the last. What the kernel holds, the link's owner cannot hold back.
 func keepUnsentShort(conn syscall.RawConn) {
 	_ = conn.Control(func(fd uintptr) {
@@ -48,7 +54,8 @@ func keepUnsentShort(conn syscall.RawConn) {
 func readCounts(conn syscall.RawConn) (counts socketCounts, ok bool) {
 	_ = conn.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			counts, ok = socketCounts{info.Data_segs_out, info.Total_retrans, info.Dsack_dups}, true
+			counts, ok = socketCounts{sent: info.Data_segs_out, resent: info.Total_retrans, needless: info.Dsack_dups}, true
+			counts.roundTrip, counts.waiting = time.Duration(info.Min_rtt)*time.Microsecond, info.Notsent_bytes > 0
 		}
 	})
 	return counts, ok

@@ -13,3 +13,5 @@ func readCounts(syscall.RawConn) (counts socketCounts, ok bool) { return counts,
 func readProgress(syscall.RawConn) (socketProgress, bool) { return socketProgress{}, false }
 
 func keepUnsentShort(syscall.RawConn) {}
+
+func ignoreLoss(syscall.RawConn) {}
