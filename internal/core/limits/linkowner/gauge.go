@@ -14,8 +14,10 @@ type gauge struct {
 	lately            float64 // the latest rate of either kind
 	suspect           float64 // a measure so low that it needs another to bear it out
 
-	// The present window began at one of these, according to whether the device has a queue.
-	calmFrom, fullFrom point
+	measuredAt time.Duration
+
+	fullFrom    point    // where the present window of a queue began
+	carriedFrom [2]point // where the last two windows of carriedWindow did
 }
 
 // A point is how many bytes the link had sent by some time. The zero value is none.
@@ -53,27 +55,26 @@ func (g *gauge) look(toClients float64, connections []*Connection, now time.Dura
 		g.fullFrom, g.suspect = point{}, 0
 	}
 	g.lookedAt = now
-	if !queued {
-		g.noteCalm(point{g.toPeers + g.toClients, now})
-		return false, false
+	if !anyArrived {
+		return queued, false
 	}
-	g.calmFrom = point{}
-	return true, anyArrived && g.noteFull(point{g.toPeers + g.leftForClients, now})
+	sent := point{g.toPeers + g.leftForClients, now}
+	g.noteCarried(sent)
+	return queued, queued && g.noteFull(sent)
 }
 
-func (g *gauge) noteCalm(p point) {
-	switch {
-	case g.calmFrom == point{}:
-	case p.at-g.calmFrom.at < carriedWindow:
+func (g *gauge) noteCarried(p point) {
+	if p.at-g.carriedFrom[1].at < carriedWindow {
 		return
-	default:
-		g.lately = p.rateSince(g.calmFrom)
+	}
+	if g.carriedFrom[0] != (point{}) {
+		g.lately = p.rateSince(g.carriedFrom[0])
 		g.carried = max(g.carried, g.lately)
 		if g.lately > Wider*g.capacity {
 			g.capacity = 0
 		}
 	}
-	g.calmFrom = p
+	g.carriedFrom = [2]point{g.carriedFrom[1], p}
 }
 
 func (g *gauge) noteFull(p point) (measured bool) {
@@ -81,7 +82,11 @@ func (g *gauge) noteFull(p point) (measured bool) {
 		g.fullFrom = p
 	}
 	window := fullWindow
-	if g.suspect > 0 {
+	switch {
+	case g.suspect == 0:
+	case g.capacity > 0 && p.at-g.measuredAt < lapseAfter:
+		window = carriedWindow // The owner is pacing, so there is no hurry, and late acknowledgements are the likelier cause.
+	default:
 		window /= 2 // It only has to bear the last one out.
 	}
 	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < fullBytes {
@@ -94,12 +99,12 @@ func (g *gauge) noteFull(p point) (measured bool) {
 	case low && g.suspect == 0:
 		g.suspect = rate // A host that stops the device for a moment spoils one window, and a narrower link every one.
 		return false
-	case low || rate > Wider*g.capacity:
-		g.capacity = rate
+	case low || g.capacity == 0 || rate > Wider*g.capacity && p.at-g.measuredAt >= lapseAfter:
+		g.capacity, g.carriedFrom = rate, [2]point{1: p} // What it carried before is no guide now.
 	default:
-		g.capacity = (g.capacity + rate) / 2
+		g.capacity = (g.capacity + min(rate, Wider*g.capacity)) / 2
 	}
-	g.lately, g.suspect = g.capacity, 0
+	g.lately, g.suspect, g.measuredAt = g.capacity, 0, p.at
 	return true
 }
 

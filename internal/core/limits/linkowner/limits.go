@@ -22,7 +22,8 @@ const (
 	fullBytes = 20 * packetBytes
 	// A connection keeps mostMarks, which span a second of looks. Beyond that its latest mark is only moved.
 	mostMarks = 256
-	// carriedWindow is long enough that a shaper's burst of 128 KB adds only a twentieth to a rate of 200 Mbit/s.
+	// A rate counts as carried over two of carriedWindow. Acknowledgements that a busy host holds up for 20 ms, and
+	// a shaper's burst of 128 KB, then add only a seventh to a rate of 100 Mbit/s.
 	carriedWindow = 100 * time.Millisecond
 	// Wider is how many times one rate must be of another to be a different rate, and not an error of measurement.
 	Wider = 1.5

@@ -48,7 +48,7 @@ type Load struct {
 	// Capacity is what the link sent when it was last full. It is zero if the link has never been full, or has since sent far more.
 	// A stated rate stands in for it once anything has had to wait.
 	Capacity int64
-	// Carried is the most that the link has sent without a queue.
+	// Carried is the most that the link has been seen to send.
 	Carried int64
 	// Rate is what the Owner now sends at. While it is zero nothing is held back, and Spare and AnswerWait are zero too.
 	Rate int64

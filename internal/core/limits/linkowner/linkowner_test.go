@@ -21,6 +21,9 @@ type machine struct {
 	peers    []*Connection
 	device   []packet
 	credit   float64
+	// Acknowledgements are held up while acksLate says so. Each look is shown to seen.
+	acksLate func(now time.Duration) bool
+	seen     func(Load)
 
 	waiting   [classes]float64 // bytes that each class has yet to send
 	toClients int
@@ -41,7 +44,7 @@ type outcome struct {
 }
 
 func newMachine(capacity float64, stated int64) *machine {
-	m := &machine{Owner: New(stated), capacity: capacity * megabyte, now: time.Second}
+	m := &machine{Owner: New(stated), capacity: capacity * megabyte, now: time.Second, seen: func(Load) {}}
 	for range 4 {
 		m.peers = append(m.peers, &Connection{Marks: true})
 	}
@@ -73,14 +76,19 @@ func (m *machine) run(lasts time.Duration, offered [classes]float64) (o outcome)
 			p := m.device[0]
 			m.credit -= float64(OnWire(p.bytes))
 			if p.to != nil {
-				p.to.Progress.Acked += uint64(p.bytes)
 				p.to.Progress.InDevice -= uint64(p.bytes)
 				o.quorumWait = max(o.quorumWait, m.now-p.at)
 			}
 		}
 		m.credit = min(m.credit, 0)
+		for _, c := range m.peers {
+			if m.acksLate == nil || !m.acksLate(m.now) {
+				c.Progress.Acked = c.Progress.Sent - c.Progress.InDevice
+			}
+		}
 		if m.now%LookEvery == 0 {
 			m.load, m.toClients = m.Look(m.toClients, m.peers, m.now), 0
+			m.seen(m.load)
 			o.everPaced = o.everPaced || m.Pacing()
 		}
 	}
@@ -170,11 +178,26 @@ func TestADeviceThatStopsForAMomentIsNotTakenForANarrowOne(t *testing.T) {
 		m.capacity = 0
 		m.run(stop, offered)
 		m.capacity = 125 * megabyte
-		for range 100 {
-			if m.run(LookEvery, offered); m.load.Capacity > 0 && Wider*float64(m.load.Capacity) < m.capacity {
-				t.Fatalf("after a stop of %v: %+v", stop, m.load)
+		m.seen = func(load Load) {
+			if load.Capacity > 0 && Wider*float64(load.Capacity) < m.capacity {
+				t.Fatalf("after a stop of %v: %+v", stop, load)
 			}
 		}
+		m.run(400*ms, offered)
+	}
+}
+
+func TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas(t *testing.T) {
+	for every := 31 * ms; every < 130*ms; every += 7 * ms {
+		m := newMachine(12, 0)
+		m.acksLate = func(now time.Duration) bool { return now%every < 25*ms }
+		m.seen = func(load Load) {
+			if c := float64(load.Capacity); c > 0 && Wider*c <= float64(load.Carried) || load.Carried > 14*megabyte {
+				t.Fatalf("held up every %v: %+v", every, load)
+			}
+		}
+		m.run(time.Second, [classes]float64{Quorum: 11.3})
+		m.run(2*time.Second, [classes]float64{Quorum: 9, Answers: 6})
 	}
 }
 

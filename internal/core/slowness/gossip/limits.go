@@ -13,8 +13,8 @@ const (
 	// longWriteLingers outlasts the accusations that a long write draws.
 	longWriteLingers = time.Second
 
-	// linkTestLasts spans one whole window of the uplink's meter, wherever that begins.
-	linkTestLasts = 250 * time.Millisecond
+	// linkTestLasts spans two whole windows of the link's gauge, wherever those begin.
+	linkTestLasts = 350 * time.Millisecond
 	// A test offers this many times the rate that it has to beat, so that a link which can beat it is seen to.
 	linkTestMargin = 1.2
 	// A step sends at most maxPaddings of paddingBytes. At one step in assessEvery, that could fill 10 Gbit/s.

@@ -50,11 +50,11 @@ func (d *Detector) widerLink(m *member) int64 {
 	narrow := 0
 	for _, other := range d.members {
 		link := other.testimony.Link
-		ever = max(ever, link.Carried, link.Capacity)
+		ever = max(ever, link.Carried)
 		if link.Capacity > 0 && link.Capacity < toBeat {
 			narrow++
 		} else if other.fresh(d.updated) {
-			now = max(now, link.Recent)
+			now = max(now, min(link.Recent, link.Carried)) // The first is the fresher, and the second the more exact.
 		}
 	}
 	switch {

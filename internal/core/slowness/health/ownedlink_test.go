@@ -30,7 +30,7 @@ func TestAWaitForALinkIsLoadUnlessOthersAreWider(t *testing.T) {
 		w := newWorld(fast)
 		w.machines[4].capacity.Link.Load = c.own
 		w.machines[3].capacity.Link.Load, w.machines[2].capacity.Link.Load = c.twoOthers, c.twoOthers
-		w.machines[1].capacity.Link.Recent = c.recent
+		w.machines[1].capacity.Link = uplink.Figures{Recent: c.recent, Load: linkowner.Load{Carried: c.recent}}
 		w.machines[4].reply = max(w.machines[4].reply, c.reply)
 		if w.run(time.Second); w.detectors[0].Verdict(4).Resource != c.want {
 			t.Errorf("%s: the verdict is %q", name, w.detectors[0].Verdict(4).Evidence())
