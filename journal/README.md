@@ -758,3 +758,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1541](bugs/b1541-damage-found-too-late.md): a damaged checkpoint was found only by the restart that needed it.
 - [B1800](bugs/b1800-small-disks-under-load.md): on small disks, bases failed commands.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
+- [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

@@ -16,3 +16,38 @@ Package `linkowner` has it, and [docs/overload.md](../docs/overload.md#the-link)
   The cost is that a shaper outside the machine is not seen, and needs `--link-mbit`.
 - **The owner stands aside** after a second in which nothing waited, and paces again only after a new measure. A remembered rate would throttle a link that had mended while its clients were away. The detector does remember it.
 - **The quorum's messages never wait; new writes do.** Holding appends in the process would delay the probes behind them just as the device does.
+
+## What each step gained
+
+The simulator's surge is `TestFullLinksDrawNoVerdictAndChangeNoLeader`, in zones, with one seed. Its clients were those of `dd9a6d4a`.
+
+| Build | Goodput in the surge, thousands | Failed | Changes of leader |
+|---|--:|--:|--:|
+| Answers, events and catch-up wait; writes do not | 46 to 54, and 8 to 35 afterwards | 93,780 | 2 |
+| New writes wait too, and the peers' bytes are measured by their acknowledgements | 57 to 60 | 0 | 0 |
+| The writes' floor is a fifth, and a debt is forgiven once the link has drained | 44 to 45 | 45,590 | 0 |
+| Answers that wait hold writes back, and one short queue no longer cuts the rate | 58 to 60 | 0 | 0 |
+
+The third row was made for other cases. With a floor of 5%, a leader's own clients starved while the others' writes filled its link. Without the forgiveness, a write of 200 KB was paid for twice,
+once as a debt and once as a wait, and a link that was half used had a p99 of 1.2 s where it now has 0.17.
+
+| Other change | Before | After |
+|---|---|---|
+| A slow follower is left to the others once the leader's link is crowded | two replicas with 10 ms of delay, on 1 Gbit/s: never recovered, at a p99 of 45 ms | 1.7 s |
+| A leader is judged by its capacity, and followers test their links while it queues | [B1152](bugs/b1151-limit-no-longer-shared.md) on 7 seeds of 20 | on none |
+| A measure is announced only if it is the first, or far lower | on links of 1.5 Mbit/s, 105 writes failed | none |
+
+## Wrong guesses
+
+- **That the frontends' windows bound the quorum's traffic.** They do, at 128 KiB each. Sent four times over 200 Mbit/s that is 20 ms, and the device's queue stood at 60 to 75 ms with every answer held back.
+- **That one marker can stand for all bytes.** A leader writes to its four peers in turn, so the first one's acknowledgement says little of the others'. A link of 200 Mbit/s measured 433, and then 20. Only clients' bytes go by markers now.
+- **That priority could only help the leader.** Slow followers get no copies from frontends, and used to fall behind and fetch from a follower. With appends first they kept up, at 40 MB/s each of the leader's link.
+- **That a window of 100 ms is exact.** On a busy host acknowledgements come in clumps. A real link of 100 Mbit/s was said to have carried 146, and drew a verdict for being full at 87. What was carried is now taken over 200 ms.
+- **That a class asks once for each piece.** The first scheduler forgave all but the last of several writes after one grant, which multiplied the floors.
+
+## What it does not do
+
+- A queue outside the machine is not seen. Rising round trips would show it, but so would a host that pauses or a longer path, and holding answers back cures neither. It was not tried.
+  So package `uplink`, the row of overloaded leaders and the shared limit all remain, for those links.
+- A link that is only just wide enough never has a queue for 20 ms, so [B435](bugs/b435-nearly-wide-enough.md) is as it was.
+- A leader that must send every write itself, because the operator stated a far higher rate than it has, answers fewer commands when overloaded: 345,000 failed in `narrow-creep-unspread`, against 238,000, though it is no longer replaced.
