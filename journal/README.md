@@ -643,7 +643,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1362](bugs/b1362-claims-void-each-other.md): Lock calls with one lease voided each other's claims.
 - [B1361](bugs/b1361-evictions-forgotten.md): after a relay's pause, waiters in a crowd were wrongly told that their leases had ended.
 - [B1360](bugs/b1360-one-balancer-frozen-replica.md): behind one balancer, a frozen replica costs leases. Open.
-- [B1324](bugs/b1324-former-loss-hides-a-new-one.md): after two replicas have been lossy, a third's milder loss goes unseen. Open.
+- [B1324](bugs/b1324-former-loss-hides-a-new-one.md): after two replicas have been lossy, a third's milder loss goes unseen.
 - [B1323](bugs/b1323-tunnels-given-up-too-soon.md): the client gave up a tunnel, or a proxy, too soon.
 - [B1322](bugs/b1322-tunnels-fill-the-strangers-share.md): a few hundred clients behind a gRPC proxy shut out every further login.
 - [B1321](bugs/b1321-json-bursts-refused.md): a burst of JSON puts is refused. Open.

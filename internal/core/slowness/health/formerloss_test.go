@@ -1,12 +1,9 @@
 package health
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func TestAMildLossIsFoundSoonAfterTwoOthersHaveMended(t *testing.T) {
@@ -20,9 +17,7 @@ func TestAMildLossIsFoundSoonAfterTwoOthersHaveMended(t *testing.T) {
 	if !isFound(0) {
 		t.Fatal("it is not found even without an earlier loss")
 	}
-	var miss error
 	if !isFound(0.1) {
-		miss = errors.New("no verdict after 5 s")
+		t.Error("no verdict after 5 s")
 	}
-	knownbug.Expect(t, "B1324", "no verdict", miss)
 }

@@ -588,6 +588,9 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 	for _, m := range d.judged {
 		if m.announced != m.probation.Resource {
 			m.announced, changed = m.probation.Resource, append(changed, m.id)
+			if m.announced == None {
+				d.forgetLoss(m)
+			}
 		}
 	}
 	return changed

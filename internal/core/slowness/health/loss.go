@@ -57,3 +57,13 @@ func (g *lossGauge) lately() float64 {
 	}
 	return g.share
 }
+
+// forgetLoss is told that a member's verdict has ended. What its links lost may have been its own fault, and must not
+// pass for usual. If all links lose as much, they show that again at once, since the long run errs high meanwhile.
+func (d *Detector) forgetLoss(mended *member) {
+	for _, m := range d.members {
+		if m == mended || mended == d.self {
+			m.loss.longSent, m.loss.longLost = 0, 0
+		}
+	}
+}
