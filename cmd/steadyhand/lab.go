@@ -120,6 +120,7 @@ func labCheckCommand() *cobra.Command {
 	clockError := cmd.Flags().Duration("clock-error", 0,
 		"take the recorders' clocks as they are, and allow this much between them (default: measure their offsets)")
 	cmd.Flags().BoolVar(&o.Exclusive, "exclusive", false, "nothing else wrote to the cluster, so account for every revision")
+	cmd.Flags().UintVar(&o.Jumps, "jumps", 0, "how many times the revision jumped, as it does at each accept-risk")
 	cmd.Flags().BoolVar(&o.Faults, "faults", false, "lab replica injected the scenario's faults, so measure each")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		if *clockError < 0 {

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/record"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
@@ -266,7 +267,7 @@ func (t *trial) loadBeside(ctx context.Context, hostile *process, endpoints []st
 	if err := errors.Join(err, history.Close()); err != nil {
 		return err
 	}
-	verdict, err := record.Check([]string{path}, record.Clocks{}, false)
+	verdict, err := record.Check([]string{path}, record.Clocks{}, checker.History{})
 	t.violations = verdict.Violations
 	for _, example := range verdict.Examples {
 		fmt.Fprintf(t.out, "VIOLATION %s: %s\n", example.Promise, example.Detail)

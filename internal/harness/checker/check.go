@@ -50,9 +50,10 @@ type checker struct {
 	keys        map[Key]*keyLog
 	unknown     map[uint64]*unknownPut // by value
 	first, last int64                  // the lowest and highest revision in any answer
-	earliest    []time.Duration        // by revision-first: the first answer at that revision or a later one
-	maker       []Kind                 // by revision-first: the kind of write that made it
-	vanished    map[uint64]vanishing   // by value
+	numbering   numbering
+	earliest    []time.Duration      // by slot: the first answer at that revision or a later one
+	maker       []Kind               // by slot: the kind of write that made it
+	vanished    map[uint64]vanishing // by value
 	digests     map[digestPlace]Op
 	fenced      []fencedPut
 
@@ -66,18 +67,20 @@ type checker struct {
 // for an order without their help. Memory is about 40 bytes a write and 200 a key.
 func Check(h History) Verdict {
 	c := &checker{History: h, keys: map[Key]*keyLog{}, unknown: map[uint64]*unknownPut{}, first: math.MaxInt64,
-		vanished: map[uint64]vanishing{}, digests: map[digestPlace]Op{}, leases: newLeaseBook()}
+		vanished: map[uint64]vanishing{}, digests: map[digestPlace]Op{}, leases: newLeaseBook(),
+		numbering: numbering{blocks: map[int64]span{}}}
 	for o := range h.Ops {
 		c.collect(&o)
 	}
 	c.first = min(c.first, c.last)
-	if c.first < 0 || c.last-c.first > maxRevisions {
-		c.fail(WellFormed, "revisions run from %d to %d, which is too far to check", c.first, c.last)
+	c.numbering.skipJumps(c.Jumps)
+	if c.first < 0 || c.slot(c.last) > maxRevisions {
+		c.fail(WellFormed, "revisions run from %d to %d, which is too far to check unless they jumped", c.first, c.last)
 		return c.Verdict
 	}
 
-	c.earliest = slices.Repeat([]time.Duration{forever}, int(c.last-c.first+2))
-	c.maker = make([]Kind, c.last-c.first+1)
+	c.earliest = slices.Repeat([]time.Duration{forever}, int(c.slot(c.last)+2))
+	c.maker = make([]Kind, c.slot(c.last)+1)
 	for o := range h.Ops {
 		c.place(&o)
 	}
@@ -93,6 +96,11 @@ func Check(h History) Verdict {
 	c.checkTokens()
 	c.search()
 	return c.Verdict
+}
+
+// slot is a revision's place in the tables.
+func (c *checker) slot(revision int64) int64 {
+	return c.numbering.unskipped(revision) - c.numbering.unskipped(c.first)
 }
 
 func (c *checker) key(k Key) *keyLog {
@@ -112,6 +120,10 @@ func (c *checker) collect(o *Op) {
 	c.leases.collect(o)
 	if o.ordered() || o.Kind == WatchEvent {
 		c.first, c.last = min(c.first, o.Revision), max(c.last, o.Revision)
+		if c.Jumps > 0 {
+			c.numbering.see(o.Revision)
+			c.numbering.see(max(o.Modified, 0)) // an unanswered write may have been the last before a jump, or the first after
+		}
 	}
 	if o.Kind < Get || o.Kind > Delete || o.Outcome == Refused {
 		return
@@ -141,7 +153,7 @@ func (c *checker) collect(o *Op) {
 // place is the second pass: it notes who made each revision and when it was first seen.
 func (c *checker) place(o *Op) {
 	if o.ordered() {
-		i := o.Revision - c.first
+		i := c.slot(o.Revision)
 		c.earliest[i] = min(c.earliest[i], o.Done)
 		if o.writes() {
 			c.claim(o, o.Revision)
@@ -163,7 +175,7 @@ func (c *checker) place(o *Op) {
 }
 
 func (c *checker) claim(o *Op, revision int64) {
-	maker := &c.maker[revision-c.first]
+	maker := &c.maker[c.slot(revision)]
 	if *maker != 0 && (*maker != Fill || o.Kind != Fill) {
 		c.fail(Linearizable, "%v made revision %d, and so did another %v", o, revision, *maker)
 	}

@@ -53,6 +53,7 @@ func busy(from, to time.Duration) (ops []Op) {
 }
 
 func TestEachCheckPassesAndFails(t *testing.T) {
+	const far = 1_800_000_000_000_000
 	grant := Op{Kind: Renew, Lease: 7, TTL: time.Second}
 	leased := Op{Kind: Put, Key: 1, Value: 11, Revision: 2, Lease: 7}
 	gone := Op{Kind: Renew, Lease: 7, Outcome: Refused}
@@ -72,6 +73,7 @@ func TestEachCheckPassesAndFails(t *testing.T) {
 		name      string
 		ops       []Op
 		exclusive bool
+		jumps     int
 		want      Promise // empty: no violation
 	}{
 		{name: "empty"},
@@ -97,6 +99,13 @@ func TestEachCheckPassesAndFails(t *testing.T) {
 		{name: "applied twice, seen", want: ExactlyOnce, ops: []Op{put(1, 11, 2), get(1, 11, 3, 3)}},
 		{name: "applied twice, unseen", want: ExactlyOnce, exclusive: true, ops: []Op{put(1, 11, 2), put(1, 12, 4)}},
 		{name: "somebody else wrote", ops: []Op{put(1, 11, 2), put(1, 12, 4)}},
+		{name: "jump", jumps: 1, exclusive: true, ops: []Op{put(1, 11, 2), get(1, 11, 2, far), put(1, 12, far+1)}},
+		{name: "jump that nobody mentioned", want: WellFormed, ops: []Op{put(1, 11, 2), put(1, 12, far)}},
+		{name: "unanswered write before a jump", jumps: 1, ops: []Op{put(1, 11, 2), unanswered(put(1, 12, 0)), get(1, 12, 3, far)}},
+		{name: "write lost in a jump", jumps: 1, want: Durable, ops: []Op{put(1, 11, 2), put(1, 12, 3), get(1, 11, 2, far)}},
+		{name: "read from before a jump", jumps: 1, want: Linearizable, ops: []Op{put(1, 11, 2), put(2, 12, far), get(1, 11, 2, 2)}},
+		{name: "applied twice after two jumps", jumps: 2, exclusive: true, want: ExactlyOnce,
+			ops: []Op{put(1, 11, 2), put(1, 12, far), put(1, 13, far+1e6), put(1, 14, far+1e6+4)}},
 		{name: "counter", ops: []Op{increment(11, 2, 1), unanswered(increment(12, 0, 0)), increment(13, 4, 3)}},
 		{name: "counter runs ahead", want: ExactlyOnce, ops: []Op{increment(11, 2, 1), increment(12, 4, 3)}},
 		{name: "counter falls behind", want: Durable, ops: []Op{increment(11, 2, 1), increment(12, 3, 1)}},
@@ -128,7 +137,7 @@ func TestEachCheckPassesAndFails(t *testing.T) {
 		{name: "absurd revision", want: WellFormed, ops: []Op{put(1, 11, 2), put(1, 12, 1<<60)}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			v := Check(History{Ops: slices.Values(inTurn(test.ops...)), Exclusive: test.exclusive})
+			v := Check(History{Ops: slices.Values(inTurn(test.ops...)), Exclusive: test.exclusive, Jumps: test.jumps})
 			if test.want == "" && v.Violations > 0 || test.want != "" && v.ByPromise[test.want] == 0 {
 				t.Errorf("want a violation of %q, got %v", test.want, v.Examples)
 			}

@@ -98,6 +98,8 @@ type History struct {
 	ClockError time.Duration
 	// Exclusive says that nobody else wrote to the store, so each revision can be accounted for.
 	Exclusive bool
+	// Jumps is how many times the revision may have jumped, as it does at an accepted risk. No acknowledged write may be lost by that.
+	Jumps int
 	// Outages are the times, if known, when a majority was not running. They must not overlap.
 	// Without them, one that is over within a slot of 100 ms counts against abandoned leases.
 	Outages []Outage

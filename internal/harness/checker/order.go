@@ -25,7 +25,7 @@ func (o *Op) sighting() (sighting, bool) {
 
 // checkRealTime requires that an op sent after another was answered is not ordered before it.
 func (c *checker) checkRealTime(o *Op, revision int64) {
-	later := revision - c.first
+	later := c.slot(revision)
 	if !o.writes() {
 		later++ // reads may share a revision with what came before them
 	}
@@ -137,7 +137,7 @@ func (c *checker) checkRevisionCount() {
 	if !c.Exclusive {
 		return
 	}
-	unclaimed, excuses := 0, c.UnknownWrites
+	unclaimed, excuses := 0, c.UnknownWrites+len(c.numbering.skips) // no write makes the revision that a jump reaches
 	for _, maker := range c.maker[1:] {
 		if maker == 0 {
 			unclaimed++

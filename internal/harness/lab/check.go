@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/drift"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/record"
@@ -18,6 +19,7 @@ type CheckOptions struct {
 	// ClockError is the most by which the generators' clocks differed. If it is nil, their offsets are measured.
 	ClockError *time.Duration
 	Exclusive  bool // nothing else wrote to the cluster
+	Jumps      uint // how many times the revision jumped
 	Faults     bool // the scenario's faults were injected, on its schedule
 }
 
@@ -35,7 +37,7 @@ func Check(paths []string, o CheckOptions, out io.Writer) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := record.Check(paths, clocks, o.Exclusive)
+	verdict, err := record.Check(paths, clocks, checker.History{Exclusive: o.Exclusive, Jumps: int(o.Jumps)})
 	if err != nil {
 		return nil, err
 	}

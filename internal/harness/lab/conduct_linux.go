@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/cluster"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/meter"
@@ -59,7 +60,7 @@ func Conduct(ctx context.Context) error {
 	}
 	c.restore(ctx)
 	c.line("checking the record")
-	verdict, err := record.Check([]string{path}, record.Clocks{}, true)
+	verdict, err := record.Check([]string{path}, record.Clocks{}, checker.History{Exclusive: true})
 	if err != nil {
 		return err
 	}
@@ -171,10 +172,26 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		}
 		c.result.Faults = append(c.result.Faults, d)
 	}
+	c.measureSwaps(&g.Meter)
 	c.result.LeaderChanges = c.cluster.LeaderChanges() - changesBefore
 	c.result.judge(c.Scenario.Expect)
 	c.recordCourse(&g.Meter, changesBefore)
 	return nil
+}
+
+// measureSwaps times each demotion from the start of the replica's latest fault.
+func (c *conductor) measureSwaps(latencies *meter.Meter) {
+	for _, demotion := range c.cluster.Demotions() {
+		at := demotion.At.Sub(c.start)
+		swap := Swap{Replica: demotion.Replica, At: at.Seconds(), After: meter.Never.Seconds()}
+		for _, d := range c.result.Faults {
+			if slices.Contains(d.Replicas, swap.Replica) && d.At < swap.At {
+				swap.After = min(swap.After, swap.At-d.At)
+			}
+		}
+		swap.P99 = meter.Millis(latencies.Between(at-time.Second, at+time.Second).P99)
+		c.result.Swaps = append(c.result.Swaps, swap)
+	}
 }
 
 // maySkip reports whether a run can pass without a fault: this machine cannot inject it, or the

@@ -98,6 +98,13 @@ func (r *Result) judge(e scenario.Expectations) {
 			factor = never
 		}
 		atMost(fmt.Sprintf("p99 over the healthy p99, during %s", d.What), factor, e.P99Factor)
+		atMost("ms until p99 was within twice its healthy value, after "+d.What, d.Recovery, e.RecoveryWithin)
+	}
+	atLeast("swaps", float64(len(r.Swaps)), e.Swaps)
+	atMost("swaps", float64(len(r.Swaps)), e.Swaps)
+	for _, s := range r.Swaps {
+		atMost("seconds until the swap of "+s.Replica, math.Round(s.After), e.SwapWithin)
+		atMost("p99 over the healthy p99, during the swap of "+s.Replica, ratio(s.P99, r.HealthyP99), e.SwapP99Factor)
 	}
 	atLeast("changes of leader", float64(r.LeaderChanges), e.MinLeaderChanges)
 	atMost("changes of leader", float64(r.LeaderChanges), e.MaxLeaderChanges)

@@ -46,6 +46,18 @@ func TestARollingRestartFailsNoCommand(t *testing.T) {
 	}
 }
 
+func TestStandbysTakeTheVotesOfSlowReplicas(t *testing.T) {
+	const frozen = `{"seconds": 16, "standbys": 2, "swap_delay_s": 4, "clients": 20, "rate": 300, "keys": 2000, "must_not_fail": true, "faults": [
+		{"at_s": 3, "for_s": 13, "kind": "pause", "target": "leader", "count": 2}], "expect": {"swaps": 2, "swap_within_s": 12}}`
+	path := filepath.Join(t.TempDir(), "frozen.json")
+	if err := os.WriteFile(path, []byte(frozen), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if r, out := runLab(t, path); len(r.Swaps) != 2 || r.Swaps[0].After < 4 {
+		t.Errorf("it did not see two swaps, after their delay\n%s", out)
+	}
+}
+
 // TestRandomFaults goes through the "ci" scenario. Without root it has fewer kinds of fault. It
 // asserts nothing about speed.
 func TestRandomFaults(t *testing.T) {

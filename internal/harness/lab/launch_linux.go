@@ -132,7 +132,7 @@ func (p *plan) pin(argv []string) ([]string, error) {
 			cores = append(cores, strconv.Itoa(core))
 		}
 	}
-	sets := min(p.Scenario.Machines(), p.Scenario.Replicas+1) // a replaced member's go to the next newcomer
+	sets := min(p.Scenario.Machines(), p.Scenario.Replicas+p.Scenario.Standbys+1) // a replaced member's go to the next newcomer
 	if len(cores) <= p.CoresPerReplica*sets {
 		return nil, fmt.Errorf("%d cores leave none for the clients after %d a replica", len(cores), p.CoresPerReplica)
 	}

@@ -39,6 +39,7 @@ type Result struct {
 
 	Faults        []Disturbance `json:"faults,omitempty"`
 	Bursts        []Disturbance `json:"bursts,omitempty"`
+	Swaps         []Swap        `json:"swaps,omitempty"`
 	LeaderChanges int           `json:"leader_changes"`
 	WholeAgain    float64       `json:"whole_again"`
 	Crashes       int           `json:"crashes"`
@@ -85,6 +86,14 @@ type Disturbance struct {
 	RecoveryAfter float64  `json:"recovery_after"` // like Recovery, from its end to the next disturbance
 
 	ServingAgain []float64 `json:"serving_again,omitempty"` // of each replica, as in cluster.Injection
+}
+
+// A Swap is a voter that became a standby.
+type Swap struct {
+	Replica string  `json:"replica"`
+	At      float64 `json:"at_s"`
+	After   float64 `json:"after_s"` // the start of its fault
+	P99     float64 `json:"p99"`     // from a second before to a second after
 }
 
 // ReplicaUsage is what one replica took.
@@ -257,6 +266,9 @@ func (r *Result) printFigures(w io.Writer) {
 				fmt.Fprintf(w, "%7s %v served again after %v ms\n", "", d.Replicas, d.ServingAgain)
 			}
 		}
+	}
+	for _, s := range r.Swaps {
+		fmt.Fprintf(w, "%7.1f %s became a standby, %.1f s into its fault, with a p99 of %s ms\n", s.At, s.Replica, s.After, millis(s.P99))
 	}
 	printWindows(w, r.Windows)
 	if r.ServeWithin > 0 {

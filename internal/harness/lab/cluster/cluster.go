@@ -70,6 +70,8 @@ type Cluster struct {
 	changes []Change
 	claims  int
 
+	demotions []Demotion // guarded by mu too
+
 	replacing sync.Mutex
 	replaced  int // guarded by replacing
 }
@@ -97,6 +99,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		if err = ctx.Err(); time.Now().After(deadline) || c.Crashes() > 2*len(c.replicas) {
 			err = fmt.Errorf("the replicas elected no leader: see their logs in %s", c.Logs)
 		}
+	}
+	if err == nil && c.Scenario.Standbys > 0 {
+		err = c.addStandbys(ctx)
 	}
 	if err != nil {
 		c.Stop()
@@ -165,7 +170,22 @@ func (c *Cluster) build() (err error) {
 	if why := c.Unavailable[scenario.Full]; why != nil && c.Scenario.OwnDisks {
 		return fmt.Errorf("own_disks: %w", why)
 	}
-	return c.limitMemory()
+	return errors.Join(c.limitMemory(), c.lengthenLinks())
+}
+
+func (c *Cluster) lengthenLinks() error {
+	if c.Scenario.RoundTrip == 0 {
+		return nil
+	} else if why := c.Unavailable[scenario.Delay]; why != nil {
+		return fmt.Errorf("round_trip_ms: %w", why)
+	}
+	for _, r := range c.replicas {
+		r.host.Distance = c.Scenario.RoundTrip.Duration() / 2
+		if err := r.host.Set(network.Link{}); err != nil {
+			return fmt.Errorf("round_trip_ms: %w", err)
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) limitMemory() (err error) {

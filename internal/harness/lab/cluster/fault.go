@@ -133,7 +133,7 @@ func (c *Cluster) claim(f scenario.Fault) ([]*replica, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	free := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool {
-		return !r.member || r.claimed || r == c.leader && f.Target == scenario.Follower
+		return !r.member || r.standby || r.claimed || r == c.leader && f.Target == scenario.Follower
 	})
 	rank := func(r *replica) int {
 		if r == c.leader {

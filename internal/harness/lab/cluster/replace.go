@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -25,14 +24,12 @@ func (c *Cluster) replace(ctx context.Context, old *replica) ([]time.Duration, e
 	const limit = 3 * time.Minute
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
-	next, began := c.replicas[c.Scenario.Replicas+c.replaced], time.Now()
+	next, began := c.replicas[c.Scenario.Replicas+c.Scenario.Standbys+c.replaced], time.Now()
 	c.replaced++
 
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, c.Helper[0], "member", "replace", old.name, next.name,
-		"--peer-urls", next.peerURL, "--endpoints", strings.Join(c.Endpoints(), ","))
-	cmd.Args = append(cmd.Args, c.keys.operatorFlags()...)
+	cmd := c.memberCommand(ctx, "replace", old.name, next.name, "--peer-urls", next.peerURL)
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	out, err := cmd.StdoutPipe()
@@ -60,7 +57,7 @@ func (c *Cluster) replace(ctx context.Context, old *replica) ([]time.Duration, e
 	c.mu.Lock()
 	old.member, next.member = false, true
 	c.mu.Unlock()
-	if spare := c.Scenario.Replicas + c.replaced; spare < len(c.replicas) {
+	if spare := c.Scenario.Replicas + c.Scenario.Standbys + c.replaced; spare < len(c.replicas) {
 		c.replicas[spare].cores = old.cores
 	}
 	return []time.Duration{took}, old.stop()

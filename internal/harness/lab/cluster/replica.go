@@ -47,6 +47,7 @@ type replica struct {
 	// Guarded by cluster.mu.
 	id        uint64 // 0 until it has answered
 	member    bool   // not a spare, and not replaced
+	standby   bool   // no fault picks it
 	claimed   bool   // by a fault, which alone may then change the host, the volume and the group
 	lastClaim int
 	damages   int // the faults that destroyed synced data, and that it has not yet recovered from

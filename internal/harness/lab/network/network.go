@@ -30,6 +30,8 @@ type Network struct {
 // A Host is one namespace. Only one goroutine at a time may change it.
 type Host struct {
 	Addr string
+	// Distance delays all that the host sends, even on a healthy link, from the next Set on.
+	Distance time.Duration
 
 	name, port string // of the namespace, and of its link's end on the bridge
 	netem      bool
@@ -93,6 +95,7 @@ func (h *Host) Enter() []string { return []string{"nsenter", "--net=/run/netns/"
 // Set changes the link.
 func (h *Host) Set(l Link) error {
 	old := h.link
+	l.Delay += h.Distance
 	h.link = l
 	var errs []error
 	if (l.LossPercent > 0) != (old.LossPercent > 0) {

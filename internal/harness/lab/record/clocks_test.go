@@ -42,7 +42,7 @@ func checkMeasured(t *testing.T, paths []string) checker.Verdict {
 	if err != nil {
 		t.Fatal(err)
 	}
-	verdict, err := Check(paths, clocks, true)
+	verdict, err := Check(paths, clocks, checker.History{Exclusive: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func checkMeasured(t *testing.T, paths []string) checker.Verdict {
 
 func TestDriftInventsNoViolation(t *testing.T) {
 	paths := driftingRun(t, func(int) bool { return false })
-	if v, _ := Check(paths, Clocks{Error: MaxClockError}, true); v.Violations == 0 {
+	if v, _ := Check(paths, Clocks{Error: MaxClockError}, checker.History{Exclusive: true}); v.Violations == 0 {
 		t.Error("the clocks did not drift past a fixed allowance, so this proves nothing")
 	}
 	if v := checkMeasured(t, paths); v.Violations > 0 {

@@ -106,7 +106,8 @@ func readHeaders(paths []string) ([]Header, error) {
 
 // Check judges the files of one experiment together. They must all be there, and complete:
 // otherwise a value whose write is missing would look like a wrong answer.
-func Check(paths []string, clocks Clocks, exclusive bool) (checker.Verdict, error) {
+// Of known it takes Exclusive and Jumps.
+func Check(paths []string, clocks Clocks, known checker.History) (checker.Verdict, error) {
 	headers, err := readHeaders(paths)
 	if err != nil {
 		return checker.Verdict{}, err
@@ -122,7 +123,8 @@ func Check(paths []string, clocks Clocks, exclusive bool) (checker.Verdict, erro
 			}
 		}
 	}
-	verdict := checker.Check(checker.History{ClockError: clocks.Error, Exclusive: exclusive, Ops: ops})
+	known.ClockError, known.Ops = clocks.Error, ops
+	verdict := checker.Check(known)
 	if err != nil {
 		return checker.Verdict{}, err
 	}

@@ -37,10 +37,10 @@ func TestPartsAreCheckedTogether(t *testing.T) {
 	writer := write(t, 1, ops...)
 	reader := write(t, 2, checker.Op{Kind: checker.Get, Key: 1, Value: chunkOps + 1, Modified: chunkOps, Revision: chunkOps, Sent: time.Second, Done: time.Second})
 
-	if v, err := Check([]string{writer, reader}, Clocks{Error: 2 * time.Second}, true); err != nil || v.Violations > 0 || v.Writes != chunkOps {
+	if v, err := Check([]string{writer, reader}, Clocks{Error: 2 * time.Second}, checker.History{Exclusive: true}); err != nil || v.Violations > 0 || v.Writes != chunkOps {
 		t.Errorf("within the clock error: %+v, %v", v, err)
 	}
-	if v, err := Check([]string{writer, reader}, Clocks{}, true); err != nil || v.Violations == 0 {
+	if v, err := Check([]string{writer, reader}, Clocks{}, checker.History{Exclusive: true}); err != nil || v.Violations == 0 {
 		t.Errorf("a stale read on the other machine: %+v, %v", v, err)
 	}
 
@@ -48,7 +48,7 @@ func TestPartsAreCheckedTogether(t *testing.T) {
 	os.WriteFile(writer+"-cut", text[:len(text)-1], 0o600)
 	os.WriteFile(writer+"-junk", []byte("junk"), 0o600)
 	for _, paths := range [][]string{{writer}, {writer, writer}, {writer + "-cut", reader}, {writer + "-junk", reader}} {
-		if _, err := Check(paths, Clocks{}, true); err == nil {
+		if _, err := Check(paths, Clocks{}, checker.History{Exclusive: true}); err == nil {
 			t.Errorf("%v was accepted", paths)
 		}
 	}

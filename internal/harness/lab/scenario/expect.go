@@ -12,6 +12,15 @@ type Expectations struct {
 	// MaxHealthyP99 keeps a run with a bad start from passing by comparison with it.
 	MaxHealthyP99 *float64 `json:"max_healthy_p99_ms,omitempty"`
 
+	// RecoveryWithin is the longest that p99 may take to be within twice its healthy value, after each fault.
+	RecoveryWithin *float64 `json:"recovery_within_ms,omitempty"`
+
+	// Swaps is how many voters must become standbys, each within SwapWithin of the start of a fault of its own.
+	// SwapP99Factor is like P99Factor, for the two seconds around each.
+	Swaps         *float64 `json:"swaps,omitempty"`
+	SwapWithin    *float64 `json:"swap_within_s,omitempty"`
+	SwapP99Factor *float64 `json:"swap_p99_factor,omitempty"`
+
 	MinLeaderChanges *float64 `json:"min_leader_changes,omitempty"`
 	MaxLeaderChanges *float64 `json:"max_leader_changes,omitempty"`
 	MaxLeasesLost    *float64 `json:"max_leases_lost,omitempty"`

@@ -138,9 +138,9 @@ func (f Fault) validate(s *Scenario) error {
 	return nil
 }
 
-// Machines is how many the run needs: the founders, and one for each replacement.
+// Machines is how many the run needs: the founders, the standbys, and one for each replacement.
 func (s *Scenario) Machines() int {
-	return s.Replicas + len(slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool { return f.Kind != Replace }))
+	return s.Replicas + s.Standbys + len(slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool { return f.Kind != Replace }))
 }
 
 // Plan returns the scenario's faults in order of time. If it is Random, those include

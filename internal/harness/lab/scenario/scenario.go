@@ -34,6 +34,9 @@ type Scenario struct {
 	Seconds   Seconds `json:"seconds"`
 	Seed      uint64  `json:"seed"`
 	Replicas  int     `json:"replicas"`
+	Standbys  int     `json:"standbys"`
+	SwapDelay Seconds `json:"swap_delay_s"`  // 0 leaves the cluster's default
+	RoundTrip Millis  `json:"round_trip_ms"` // between replicas; clients get half
 	DiskMiB   int64   `json:"disk_mib"`
 	OwnDisks  bool    `json:"own_disks"`  // each replica has a file system of DiskMiB, though no fault needs one
 	MemoryMiB int64   `json:"memory_mib"` // if not 0, the limit of each replica's control group
@@ -184,6 +187,8 @@ func (s *Scenario) Validate() error {
 		return errors.New("memory_mib, jobs and serve_within_s must not be negative")
 	case s.Replicas < 1 || s.Replicas > 9:
 		return errors.New("replicas must be from 1 to 9")
+	case s.Standbys < 0 || s.Standbys > 4 || s.SwapDelay < 0 || s.RoundTrip < 0:
+		return errors.New("standbys must be from 0 to 4, and swap_delay_s and round_trip_ms must not be negative")
 	case s.Keys < 1 || s.Keys > MaxKeys:
 		return fmt.Errorf("keys must be from 1 to %d", MaxKeys)
 	case s.ValueBytes < 8 || s.ValueBytes > 1<<20:
