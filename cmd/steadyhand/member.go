@@ -87,6 +87,7 @@ func addCommand() *cobra.Command {
 			return err
 		})
 	peerURLsFlag(cmd, &peerURLs)
+	_ = cmd.MarkFlagRequired("peer-urls") // it fails only for an unknown flag
 	cmd.Flags().BoolVar(&learner, "learner", false, "leave it without a vote until it is promoted")
 	cmd.Flags().BoolVar(&standby, "standby", false, "leave it without a vote until a voter is slow or silent")
 	cmd.MarkFlagsMutuallyExclusive("learner", "standby")
@@ -95,7 +96,6 @@ func addCommand() *cobra.Command {
 
 func peerURLsFlag(cmd *cobra.Command, urls *[]string) {
 	cmd.Flags().StringSliceVar(urls, "peer-urls", nil, "where the other replicas can reach the new one")
-	_ = cmd.MarkFlagRequired("peer-urls") // it fails only for an unknown flag
 }
 
 func (r *roster) read(ctx context.Context) error {

@@ -22,7 +22,7 @@ func replaceCommand() *cobra.Command {
 	cmd.Long = `Swap a member, working or dead, for a new machine called NAME. This adds the new member, says how
 to start it, waits for as long as it takes to catch up and get its vote, and only then removes
 the old one. So the cluster never has fewer copies than before, and clients carry on.
-A standby is replaced by a standby.
+A standby is replaced by a standby. If NAME is a learner or a standby already, leave out --peer-urls.
 
 If it is interrupted, run it again. If the new member has taken the old one's name by then, give the
 old one's ID, since nothing else says which of the two is to go.`
@@ -38,6 +38,13 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	as := asVoter
 	if r.isStandby(old) {
 		as = asStandby
+	}
+	if len(peerURLs) == 0 {
+		named, err := r.find(name)
+		if err != nil || !named.IsLearner || named == old {
+			return fmt.Errorf("give --peer-urls, since no other learner or standby is called %q", name)
+		}
+		peerURLs = named.PeerURLs
 	}
 	var next *pb.Member
 	for _, m := range r.members {

@@ -98,3 +98,21 @@ func TestTheSettingsForSwapsOutlastARestore(t *testing.T) {
 		t.Errorf("it said %q", said)
 	}
 }
+
+func TestAStandbyIsReplacedByAStandbyAndCanReplaceAVoter(t *testing.T) {
+	c := localtest.Start(t, 3)
+	old, next := addStandby(t, c), spare(t, c)
+	said := member(t, c, 0, "replace", c.Name(old), c.Name(next), "--peer-urls", c.PeerURL(next))
+	must(t, c.RestartWith(next, strings.Fields(joiningFlags.FindString(said))...))
+	must(t, c.WaitServing(patient(t), next))
+	eventually(t, func() error {
+		if list := member(t, c, 0, "list"); !strings.Contains(list, c.Name(next)+"    standby") || strings.Contains(list, c.PeerURL(old)) {
+			return errors.New(list)
+		}
+		return nil
+	})
+	member(t, c, 0, "replace", c.Name(1), c.Name(next))
+	if list := member(t, c, 0, "list"); strings.Count(list, "  voter  ") != 3 || strings.Contains(list, "  standby  ") || strings.Contains(list, c.PeerURL(1)) {
+		t.Errorf("the members are:\n%s", list)
+	}
+}
