@@ -125,7 +125,7 @@ func (x *chaos) blackout(_ *Machine, d time.Duration) {
 // mayLose reports whether m's disk can be lost with no more than a minority lost at once.
 func (x *chaos) mayLose(m *Machine) bool {
 	if x.onlySwaps {
-		return x.minorityOfVotersLost(m)
+		return x.minorityOfVotersLost(m) && x.anotherFounderHasItsDisk(m)
 	}
 	return m.id != 0 && x.minorityLost(m, x.operator.removals)
 }

@@ -91,7 +91,7 @@ func (x *chaos) gatherFormerVoters(_ *Machine, d time.Duration) {
 	d = min(d+time.Second, x.end-x.now)
 	for _, i := range x.rand.Perm(len(gathered)) {
 		m := x.machine(gathered[i])
-		if backups := x.backups[m.index]; len(backups) > 0 && x.mayLose(m) && !x.cfg.TrustDisk {
+		if backups := x.backups[m.index]; len(backups) > 0 && !x.cfg.TrustDisk && (x.mayLose(m) || x.onlySwaps && x.minorityOfVotersLost(m)) {
 			m.Replace(m.copyDisk(backups[0]))
 		}
 		m.PowerOff()
@@ -108,22 +108,20 @@ func (x *chaos) backUpAll() {
 	}
 }
 
-// minorityOfVotersLost is minorityLost where only swaps change the voters. A standby's disk then counts only once a swap
-// to it has begun, or if it would leave no founder's: those could found a second cluster.
+// minorityOfVotersLost is minorityLost where only swaps change the voters. A standby's disk then counts only once a swap to it has begun.
 func (c *Cluster) minorityOfVotersLost(also *Machine) bool {
-	roster, lost, lostFounders := c.ledger.roster(), 0, 0
+	roster, lost := c.ledger.roster(), 0
 	for _, m := range c.Members() {
-		if !m.lost && m != also {
-			continue
-		}
-		if !m.Member().Learner || m.id == members.UnderWay(roster).GetTo() {
+		if (m.lost || m == also) && (!m.Member().Learner || m.id == members.UnderWay(roster).GetTo()) {
 			lost++
 		}
-		if m.index < c.cfg.Replicas {
-			lostFounders++
-		}
 	}
-	return lost <= (c.cfg.Replicas-1)/2 && lostFounders < c.cfg.Replicas
+	return lost <= (c.cfg.Replicas-1)/2
+}
+
+// anotherFounderHasItsDisk reports whether m may be emptied. Founders that are all empty could found a second cluster.
+func (c *Cluster) anotherFounderHasItsDisk(m *Machine) bool {
+	return slices.ContainsFunc(c.Machines[:c.cfg.Replicas], func(other *Machine) bool { return other != m && !other.lost })
 }
 
 // checkSwap holds each newly committed roster to the rules of swaps.
