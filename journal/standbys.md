@@ -74,4 +74,5 @@ probation can last 24 s and would turn a pause every 20 s into a lasting fault. 
 No time counts, except a silence, while most healthy voters say that they are overloaded. Without that rule, `TestNoiseBurstsAndOverloadCauseNoSwap` swaps two voters when every link is full
 ("replies take 2.7 s against 1.2 s on its peers"). Its cost is that two slow voters keep their votes for as long as the other three are overloaded. An operator can still swap them.
 
-The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing.
+The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing. So do the 10 s after which a swap is abandoned.
+Each leader at first timed those itself. Among faults the leader changes more often than that, and in 400 seeds one swap was abandoned, although 50 of them try to cut a standby off for 12 s.

@@ -255,7 +255,8 @@ inline write() {
 	:: d_step { m < M && (IN(lost, m) || has[m % M] < COMMITTED) -> \
 		lost = lost & ~BIT(m); has[m % M] = COMMITTED; printf("%d catches up\n", m) } \
 	:: d_step { m < M && pending && !IN(lost, m) && has[m % M] == COMMITTED -> \
-		has[m % M] = 2 * latest + 2; printf("%d logs the change\n", m) }
+		has[m % M] = 2 * latest + 2; printf("%d logs the change\n", m) } \
+	:: d_step { m < M && !pending && missed[m % M] > 0 && !IN(lost, m) && has[m % M] >= 2 * latest -> missed[m % M] = 0 }
 
 /* Leaves out the members of a subset in order, so that each quorum is reached once. */
 #define DROP(m) :: COUNT(subset) > quorum && IN(subset, m) && m >= dropped -> subset = subset & ~BIT(m); dropped = m

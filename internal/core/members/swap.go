@@ -133,7 +133,8 @@ func BeginSwap(next *wire.Roster, swap *api.Swap, view View) error {
 		return err
 	}
 	swap.To = cmp.Or(swap.To, view.Ready[0])
-	swap.FromName, swap.ToName = Name(next, swap.From), Name(next, swap.To)
+	// The names are cut, since the roster must fit in a greeting however long they are.
+	swap.FromName, swap.ToName = fmt.Sprintf("%.64s", Name(next, swap.From)), fmt.Sprintf("%.64s", Name(next, swap.To))
 	swap.BeganMs, swap.BeganUnixMs = view.ClockMillis, view.UnixMillis()
 	Find(next, swap.To).WantsVote = true
 

@@ -24,7 +24,7 @@ const (
 	// lately is how long an accusation or an overload goes on counting. It joins up the spells of a fault that comes every
 	// few seconds, and is too short for the rare pauses of a healthy machine to add up.
 	lately = 3 * time.Second
-	// swapPatience is how long one leader waits for each step of a swap before it abandons that. A step takes a few round
+	// swapPatience is how long a swap may take before it is abandoned. Each step takes a few round
 	// trips, or an election. This allows for a standby that is as far behind as standbyLag, and for several attempts to hand over.
 	swapPatience = 10 * time.Second
 	// standbyLag is how far a standby may be behind the leader and still be chosen. It gets its entries at second hand.

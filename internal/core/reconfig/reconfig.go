@@ -69,7 +69,7 @@ type term struct {
 	leavers   []leaver
 	rollCalls []rollCall // the oldest first
 
-	swapStep   swapStep
+	settledAt  time.Duration // when Tend was first called
 	handOverAt time.Duration // no sooner than then, for a swap
 }
 

@@ -24,28 +24,15 @@ import (
 // For example, the disk of r2 has had a verdict for 30 s. Tend logs that r6 is to take its vote, then promotes r6 once
 // that is in step, and then demotes r2 once the voters that stay have acknowledged the promotion.
 
-// A swapStep is the step of a swap that this leader waits to take, and until when.
-type swapStep struct {
-	swap     uint64 // how many had ended before this one
-	promoted bool
-	deadline time.Duration
-}
-
 // stepSwap returns the roster that begins a swap or takes it further, if one is due. Or else it reports whether this leader is in the way.
 func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool) {
 	swap := members.UnderWay(v.Roster())
 	if swap == nil {
 		return pl.beginSwap(v)
 	}
-	ended, promoted := v.Roster().Swaps.Finished+v.Roster().Swaps.Abandoned, slices.Contains(v.Voters(), swap.To)
-	if step := &pl.term.swapStep; step.deadline == 0 || step.swap != ended || step.promoted != promoted {
-		*step = swapStep{ended, promoted, v.Now + swapPatience}
-	}
+	promoted := slices.Contains(v.Voters(), swap.To)
 	next, view := members.Next(v.Roster()), pl.membersView(v)
-	// A standby's reports may be from before it lost its disk, so each step waits for acknowledgements of the last.
-	heard := func(id uint64) bool {
-		return isActive(v, id) && pl.acknowledged(id, v.Roster().Lineage.GetCommittedIndex())
-	}
+	heard := func(id uint64) bool { return pl.hasHeard(v, id) }
 	var hindrance string
 	switch {
 	case swap.From == v.ID():
@@ -61,7 +48,7 @@ func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool)
 		}
 		hindrance = "too few voters acknowledged the promotion"
 	}
-	if v.Now < pl.term.swapStep.deadline {
+	if !pl.isOverdue(v, swap, promoted) {
 		return nil, mustHandOver
 	} else if swap.To == v.ID() {
 		return nil, true
@@ -69,6 +56,22 @@ func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool)
 	next = members.Next(v.Roster())
 	members.AbandonSwap(next, hindrance)
 	return next, false
+}
+
+// isOverdue reports whether a swap should be abandoned. Its age is by the logged clock, which changes of leader do not set back.
+// A promotion at the last moment, and a leader that has only just been elected, still get time for acknowledgements.
+func (pl *Planner) isOverdue(v group.View, swap *api.Swap, promoted bool) bool {
+	patience := swapPatience
+	if promoted {
+		patience += standbyLag
+	}
+	return v.Store.Clock-swap.BeganMs >= patience.Milliseconds() && v.Now-pl.term.settledAt >= standbyLag
+}
+
+// hasHeard reports whether a member is working, and has the latest change of the roster on its disk. Reports would not do:
+// a standby's may be from before it lost its disk.
+func (pl *Planner) hasHeard(v group.View, id uint64) bool {
+	return isActive(v, id) && pl.acknowledged(id, v.Roster().Lineage.GetCommittedIndex())
 }
 
 func (pl *Planner) beginSwap(v group.View) (next *wire.Roster, mustHandOver bool) {

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -14,7 +15,7 @@ func (pl *Planner) Tend(v group.View) (change *wire.Change, heir uint64) {
 	if v.Now < pl.term.tendAt {
 		return nil, 0
 	}
-	pl.term.tendAt = v.Now + tendEvery
+	pl.term.tendAt, pl.term.settledAt = v.Now+tendEvery, cmp.Or(pl.term.settledAt, v.Now)
 	if change := pl.upkeep(v); change != nil {
 		return change, 0
 	}
@@ -27,19 +28,25 @@ func (pl *Planner) Tend(v group.View) (change *wire.Change, heir uint64) {
 	return nil, 0
 }
 
-// upkeep logs the founders, so that newcomers find them in the state; records names and client URLs; and promotes one learner.
+// upkeep logs the founders, so that newcomers find them in the state; records names and client URLs, and that a voter
+// has heard of the swaps that it missed; and promotes one learner.
 func (pl *Planner) upkeep(v group.View) *wire.Change {
 	roster := v.Roster()
 	untraced := roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
 	due := untraced || members.IsBehind(roster) || v.Store.Roster.GetVersion() < max(roster.Version, v.Epoch())
 	wantsVote := func(m *wire.Member) bool { return m.WantsVote && members.UnderWay(roster) == nil }
-	if !due && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return wantsVote(m) || pl.introductionOf(v, m) != nil }) {
+	caughtUp := func(m *wire.Member) bool { return m.MissedSwaps > 0 && pl.hasHeard(v, m.Id) }
+	needsChange := func(m *wire.Member) bool { return wantsVote(m) || caughtUp(m) || pl.introductionOf(v, m) != nil }
+	if !due && !slices.ContainsFunc(roster.Members, needsChange) {
 		return nil
 	}
 	next, view := members.Next(roster), pl.membersView(v)
 	for _, m := range next.Members {
 		if said := pl.introductionOf(v, m); said != nil {
 			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
+		}
+		if caughtUp(m) {
+			m.MissedSwaps, due = 0, true
 		}
 	}
 	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return wantsVote(m) && view.InStep(m.Id) }); i >= 0 && !due {

@@ -25,7 +25,11 @@ func SeedWithSwaps(seed uint64, trace io.Writer, verbose bool) Result {
 		x := newChaos(c)
 		x.end, x.onlySwaps = x.end+c.now, onlySwaps
 		x.kinds = append(x.kinds, fault{"lasting fault", (*chaos).lastingFault}, fault{"former voters gather", (*chaos).gatherFormerVoters})
-		x.backUpAll()
+		if x.backUpAll(); seed%8 == 1 {
+			x.end += longAbsence
+			x.cutOffNextStandby()
+		}
+		x.After(x.end-c.now-1500*time.Millisecond, func() { x.gatherFormerVoters(nil, time.Second) }) // when there are most of those
 		x.swapByHand(pick(c.rand, 200*time.Millisecond, 500*time.Millisecond, time.Minute))
 		x.run()
 		c.Finish()
@@ -76,6 +80,24 @@ func (x *chaos) swapByHand(every time.Duration) {
 		request.To = pick(x.rand, x.Members()...).id
 	}
 	x.SetSwaps(request, func(error) {})
+}
+
+// longAbsence is longer than a leader waits for a step of a swap.
+const longAbsence = 12 * time.Second
+
+// cutOffNextStandby waits for a swap to begin, and soon afterwards cuts its standby off for long enough to have it abandoned.
+func (x *chaos) cutOffNextStandby() {
+	swap := members.UnderWay(x.ledger.roster())
+	if x.now+longAbsence >= x.end {
+		return
+	} else if swap == nil {
+		x.After(time.Millisecond, x.cutOffNextStandby)
+		return
+	}
+	x.After(x.upTo(pick(x.rand, 0, 30*time.Millisecond)), func() {
+		x.trace("--", "isolation amid a swap: %s", swap.ToName)
+		x.sever(min(longAbsence, x.end-x.now), func(from, to *Machine) bool { return from.id == swap.To || to.id == swap.To })
+	})
 }
 
 // lastingFault lasts for long enough to cost a voter its vote.

@@ -12,7 +12,7 @@ import (
 )
 
 var rareSwaps = []string{
-	"OP_SWAP done", "swap begun unasked", "swap for disk", "swap for network", "SWAP_STATE_FINISHED",
+	"OP_SWAP done", "swap begun unasked", "swap for disk", "swap for network", "SWAP_STATE_FINISHED", "SWAP_STATE_ABANDONED",
 	"swap to a former voter", "swap taken over by another leader", "handing over, since this replica is to become a standby",
 	"a lost disk skipped rosters", "disk wiped", "disk rolled back", "unanimous vote asked", "log reset to copied state",
 }
@@ -157,6 +157,22 @@ func TestAVoterCatchesUpAfterMoreSwapsThanThereAreMarks(t *testing.T) {
 	}
 	away.Start()
 	within(t, c, 5*time.Second, "its return", c.Whole)
+	c.Finish()
+}
+
+// Were the count kept, the voter's next fault would hold up the swap of any other.
+func TestAVoterThatMissedASwapIsForgivenOnceItIsBack(t *testing.T) {
+	c, _ := withStandbys(t, 5, 1)
+	first, second := followers(c)[0], followers(c)[1]
+	first.PowerOff()
+	c.Run(time.Second)
+	second.PowerOff()
+	if awaitStandby(t, c, first); second.Member().MissedSwaps != 1 {
+		t.Fatalf("the roster is %v", c.ledger.roster())
+	}
+	second.Start()
+	within(t, c, 2*time.Second, "the end of its count", func() bool { return second.Member().MissedSwaps == 0 })
+	first.Start()
 	c.Finish()
 }
 
