@@ -75,4 +75,5 @@ No time counts, except a silence, while most healthy voters say that they are ov
 ("replies take 2.7 s against 1.2 s on its peers"). Its cost is that two slow voters keep their votes for as long as the other three are overloaded. An operator can still swap them.
 
 The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing. So do the 10 s after which a swap is abandoned.
-Each leader at first timed those itself. Among faults the leader changes more often than that, and in 400 seeds one swap was abandoned, although 50 of them try to cut a standby off for 12 s.
+Each leader at first timed those itself, so a swap could last for as long as leaders kept changing. That was found by reading. It was also blamed, wrongly, for the seeds
+abandoning almost no swap: their faults are so dense that the cluster has no leader for much of the time. Some seeds now begin with a swap that is about to be abandoned.

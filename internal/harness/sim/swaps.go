@@ -22,13 +22,16 @@ func SeedWithSwaps(seed uint64, trace io.Writer, verbose bool) Result {
 	return play(cfg, trace, verbose, func(c *Cluster) {
 		c.StartStandbys(standbys)
 		c.SetSwaps(&api.SwapRequest{DelayMs: time.Second.Milliseconds()}, func(error) {})
+		if seed%16 == 1 {
+			c.pauseStandbyAmidSwap()
+		}
 		x := newChaos(c)
 		x.end, x.onlySwaps = x.end+c.now, onlySwaps
-		x.kinds = append(x.kinds, fault{"lasting fault", (*chaos).lastingFault}, fault{"former voters gather", (*chaos).gatherFormerVoters})
-		if x.backUpAll(); seed%8 == 1 {
-			x.end += longAbsence
-			x.cutOffNextStandby()
+		x.kinds = append(x.kinds, fault{"lasting fault", (*chaos).lastingFault})
+		if c.chance(0.3) { // It leaves little time for swaps.
+			x.kinds = append(x.kinds, fault{"former voters gather", (*chaos).gatherFormerVoters})
 		}
+		x.backUpAll()
 		x.After(x.end-c.now-1500*time.Millisecond, func() { x.gatherFormerVoters(nil, time.Second) }) // when there are most of those
 		x.swapByHand(pick(c.rand, 200*time.Millisecond, 500*time.Millisecond, time.Minute))
 		x.run()
@@ -82,22 +85,20 @@ func (x *chaos) swapByHand(every time.Duration) {
 	x.SetSwaps(request, func(error) {})
 }
 
-// longAbsence is longer than a leader waits for a step of a swap.
-const longAbsence = 12 * time.Second
-
-// cutOffNextStandby waits for a swap to begin, and soon afterwards cuts its standby off for long enough to have it abandoned.
-func (x *chaos) cutOffNextStandby() {
-	swap := members.UnderWay(x.ledger.roster())
-	if x.now+longAbsence >= x.end {
-		return
-	} else if swap == nil {
-		x.After(time.Millisecond, x.cutOffNextStandby)
+// pauseStandbyAmidSwap begins a swap, and keeps its standby paused for long enough to have it abandoned. Among faults the logged
+// clock hardly moves, so this comes before them, and they begin at about the time that the leader gives up.
+func (c *Cluster) pauseStandbyAmidSwap() {
+	const pausedFor = 15 * time.Second
+	c.Run(2 * time.Second) // A standby that has just caught up is on probation.
+	c.SetSwaps(&api.SwapRequest{From: pick(c.rand, members.Voters(c.ledger.roster())...)}, func(error) {})
+	if !c.RunUntil(time.Second, func() bool { return members.UnderWay(c.ledger.roster()) != nil }) {
 		return
 	}
-	x.After(x.upTo(pick(x.rand, 0, 30*time.Millisecond)), func() {
-		x.trace("--", "isolation amid a swap: %s", swap.ToName)
-		x.sever(min(longAbsence, x.end-x.now), func(from, to *Machine) bool { return from.id == swap.To || to.id == swap.To })
-	})
+	standby := c.machine(members.UnderWay(c.ledger.roster()).To)
+	c.Run(c.upTo(25 * time.Millisecond))
+	c.trace("--", "pause amid a swap: %s, for %v", standby.name, pausedFor)
+	standby.Pause(pausedFor)
+	c.Run(9500*time.Millisecond + c.upTo(2*time.Second))
 }
 
 // lastingFault lasts for long enough to cost a voter its vote.
