@@ -77,3 +77,15 @@ No time counts, except a silence, while most healthy voters say that they are ov
 The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing. So do the 10 s after which a swap is abandoned.
 Each leader at first timed those itself, so a swap could last for as long as leaders kept changing. That was found by reading. It was also blamed, wrongly, for the seeds
 abandoning almost no swap: their faults are so dense that the cluster has no leader for much of the time. Some seeds now begin with a swap that is about to be abandoned.
+
+## What was measured
+
+| Run | Result |
+|---|---|
+| `TestSeedsWithSwaps`, 400 seeds | No violation in about 800 swaps, of which about 350 steps were taken by another leader than the one before. |
+| Its four planted bugs | Caught by seeds 1, 3, 5 and 13. The one that lets former voters elect was at first not caught: the seeds never gave every founder an old disk. |
+| `TestStandbysGiveTheSlackBack`: 60,000 commands a second, round trips of 2.3 ms, a delay of 3 s | Both swapped, no failed command, and recovery within 100 ms from each of the four faults. p99 was 9.6 ms when healthy, and 10 to 11 over the whole run. |
+| `TestNoiseBurstsAndOverloadCauseNoSwap -full-length`: three runs of 20 minutes, overloaded for three eighths of the time | No swap. |
+| `lab run standbys --keys 300000 --rate 15000 --clients 1000`, on 16 cores of a machine with a load average of 90 | Swapped after 30.2 and 30.8 s, with no failed command or violation. p99 around the swaps was 1.4 and 1.5 times the healthy 37 ms. The second pair of faults took 1.35 s to recover from, **which misses the limit of 1 s.** |
+
+That lab run is too noisy to judge latency by, and the scenario has not been run at its full size.

@@ -16,9 +16,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-// maxStandingLearners is etcd's default limit. Standbys, and those on their way to a vote, do not count.
-const maxStandingLearners = 1
-
 var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
 
 // Changes reports whether op asks for a change of the roster.

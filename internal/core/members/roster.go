@@ -17,15 +17,6 @@ import (
 const (
 	// Founders is the version of the roster that a cluster begins with.
 	Founders = 1
-	// MaxStandbys lets a cluster of five outlast two slow voters, twice over.
-	MaxStandbys = 4
-	// MaxMembers lets the largest cluster, of seven, replace two at once, beside its standbys.
-	MaxMembers = 9 + MaxStandbys
-	// MaxMemberBytes bounds one member's name and URLs, and so the roster.
-	MaxMemberBytes = 4 << 10
-	// maxRemoved is how many former members are remembered. An earlier one that returns is
-	// never heard either, but cannot be told why.
-	maxRemoved = 256
 	// Raft reserves the highest IDs.
 	maxID = 1<<63 - 1
 )

@@ -25,21 +25,8 @@ import (
 //
 // Package reconfig decides when each step is taken. model/swaps.pml checks the rules, and journal/standbys.md explains them.
 
-const (
-	// DefaultSwapDelay outlasts a restart of a process, and most reboots of a virtual machine.
-	DefaultSwapDelay = 30 * time.Second
-	// An operator may choose any delay from the time that a verdict takes, to one that is as good as a pause.
-	minSwapDelay, maxSwapDelay = time.Second, 24 * time.Hour
-
-	// SwapBudget is how many swaps may begin unasked within an hour. That uses every standby once. If more voters seem slow,
-	// the cause is more likely something that they share.
-	SwapBudget = MaxStandbys
-	// swapsKept is how many the roster remembers, for operators to read.
-	swapsKept = 2 * SwapBudget
-
-	// ByOperator is the reason for a swap that was asked for.
-	ByOperator = "operator"
-)
+// ByOperator is the reason for a swap that was asked for.
+const ByOperator = "operator"
 
 var (
 	errSwapUnderWay = status.Error(codes.FailedPrecondition, "steadyhand: a swap is under way; try again in a few seconds")

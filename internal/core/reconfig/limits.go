@@ -6,14 +6,13 @@ const (
 	// drainTime is the longest that a removal waits for the member to hand over and answer its clients.
 	// A healthy member needs a handover and one commit.
 	drainTime = time.Second
-	// leaverKept outlasts a client's pauses between retries, so that they do not restart that wait.
-	leaverKept = 10 * time.Second
 	// quorumPatience is how long a change that would cost the quorum waits for absent members before
 	// it is refused. A pause of 300 ms, the leader's or a member's, is enough to make one look absent.
 	quorumPatience = 2 * time.Second
-	// A roll call outlasts a frontend's attempts at one request, which end after 7 s by default.
+	// requestKept is how long a request's roll call, and its wait for a member to drain, are remembered. That outlasts a
+	// frontend's attempts at one request, which end after 7 s by default, so retries begin neither again.
+	requestKept = 10 * time.Second
 	// Beyond maxRollCalls, the oldest begins again. Only root can start one.
-	rollCallKept = 10 * time.Second
 	maxRollCalls = 64
 	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion, beyond what its
 	// distance explains. It is also the lag from which the leader sends a follower no entries.

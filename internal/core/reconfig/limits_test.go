@@ -10,10 +10,10 @@ import (
 
 // The rules take several replicas to show. sim.TestSeedsWithChangingMembers and the tests beside it check them.
 func TestLimitsAgree(t *testing.T) {
-	if drainTime <= handover.LeavingLasts || leaverKept <= drainTime {
+	if drainTime <= handover.LeavingLasts || requestKept <= drainTime {
 		t.Error("a member could be removed before it has left, or be waited for afresh at each retry")
 	}
-	if quorumPatience <= health.Freshness || rollCallKept <= quorumPatience+drainTime {
+	if quorumPatience <= health.Freshness || requestKept <= quorumPatience+drainTime {
 		t.Error("a brief pause could get a change refused, or a roll call end before its request is decided")
 	}
 	if swapPatience < 3*lately || swapPatience < 5*standbyLag || 5*lately > members.DefaultSwapDelay {

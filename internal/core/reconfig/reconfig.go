@@ -170,7 +170,7 @@ func (pl *Planner) askToLeave(v group.View, id uint64) (d Decision, hasLeft bool
 		return Decision{HandOver: true}, false
 	}
 	t := &pl.term
-	t.leavers = slices.DeleteFunc(t.leavers, func(l leaver) bool { return v.Now-l.askedAt > leaverKept })
+	t.leavers = slices.DeleteFunc(t.leavers, func(l leaver) bool { return v.Now-l.askedAt > requestKept })
 	i := slices.IndexFunc(t.leavers, func(l leaver) bool { return l.id == id })
 	if i < 0 {
 		i, t.leavers, d.Announce = len(t.leavers), append(t.leavers, leaver{id: id, since: v.Now}), true

@@ -27,7 +27,7 @@ type requestID struct{ session, sequence uint64 }
 func (pl *Planner) rollCallFor(v group.View, command *api.Command) rollCall {
 	t, request := &pl.term, requestID{command.Session, command.Sequence}
 	t.rollCalls = slices.DeleteFunc(t.rollCalls, func(call rollCall) bool {
-		return call.roster != v.Roster().Version || v.Now-call.since > rollCallKept
+		return call.roster != v.Roster().Version || v.Now-call.since > requestKept
 	})
 	if i := slices.IndexFunc(t.rollCalls, func(call rollCall) bool { return call.request == request }); i >= 0 {
 		return t.rollCalls[i]
