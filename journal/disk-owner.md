@@ -52,3 +52,35 @@ In the simulator, with one seed:
 | With the owner | 2.6 | 5.3 ms | 0 | 0 to 100 ms |
 
 With a log of about 36 MB/s the same disks are too small. The warning came at the end of the bulk load, and writes first waited 79 s later, for up to 1.2 s at the ends of bases. No command failed.
+
+## Five real replicas
+
+On a quiet machine of 32 cores, with 3,000 clients, 60,000 commands a second, 2 GB, and disks of 7 GiB and 125 MB/s. Three pairs of replicas went slow for 12 s: in their syncs, and then twice by a starved processor and by 10% loss.
+No answer was wrong, and no lease was lost. There are fewer than three runs of each, for want of time on that machine.
+
+| Three zones, TLS, 1 Gbit/s | Healthy p99, ms | p99 of the run | Failed | Recoveries, ms | p99 once settled |
+|---|--:|--:|--:|---|---|
+| `ad269896`, on a host that was busier | 106 | 2,053 | 17 | never; 6,600; 10,050 | 2,494; 115; 77 |
+| With this, and before the link had an owner | 27 | 86 | 0 | 0; 7,900; never | 22; 80; 61 |
+| The same again | 29 | 71 | 0 | 0; 600; never | 22; 48; 103 |
+
+The bases, of 2.2 GB, took 32 to 44 s. **The first ones after the bulk load still ran together,** probably because a base is planned by the log's rate during the last file, which was the load's, so none could afford to wait.
+
+## Bytes written, and the time of a start
+
+Neither was improved. Three replicas on ext4 took puts of 1 KB, spread evenly over 100,000 keys, for 12 s. Each figure is one run, on a busy machine.
+
+| Bytes to the file system for each byte put | Steadyhand | etcd 3.7.4 |
+|---|--:|--:|
+| 1,000 puts a second | 2.9 to 3.2 | 4.1 to 4.2 |
+| 8,000, of which etcd took 6,400 | 2.1 to 2.4 | 2.6 |
+
+- **A sync writes whole blocks.** A commit dirties one block more than its length, which at 500 syncs a second is 2 MB/s. That is nearly all of the excess in the first row. Ending each commit at a block's end would save half of it, and would double the log's size.
+  Smaller writes need `O_DIRECT`, and a cloud's disk counts 4 KiB or more all the same.
+- **Checkpoints hold the history.** In the second row the log is about 1.3, and increments are the rest. Half of etcd's figure would need no checkpoint at all.
+  Lean files at this rate would keep five minutes of log, which is 2.4 GB to replay at each start.
+
+The log's files were [already used again](log-format.md), each time with a new salt, so that no stale record passes for a new one. Fresh space is needed while the log grows, and on a small disk, where spare files give way to each base.
+
+A start with 1 GB, of which 0.6 GB was log, took 2.3 to 3.1 s on three busy cores. It used 2.2 s of its own time, and 1.4 to 4.1 s of the kernel's. The goroutine that builds the state had 45% of a profile, and a quarter of that was finding the keys of transactions.
+[Prefetching those](data/prefetch-transactions.patch) took the process's own time from 2.25, 2.24 and 2.26 s to 2.21, 2.19 and 2.07, and nothing measurable from the wait. It was not kept.

@@ -546,3 +546,4 @@ None of these has yet been checked by anyone but their author.
 | `checkpointer.TestAnUrgentBaseFreesTheOldChainAtOnce`, and the case "another base" of `checkpoint.TestAnOldChainGoesAtOnceWhenItsRoomIsNeeded` | They required the unpaced deletion that was removed. `datadir.TestGarbageIsRoomAndGoesAtThePaceOfTheWritesThatNeedIt` requires what they protected: the old chain counts as room, and a new base never lacks it. |
 | `checkpointer`'s `tightReplica` | Its files go at the pace that the real owner grants, where it modelled two fixed paces. The three tests' loads and limits are unchanged. |
 | `sim.outgrownFollower`, and `TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds` | They took every checkpoint file for part of the chain, which is no longer so while an old chain is being freed. The first now asks the chain for its size, and the second frees the old one before it picks the base. |
+| `background`'s tests | Checkpoints no longer use that budget, so a backup or a huge read stands where one did. |

@@ -44,7 +44,7 @@ func (r *Replica) scrubHook() func(int, func(bool, string, time.Duration)) {
 	}
 	return func(bytes int, done func(bool, string, time.Duration)) {
 		r.cfg.Scrub(bytes, func(ended bool, damage string) {
-			if damage != "" { // The log leaves a damaged segment only at a write.
+			if damage != "" && !r.rejoin.Restored() { // The log leaves a damaged segment only at a write.
 				r.wal.force(r.view(), wal.Record{}, r.walQueue.State())
 			}
 			done(ended, damage, r.now)

@@ -46,8 +46,7 @@ type Job uint8
 
 // The copies come first, since only they earn by writes.
 const (
-	Checkpoint Job = iota
-	Backup
+	Backup Job = iota
 	CatchUp
 	hugeReads
 	jobs

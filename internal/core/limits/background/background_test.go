@@ -57,17 +57,17 @@ func TestRates(t *testing.T) {
 		working []Job
 		want    float64 // for the first job
 	}{
-		"alone":                   {load{}, []Job{Checkpoint}, rate},
-		"three jobs share":        {load{}, []Job{Backup, Checkpoint, CatchUp}, rate / 3},
+		"alone":                   {load{}, []Job{Backup}, rate},
+		"three jobs share":        {load{}, []Job{Backup, CatchUp, hugeReads}, rate / 3},
 		"a copy beside reads":     {load{}, []Job{CatchUp, hugeReads}, rate / 2},
-		"a tolerable delay":       {load{delay: always(tolerableDelay)}, []Job{Checkpoint}, rate},
-		"twice that":              {load{delay: always(2 * tolerableDelay)}, []Job{Checkpoint}, rate / 2},
-		"a late tail":             {load{delay: oneIn(5, 2*tolerableDelay)}, []Job{Checkpoint}, rate / 2},
-		"rare pauses":             {load{delay: oneIn(50, time.Second)}, []Job{Checkpoint}, rate},
+		"a tolerable delay":       {load{delay: always(tolerableDelay)}, []Job{Backup}, rate},
+		"twice that":              {load{delay: always(2 * tolerableDelay)}, []Job{Backup}, rate / 2},
+		"a late tail":             {load{delay: oneIn(5, 2*tolerableDelay)}, []Job{Backup}, rate / 2},
+		"rare pauses":             {load{delay: oneIn(50, time.Second)}, []Job{Backup}, rate},
 		"huge reads":              {load{}, []Job{hugeReads}, 0.5},
 		"huge reads, and a delay": {load{delay: always(2 * tolerableDelay)}, []Job{hugeReads}, 0.25},
 		"each outruns the writes": {
-			load{writes: 200e6, delay: always(time.Second)}, []Job{Backup, Checkpoint, CatchUp}, 300e6 + rate/12,
+			load{writes: 200e6, delay: always(time.Second)}, []Job{Backup, CatchUp}, 300e6 + rate/8,
 		},
 	} {
 		if got := rates(test.load, test.working...)[test.working[0]]; math.Abs(got/test.want-1) > 0.08 {
@@ -79,11 +79,11 @@ func TestRates(t *testing.T) {
 func TestTheBudgetRecovers(t *testing.T) {
 	b := New(rate, piece, piece)
 	b.Observe(time.Second, 0)
-	b.ReadyAt(Checkpoint, reviewEvery)
-	cut := b.level(Checkpoint)
-	b.ReadyAt(Checkpoint, 2*reviewEvery)
-	if cut != leastLevel || b.level(Checkpoint) != 1 {
-		t.Errorf("the level was %v, and then %v", cut, b.level(Checkpoint))
+	b.ReadyAt(hugeReads, reviewEvery)
+	cut := b.level(hugeReads)
+	b.ReadyAt(hugeReads, 2*reviewEvery)
+	if cut != leastLevel || b.level(hugeReads) != 1 {
+		t.Errorf("the level was %v, and then %v", cut, b.level(hugeReads))
 	}
 }
 
@@ -91,9 +91,9 @@ func TestOnlyACatchUpIsAllowedTheLeeway(t *testing.T) {
 	b := New(rate, piece, piece)
 	b.SetLeeway(20 * time.Millisecond)
 	b.Observe(15*time.Millisecond, 0)
-	b.ReadyAt(Checkpoint, reviewEvery)
-	if b.level(CatchUp) != 1 || b.level(Checkpoint) != leastLevel {
-		t.Errorf("a catch-up has %v, and a checkpoint %v", b.level(CatchUp), b.level(Checkpoint))
+	b.ReadyAt(hugeReads, reviewEvery)
+	if b.level(CatchUp) != 1 || b.level(hugeReads) != leastLevel {
+		t.Errorf("a catch-up has %v, and huge reads %v", b.level(CatchUp), b.level(hugeReads))
 	}
 }
 
@@ -114,7 +114,7 @@ func takesOnlyWhatIsSpare(t *testing.T, job Job) {
 			}
 			level = max(level, b.level(job))
 		}
-		if want := min(spare, 1+mostSpare); math.Abs(level-want) > 0.1 || delayed > reviews/10 || b.level(Checkpoint) > 1 {
+		if want := min(spare, 1+mostSpare); math.Abs(level-want) > 0.1 || delayed > reviews/10 || b.level(hugeReads) > 1 {
 			t.Errorf("with room for %v it reached %v, and delayed clients in %d reviews", spare, level, delayed)
 		}
 		b.ReadyAt(job, 2*reviews*reviewEvery)
@@ -127,7 +127,7 @@ func takesOnlyWhatIsSpare(t *testing.T, job Job) {
 // A copy makes no piece between the entries of a burst, since they are applied together.
 func TestACopyOutrunsWritesThatComeInBursts(t *testing.T) {
 	const entriesABurst, burstEvery = 16, 40 * time.Millisecond
-	for _, job := range []Job{Checkpoint, Backup, CatchUp} {
+	for _, job := range []Job{Backup, CatchUp} {
 		b := New(rate, piece, 8*piece)
 		written, copied := 0, 0
 		for now := time.Second; now < time.Second+lasts; now += tick {

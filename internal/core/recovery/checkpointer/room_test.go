@@ -153,3 +153,18 @@ func TestABaseAwaitsItsTurnOnlyWhileItCanAffordTo(t *testing.T) {
 		}
 	}
 }
+
+// B632. Between a base's commit and the report of it, the old chain is room, and the new base still has its own.
+func TestTheEndOfABaseDoesNotMakeASmallDiskSeemToHoldALaggardsLog(t *testing.T) {
+	r := newTightReplica()
+	for !r.WritingBase() {
+		r.run(time.Second, 5e6, false)
+	}
+	r.file.bytes, r.chainBytes = tightBaseBytes, 0
+	if room := r.RoomBesideBase(); room <= tightBaseBytes || r.KeepsLogForPeers() {
+		t.Errorf("with %d bytes of room for a moment, keeping the log on disk is %v", room, r.KeepsLogForPeers())
+	}
+	if r.disk.capacity = 6 * tightBaseBytes; !r.KeepsLogForPeers() {
+		t.Error("a disk of six bases does not keep it")
+	}
+}
