@@ -54,6 +54,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
+- [donor-race](donor-race.md): a late piece is asked of rivals too, and nothing is given up by the clock.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
@@ -728,7 +729,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1742](bugs/b1742-window-behind-a-narrow-link.md): behind its own narrow link, a replica asked for 16 MB and threw it away.
 - [B1640 and B1641](bugs/b1640-leader-that-gives-nothing.md): a leader that seemed well and committed nothing was kept for ever (B1641 is open).
 - [B1510](bugs/b1510-useless-donor.md): a returning replica asked one useless follower for ever.
-- [B1765](bugs/b1765-trickle-hides-silence.md): one donor's trickle made every other useless donor cost seconds. B1766 and B1767 are open.
+- [B1765](bugs/b1765-trickle-hides-silence.md): one donor's trickle made every other useless donor cost seconds. It has B1766 and B1767.
 - [B1501](bugs/b1501-move-reuses-revisions.md): a move from or to etcd used revisions twice.
 - [B1504 and B1507](bugs/b1504-one-id-two-histories.md): a second founding passed for the first, and a second recovery lowered the term under one cluster ID.
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.

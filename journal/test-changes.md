@@ -547,3 +547,14 @@ None of these has yet been checked by anyone but their author.
 | `checkpointer`'s `tightReplica` | Its files go at the pace that the real owner grants, where it modelled two fixed paces. The three tests' loads and limits are unchanged. |
 | `sim.outgrownFollower`, and `TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds` | They took every checkpoint file for part of the chain, which is no longer so while an old chain is being freed. The first now asks the chain for its size, and the second frees the old one before it picks the base. |
 | `background`'s tests | Checkpoints no longer use that budget, so a backup or a huge read stands where one did. |
+
+
+## The race between donors
+
+These are not yet checked by anyone else. [The entry](donor-race.md) has the design.
+
+| Change | Why, and how strict |
+|---|---|
+| `catchup/trial_test.go` is replaced by `race_test.go` | Its stories set the fields of rules that are gone. The new ones run real donors over modelled links, and time the whole fetch. They allow 0.5 s for each useless follower, where the old allowed 2.5 s, and include the two that were expected to fail. |
+| `catchup.TestALongPartitionEarnsNoLongGrace` is deleted | There is no grace. No wait for a dead donor grows, except amid the small state, where it is capped. |
+| The host in `catchup/refusal_test.go` no longer calls every time due | That made every piece late at once, so rivals were asked. It still skips the pause between fetches. The assertions are unchanged. |

@@ -1,5 +1,7 @@
 # B1765: one donor's trickle made every other useless donor cost seconds
 
+B1766 and B1767, below, were fixed by [a race between donors](../donor-race.md), which also replaced every rule on this page, and the tests that it names.
+
 **Found by** a fresh seed of `sim.TestSeedsWithUselessDonors`, 170941835300166, at commit 82e278f1. It has seven replicas, all useless as followers, and a network that goes on losing messages.
 One replica was not serving 30 s after the last fault. Later commits shift the timing, so the seed shows this only at that commit.
 
@@ -30,7 +32,7 @@ So a fifth rule lets only pieces that come after the failed trial prolong the wa
 
 **Tests.** `catchup/trial_test.go` has a story for each rule, and each fails without the fix.
 
-## Open: B1767
+## B1767
 
 One lost message puts the leader behind every useless follower.
 
@@ -40,9 +42,9 @@ in which two followers that trickle were due again. They and a third held the re
 **Tried, and undone.** [A patch](../data/leader-asked-again.patch) let a leader's silence or refusal stand for one trial only. In that seed the replica was then confirmed at 12 s. Of 2,000 other seeds, recovery took over 10 s in two before and in one after.
 But `scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` failed with it, and passes without: a leader with a narrow link was no longer replaced within 4 s. The cause was not traced. Probably laggards went back to that leader sooner.
 
-**Test.** `catchup.TestALeaderThatLostOneMessageIsAskedAgainAfterOneFollower`, which is expected to fail.
+**Test.** `catchup.TestALeaderThatLosesAMessageIsNotLeftForFollowersThatTrickle`.
 
-## Open: B1766
+## B1766
 
 A piece of an abandoned trickle that comes after a donor has failed its trial looks like a queue on the replica's own link. So a silent donor is then awaited for 10 s.
 Seed 94802607858293, at 7cbf0357, had several such waits on two replicas in turn, and missed the limit of 30 s. So a run of fresh seeds can fail on this family. The seeds and their limit are unchanged.
@@ -50,4 +52,4 @@ Seed 94802607858293, at 7cbf0357, had several such waits on two replicas in turn
 No fix was tried, since each rule here has bred the next. With B1767, about 2 seeds in 15,000 have failed. **Left to try:** ask the next donor for one small piece *while* waiting, and keep whichever answers first. That would tell the two cases apart by evidence,
 and could replace `flowing`, `drain`, `overtaken` and `passOverFollowers`. An owner of the link that knows its rate would also know whether the narrow link is its own.
 
-**Test.** `catchup.TestASilentDonorIsSoonLeftThoughAnotherDonorsPieceComesLate`, which is expected to fail.
+**Test.** `catchup.TestAnyMixOfUselessFollowersCostsOneShortWaitEach`.

@@ -12,7 +12,7 @@ The first guess was that the fetcher's patience never grew enough. With a real f
 
 No size limit is involved: a lane that is not full takes a message of any size, and a frame may have 256 MiB.
 
-Now no stream is abandoned within a grace. That is zero until a fruitless stream is answered after it was given up, then doubles
+[A race between donors](../donor-race.md) has since replaced this fix. No stream was abandoned within a grace. That is zero until a fruitless stream is answered after it was given up, then doubles
 each time that happens, and is forgotten once the replica has caught up. A donor answers a superseded export with an empty piece,
 so that the fetcher learns of it. To double at every abandonment would be simpler, but a long partition would then leave a long wait.
 It applies only to copies of the state: for the log it let a pause lengthen the wait, which a test forbids.

@@ -2297,6 +2297,7 @@ type Fetch struct {
 	Credit        int64                  `protobuf:"varint,340,opt,name=credit,proto3" json:"credit,omitempty"`                           // a piece may be begun while the stream has spent less than this
 	More          bool                   `protobuf:"varint,341,opt,name=more,proto3" json:"more,omitempty"`                               // it opens nothing, and only raises the credit of the stream with this number
 	PieceBytes    uint32                 `protobuf:"varint,342,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"` // the size of the pieces from now on, if less than the donor's own limit
+	Check         bool                   `protobuf:"varint,252,opt,name=check,proto3" json:"check,omitempty"`                             // the donor answers at once with a marker. Older programs ignore this.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2381,13 @@ func (x *Fetch) GetPieceBytes() uint32 {
 	return 0
 }
 
+func (x *Fetch) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
 type Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fetch         uint64                 `protobuf:"varint,1,opt,name=fetch,proto3" json:"fetch,omitempty"`
@@ -2393,6 +2401,7 @@ type Piece struct {
 	Spent         int64                  `protobuf:"varint,340,opt,name=spent,proto3" json:"spent,omitempty"`                             // of the stream's credit, this piece included
 	Spare         bool                   `protobuf:"varint,207,opt,name=spare,proto3" json:"spare,omitempty"`                             // the donor sends it with only what its link has to spare
 	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
+	Marker        bool                   `protobuf:"varint,252,opt,name=marker,proto3" json:"marker,omitempty"`                           // it is no piece, and says only that all those before its number have been sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2511,13 @@ func (x *Piece) GetStateBytes() int64 {
 		return x.StateBytes
 	}
 	return 0
+}
+
+func (x *Piece) GetMarker() bool {
+	if x != nil {
+		return x.Marker
+	}
+	return false
 }
 
 // TokenUses without any asks what has changed in the recipient's table of the tokens in use. With some, it is the answer.
@@ -3008,7 +3024,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xb9\x01\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xd0\x01\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
@@ -3017,7 +3033,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06credit\x18\xd4\x02 \x01(\x03R\x06credit\x12\x13\n" +
 	"\x04more\x18\xd5\x02 \x01(\bR\x04more\x12 \n" +
 	"\vpiece_bytes\x18\xd6\x02 \x01(\rR\n" +
-	"pieceBytesJ\x04\b+\x10,\"\x91\x03\n" +
+	"pieceBytes\x12\x15\n" +
+	"\x05check\x18\xfc\x01 \x01(\bR\x05checkJ\x04\b+\x10,\"\xaa\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -3031,7 +3048,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05spent\x18\xd4\x02 \x01(\x03R\x05spent\x12\x15\n" +
 	"\x05spare\x18\xcf\x01 \x01(\bR\x05spare\x12 \n" +
 	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
-	"stateBytes\"H\n" +
+	"stateBytes\x12\x17\n" +
+	"\x06marker\x18\xfc\x01 \x01(\bR\x06marker\"H\n" +
 	"\x03End\x12\f\n" +
 	"\bEND_NONE\x10\x00\x12\f\n" +
 	"\bEND_HEAD\x10\x02\x12\x0f\n" +

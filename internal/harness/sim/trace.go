@@ -54,7 +54,7 @@ func summary(m *wire.Message) string {
 		return fmt.Sprintf("%v term %d after %d/%d +%d commit %d reject %v unanimous %v",
 			raftpb.MessageType(r.Type), r.Term, r.Index, r.LogTerm, len(r.Entries), r.Commit, r.Reject, r.Unanimous)
 	case p != nil:
-		return fmt.Sprintf("piece %d.%d %v term %d after %d/%d +%d, %d bytes of state", p.Fetch, p.Number, p.End, p.Term, p.After, p.AfterTerm, len(p.Entries), len(p.Chunk))
+		return fmt.Sprintf("piece %d.%d %v marker %v term %d after %d/%d +%d, %d bytes of state", p.Fetch, p.Number, p.End, p.Marker, p.Term, p.After, p.AfterTerm, len(p.Entries), len(p.Chunk))
 	case m.Detour != nil:
 		return fmt.Sprintf("from %x to %x: %s", m.Detour.From, m.Detour.To, summary(m.Detour.Message))
 	case m.Padding != nil:

@@ -8,8 +8,9 @@
 //   - All the chunks of one copy are of one epoch.
 //   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
 //     slow or gone costs it next to nothing.
-//   - No donor is asked for ever: one that gives nothing is left, and the leader is the last resort.
-//   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more.
+//   - No donor is asked for ever: one that gives next to nothing is left (trial.go), and the leader is the last resort.
+//   - What a donor has under way is given up only for another that has delivered first (race.go).
+//   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more from each peer.
 //
 // The package does no I/O and reads no clock. Any message may be lost, repeated or overtaken.
 package catchup
@@ -44,8 +45,9 @@ type Peer struct {
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration
 
-	yield yield
-	asked uint64 // the number of the latest stream that it was asked for
+	yield   yield
+	rival   rival
+	heardAt time.Duration // when its bulk lane last brought bytes
 
 	served    *outStream // the answer to its latest fetch
 	reading   bool       // the disk has been asked for entries for it

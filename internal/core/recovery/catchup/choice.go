@@ -27,7 +27,7 @@ func (r *refusals) note(p *Peer, after uint64) {
 
 func (r *refusals) include(p *Peer) bool { return slices.Contains(r.peers, p.ID) }
 
-// worthLeaving reports whether the reports call for giving up what the donor has under way.
+// worthLeaving reports whether the reports call for another donor.
 func (f *Fetcher) worthLeaving(v *View) bool {
 	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v)))
 }
@@ -78,7 +78,12 @@ func (f *Fetcher) ofUse(v *View, p *Peer) bool {
 }
 
 // nextDonor goes round the peers, starting at a different one on each replica. It may return nil.
-func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
+func (f *Fetcher) nextDonor(v *View) *Peer {
+	return f.bestPeer(v, func(*Peer) bool { return true })
+}
+
+// bestPeer is nextDonor among some of the peers.
+func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 	start := v.Rank
 	for i, p := range v.Peers {
 		if p == f.donor {
@@ -87,6 +92,9 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 	}
 	for i := range v.Peers {
 		p := v.Peers[(start+i)%len(v.Peers)]
+		if !among(p) {
+			continue
+		}
 		if f.suitable(v, p) {
 			return p
 		}
@@ -108,6 +116,8 @@ func (p *Peer) outranks(other *Peer, applied uint64, now time.Duration) bool {
 		return hasMore
 	case a.failed != b.failed:
 		return b.failed
+	case !a.failed && p.Report.Applied == other.Report.Applied:
+		return other.Report.Leading
 	case !a.failed:
 		return p.Report.Applied > other.Report.Applied
 	case a.stands(now) != b.stands(now):

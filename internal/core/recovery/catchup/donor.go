@@ -54,6 +54,7 @@ type outStream struct {
 	pieces        uint64
 	spent, credit int64
 	pieceBytes    int
+	chunkBytes    int  // of the latest, which a large value makes longer than was asked for
 	starved       bool // it has more to send, and no turn until it has more credit
 }
 
@@ -68,7 +69,10 @@ func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire
 	s := from.served
 	sameRun := s != nil && s.boot == boot
 	switch {
-	case f.More && sameRun && f.Number == s.fetch:
+	case (f.More || f.Check) && sameRun && f.Number == s.fetch:
+		if f.Check {
+			d.answerCheck(s)
+		}
 		s.credit = max(s.credit, f.Credit)
 		s.pieceBytes = pieceBytes
 		if s.starved {
@@ -83,8 +87,22 @@ func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire
 			state: f.State, after: f.After, cursor: f.Cursor, credit: f.Credit, pieceBytes: pieceBytes,
 		}
 		d.queue(from.served)
+		if f.Check {
+			d.answerCheck(from.served)
+		}
 	}
 }
+
+// answerCheck sends a marker, which costs no credit and waits for no turn. It ends a stream whose read of the log has hung.
+func (d *Donor) answerCheck(s *outStream) {
+	if d.readHangs(s.to) && !s.state {
+		d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
+	}
+	s.reply(&wire.Piece{Fetch: s.fetch, Number: s.pieces, Marker: true})
+}
+
+// readHangs reports whether the log is as good as gone. The peer is then told so, since the state can be copied without the disk.
+func (d *Donor) readHangs(p *Peer) bool { return p.reading && d.spare.now-p.readBegan >= longStall }
 
 // queue gives a stream a turn, if it has credit.
 func (d *Donor) queue(s *outStream) {
@@ -121,12 +139,11 @@ func (d *Donor) sendEntries(s *outStream, applied uint64) {
 	d.sendPiece(s, entries, term, applied)
 }
 
-// readEntries keeps no other stream waiting, since the disk may hang. A peer has one read at a time. Once that has
-// taken leastDrain the log is as good as gone, and the peer is told so, since the state can be copied without the disk.
+// readEntries keeps no other stream waiting, since the disk may hang. A peer has one read at a time.
 func (d *Donor) readEntries(s *outStream) {
 	if s.to.reading {
 		end := wire.Piece_END_UNABLE
-		if d.spare.now-s.to.readBegan >= leastDrain {
+		if d.readHangs(s.to) {
 			end = wire.Piece_END_TOO_OLD
 		}
 		d.send(s, &wire.Piece{End: end})
@@ -161,13 +178,15 @@ func (d *Donor) sendPiece(s *outStream, entries []*wire.LogEntry, term, applied 
 	}
 }
 
-// export asks the state loop for as many chunks as the credit and the budget allow.
+// export asks the state loop for as many chunks as the credit and the budget allow, if they are as long as the last.
+// What went beyond the credit would be lost at a change of donor.
 func (d *Donor) export(s *outStream) {
 	run := &state.ExportRun{Cursor: s.cursor, ChunkBytes: s.pieceBytes, Done: func(run *state.ExportRun) { d.sendChunks(s, run) }}
+	chunkBytes := max(s.pieceBytes, s.chunkBytes)
 	for more := true; more; {
 		run.Count++
 		d.source.Spend(run.ChunkBytes)
-		more = run.Count < chunksARun && s.spent+int64(run.Count*run.ChunkBytes) < s.credit && d.source.MayWork()
+		more = s.pieces > 0 && run.Count < chunksARun && s.spent+int64(run.Count*chunkBytes) < s.credit && d.source.MayWork()
 	}
 	d.source.Spend(-run.Count * run.ChunkBytes) // Each is paid for when its size is known.
 	d.exporting = true
@@ -176,7 +195,7 @@ func (d *Donor) export(s *outStream) {
 
 func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 	d.exporting = false
-	superseded := s.to.served != s // It is still answered, which tells the receiver that it gave up too soon.
+	superseded := s.to.served != s // It is still answered, which tells an older program that it gave up too soon.
 	switch _, sound := d.source.Applied(); {
 	case superseded || run.Err != nil || !sound:
 		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
@@ -186,7 +205,7 @@ func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 				d.send(s, &wire.Piece{Chunk: chunk.Data, End: wire.Piece_END_HEAD})
 				return
 			}
-			s.cursor = chunk.Next
+			s.cursor, s.chunkBytes = chunk.Next, len(chunk.Data)
 			d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes()})
 		}
 		d.queue(s)

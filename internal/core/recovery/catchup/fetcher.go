@@ -23,14 +23,16 @@ type Fetcher struct {
 	trial    trial
 	refusals refusals
 	stream   inStream
-	answered uint64        // the number of the latest stream of which a piece has come
+	race     race
+	fetches  uint64        // the number of the latest
 	askAt    time.Duration // when the next stream may be opened
-	// patience is how long a donor may be silent, if that is longer than its path calls for. It follows the
-	// gaps between bytes, and doubles with each silence. tiedPatience is its least amid the small state.
-	patience, tiedPatience time.Duration
-	grace                  grace
-	// drain is how long a donor that has failed is awaited, once leastDrain has proved too short.
-	drain time.Duration
+	heardAt  time.Duration // when any peer's bulk lane last brought bytes
+	// pieceBytes is the size of the latest piece. A large value makes one longer than the window, and the next must still follow it at once.
+	pieceBytes int
+	// contentAt is when the fetcher last had no reason to leave its donor.
+	contentAt time.Duration
+	// tiedPatience is how long a donor is borne with amid the small state. It doubles each time that is lost, so that a copy ends.
+	tiedPatience time.Duration
 }
 
 // An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the
@@ -76,10 +78,10 @@ func (f *Fetcher) stepEntries(v *View) {
 	follows := v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind
 	if v.Leading || (follows && v.Commit >= v.Leader.Report.Applied) {
 		f.copy.installed = false
-		f.patience = 0
-		f.grace = grace{}
-		f.drain = 0
 		f.forgive(v)
+		for _, p := range v.Peers {
+			p.rival = rival{}
+		}
 	}
 	switch {
 	case v.Leading || v.Diverged || follows:
@@ -139,7 +141,7 @@ func (f *Fetcher) appendEntries(v *View) {
 func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	switch {
 	case !f.accept(v, from, piece):
-	case piece.End == wire.Piece_END_UNABLE || piece.End == wire.Piece_END_TOO_OLD:
+	case isRefusal(piece):
 		f.takeRefusal(v, piece.End)
 	case f.Copying():
 		f.takeChunk(v, from, piece)
@@ -153,14 +155,25 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	}
 }
 
+func isRefusal(piece *wire.Piece) bool {
+	return piece.End == wire.Piece_END_UNABLE || piece.End == wire.Piece_END_TOO_OLD
+}
+
+// asksInVain reports whether p's refusal shows that no peer may have what is asked for.
+func (f *Fetcher) asksInVain(v *View, p *Peer, why wire.Piece_End) bool {
+	if why == wire.Piece_END_UNABLE {
+		return f.orphaned(v, p)
+	}
+	return why == wire.Piece_END_TOO_OLD && !f.Copying() && v.Leader != nil && !v.leaderCanSend() // Only entries can be too old.
+}
+
 // takeRefusal goes on from a fetch that the donor could not serve.
 func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
-	unable := why == wire.Piece_END_UNABLE
 	switch {
-	case unable && f.orphaned(v, f.donor):
-		f.restartCopy(v, true)
-	case unable || f.Copying() || v.Leader == nil || v.leaderCanSend(): // Only entries can be too old.
+	case !f.asksInVain(v, f.donor, why):
 		f.moveOn(v, "it refused")
+	case why == wire.Piece_END_UNABLE:
+		f.restartCopy(v, true)
 	default:
 		f.askAnotherOrCopy(v)
 	}

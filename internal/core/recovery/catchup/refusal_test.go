@@ -37,7 +37,9 @@ func (l *refusedLaggard) SendFetch(to uint64, f *wire.Fetch) {
 	l.fetch = f.Number
 }
 
-func (*refusedLaggard) Due(time.Duration) bool   { return true }
+// Due skips the pause between fetches, but no piece is ever late.
+func (l *refusedLaggard) Due(at time.Duration) bool { return at <= l.view.Now+fetchBackoff }
+
 func (*refusedLaggard) Lineage() lineage.Lineage { return lineage.Lineage{} }
 func (*refusedLaggard) Announce()                {}
 func (*refusedLaggard) CopyBegan()               {}

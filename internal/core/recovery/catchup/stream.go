@@ -4,14 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // This file is the receiving end of a stream of pieces. The receiver keeps the donor in credit for a window that
-// follows the path, as far as it has room. It gives a stream up when no bytes come, or when its donor fails a trial.
+// follows the path, as far as it has room. No clock says that a piece is lost, since it may be
+// slow to make, or queued on a narrow link. The receiver sends a check instead, which the donor answers with a marker. That
+// follows the pieces over the same connection, so any that has not come before it never will.
 
 const (
-	// maxSilence is the longest that a donor is awaited, however often donors have been silent, unless the grace is longer.
+	// After maxSilence with no byte from any peer, a stream counts as lost. Older programs send no markers.
 	maxSilence = 10 * time.Second
 	// fetchBackoff is the pause after a donor had nothing, or nothing more, to give.
 	fetchBackoff = 10 * time.Millisecond
@@ -21,19 +25,23 @@ const (
 	leastPieceBytes = 16 << 10
 )
 
-// An inStream is the latest fetch.
+// An inStream is one fetch, and how far its answer has got.
 type inStream struct {
-	number           uint64
 	open             bool
-	openedAt         time.Duration
 	request          *wire.Fetch // that opened it
 	donorIncarnation uint64
 	nextPiece        uint64
 	spent, credit    int64
 	leaderApplied    uint64 // when it was opened. A donor that ends short of this, with nothing, has made no progress.
 
-	heardAt    time.Duration // when any peer's bulk lane last brought bytes, or else the stream was opened
-	donorHeard bool          // those were the donor's
+	openedAt  time.Duration
+	pieceAt   time.Duration // since when the next piece has been awaited
+	checkedAt time.Duration
+}
+
+// brings reports whether a piece or a marker is of this stream, and is no repeat.
+func (s *inStream) brings(piece *wire.Piece) bool {
+	return s.open && piece.Fetch == s.request.Number && piece.Number >= s.nextPiece
 }
 
 // outstanding is how much the donor may yet send.
@@ -44,9 +52,10 @@ func (s *inStream) outstanding() int {
 	return int(max(s.credit-s.spent, 0))
 }
 
-// closeStream ignores the rest of the stream, if there is one, and lets the next begin at the given time.
+// closeStream ignores the rest of the stream and its rivals, if there are any, and lets the next begin at the given time.
 func (f *Fetcher) closeStream(nextAt time.Duration) {
 	f.stream.open = false
+	f.race.end(f.fetches)
 	f.askAt = nextAt
 }
 
@@ -62,8 +71,8 @@ func (f *Fetcher) backlog() int {
 func (f *Fetcher) room() int { return 2*f.limits.FetchBytes - f.backlog() }
 
 // leastWindow lets one piece be made while another crosses. They are whole pieces, unless the link is narrow.
-func (f *Fetcher) leastWindow() int {
-	crosses := int(f.donor.Path.Rate() * narrowQueue.Seconds())
+func (f *Fetcher) leastWindow(p *Peer) int {
+	crosses := int(p.Path.Rate() * narrowQueue.Seconds())
 	return min(max(crosses, 2*leastPieceBytes), 2*f.limits.PieceBytes)
 }
 
@@ -82,156 +91,134 @@ func (f *Fetcher) window(v *View) int {
 	case v.Starved: // Its pauses pass for a long path, and each grant would be one burst on a link that the quorum needs.
 		window = min(window, paced)
 	}
-	return min(max(window, f.leastWindow()), f.room())
+	return min(max(window, f.leastWindow(f.donor), f.pieceBytes+leastPieceBytes), f.room())
 }
 
 // LoadsLink reports whether the window may be filling a queue on the way to this replica, and would grow with it.
 func (f *Fetcher) LoadsLink() bool {
-	return f.stream.open && f.stream.donorHeard && f.donor.Path.Window() > f.leastWindow()
+	return f.stream.open && f.donor.heardAt > f.stream.openedAt && f.donor.Path.Window() > f.leastWindow(f.donor)
 }
 
 // stepStream keeps a stream open, and in credit.
 func (f *Fetcher) stepStream(v *View) {
-	if f.stream.open {
-		f.reviewDonor(v)
+	if f.stream.outstanding() > 0 && f.lost(v, f.donor, &f.stream, f.donor.heardAt) {
+		f.copy.course.abandoned++
+		f.stream.open = false
 	}
 	if f.room() <= 0 {
 		f.pass(v)
 		return
 	}
 	f.reviewTrial(v)
-	f.followTrial(v)
+	leaving := f.leaving(v)
+	if leaving && f.stream.outstanding() == 0 && f.copy.jobs == 0 {
+		f.leave(v)
+		leaving = false
+	}
 	switch {
-	case f.stream.open:
+	case f.stream.open && !leaving:
 		f.grantCredit(v)
-	case f.copy.jobs == 0 && f.host.Due(f.askAt):
+	case !f.stream.open && f.copy.jobs == 0 && f.host.Due(f.askAt):
 		f.openStream(v)
 	}
+	f.stepRace(v)
 }
 
-// reviewDonor closes the stream if another peer would do better.
-func (f *Fetcher) reviewDonor(v *View) {
-	s := &f.stream
-	silent := s.outstanding() > 0 && f.host.Due(f.deadline())
-	// On a narrow link, the donor's reports wait behind its own pieces.
-	hidden := !f.donor.Present && s.donorHeard && v.Now-s.heardAt < f.donor.Path.Patience()
-	switch {
-	case silent && f.donor.Incarnation != s.donorIncarnation: // The stream ended with the donor's last process, and this one has had no trial.
-		f.abandonStream(v)
-		f.donor = f.nextDonor(v)
-	case silent:
-		f.patience = 2 * (f.deadline() - s.heardAt)
-		if f.copy.tied() {
-			f.tiedPatience = f.patience // or the same silence could cut every attempt short
+// lost reports whether a stream will bring no more. Otherwise it sends a check if a piece is late, at intervals that double.
+// Checks are rare while bytes are heard that the piece may be among or behind, since on a narrow link even markers count.
+func (f *Fetcher) lost(v *View, p *Peer, s *inStream, heardAt time.Duration) bool {
+	if p.Incarnation != s.donorIncarnation || v.Now-max(f.heardAt, s.pieceAt) >= maxSilence {
+		return true
+	}
+	last := max(s.checkedAt, s.pieceAt)
+	due := max(last, heardAt) + max(p.Path.Patience(), last-s.pieceAt)
+	if f.host.Due(min(due, last+max(longStall, p.Path.Patience()))) {
+		s.checkedAt = v.Now
+		check := &wire.Fetch{More: true}
+		if s.nextPiece == 0 { // The fetch itself may have been lost.
+			check = proto.CloneOf(s.request)
 		}
-		f.abandonStream(v)
-		f.moveOn(v, "it was silent")
-	case !hidden && f.worthLeaving(v) && f.host.Due(s.openedAt+f.grace.lasts):
-		f.abandonStream(v)
-		f.donor = f.nextDonor(v)
+		check.Check = true
+		f.send(p, s, check)
 	}
-}
-
-func (f *Fetcher) abandonStream(v *View) {
-	f.copy.course.abandoned++
-	fruitless := f.stream.nextPiece == 0 || f.copy.tied()
-	if fruitless && f.Copying() { // Only chunks of state take long to make.
-		f.grace.noteWasted(f.stream.number)
-	}
-	f.closeStream(v.Now)
-}
-
-// deadline is when the donor has been silent for too long.
-func (f *Fetcher) deadline() time.Duration {
-	patience := max(f.patience, f.donor.Path.Patience())
-	if f.copy.tied() {
-		patience = max(patience, f.tiedPatience)
-	}
-	return f.stream.heardAt + max(min(patience, maxSilence), f.grace.lasts)
+	return false
 }
 
 func (f *Fetcher) openStream(v *View) {
-	if f.donor == nil || f.worthLeaving(v) || (!f.suitable(v, f.donor) && !f.copy.tied()) {
+	if f.donor == nil || (!f.suitable(v, f.donor) && !f.copy.tied()) {
 		f.donor = f.nextDonor(v)
 	}
 	if f.donor == nil {
 		f.askAt = v.Now + fetchBackoff
 		return
 	}
-	f.copy.course.fetches++
-	f.donor.Path.Resume(v.Now)
-	f.stream = inStream{number: f.stream.number + 1, open: true, openedAt: v.Now, heardAt: v.Now, credit: int64(f.window(v))}
-	f.donor.asked = f.stream.number
-	f.stream.donorIncarnation = f.donor.Incarnation
-	if v.Leader != nil {
-		f.stream.leaderApplied = v.Leader.Report.Applied
+	if f.race.includes(f.donor) {
+		f.stream = f.donor.rival.inStream
+	} else {
+		f.open(v, f.donor, &f.stream, f.window(v))
 	}
-	request := &wire.Fetch{After: v.Commit}
+	f.donor.rival.open = false // A peer serves one stream at a time.
+}
+
+// open asks p for whatever comes next.
+func (f *Fetcher) open(v *View, p *Peer, s *inStream, credit int) {
+	f.fetches++
+	f.copy.course.fetches++
+	p.Path.Resume(v.Now)
+	request := &wire.Fetch{Number: f.fetches, After: v.Commit, Check: credit == 0}
 	if f.Copying() {
 		request.State = true
 		request.After = f.copy.leftAt
 		request.Cursor = f.copy.cursor
 	}
-	f.stream.request = request
-	f.send(request)
+	*s = inStream{open: true, request: request, donorIncarnation: p.Incarnation, credit: int64(credit), openedAt: v.Now, pieceAt: v.Now}
+	if v.Leader != nil {
+		s.leaderApplied = v.Leader.Report.Applied
+	}
+	f.send(p, s, proto.CloneOf(request))
 }
 
-func (f *Fetcher) send(request *wire.Fetch) {
-	request.Number = f.stream.number
-	request.Credit = f.stream.credit
-	request.PieceBytes = uint32(f.leastWindow() / 2)
-	f.host.SendFetch(f.donor.ID, request)
-	f.host.Due(f.deadline())
+func (f *Fetcher) send(p *Peer, s *inStream, m *wire.Fetch) {
+	m.Number = s.request.Number
+	m.Credit = s.credit
+	m.PieceBytes = uint32(f.leastWindow(p) / 2)
+	f.host.SendFetch(p.ID, m)
 }
 
 func (f *Fetcher) grantCredit(v *View) {
 	s := &f.stream
 	idle := s.outstanding() == 0
-	worthAMessage := idle || f.window(v)-s.outstanding() >= f.leastWindow()/4
-	if !worthAMessage || f.trial.next != nil && !f.copy.tied() {
+	if !idle && f.window(v)-s.outstanding() < f.leastWindow(f.donor)/4 { // not worth a message
 		return
 	}
 	if idle {
-		s.heardAt = v.Now
+		s.pieceAt = v.Now
 	}
 	s.credit = s.spent + int64(f.window(v))
-	f.send(&wire.Fetch{More: true})
+	f.send(f.donor, s, &wire.Fetch{More: true})
 }
 
-// Arriving is told that bytes have come on a peer's bulk lane. Even those of an abandoned stream put off the
-// deadline, until the first piece comes: that may be queued behind them, and asking again would lengthen the queue.
+// Arriving is told that bytes have come on a peer's bulk lane.
 func (f *Fetcher) Arriving(from *Peer, now time.Duration) {
-	s := &f.stream
-	if !s.open || f.overtaken(from) {
-		return
-	}
-	gap := min(now, f.deadline()) - s.heardAt // any longer, and this replica was itself held up
-	f.patience = 4 * gap
-	s.heardAt = now
-	s.donorHeard = from == f.donor
-	f.trial.donorHeard = f.trial.donorHeard || s.donorHeard
+	f.heardAt = now
+	from.heardAt = now
 }
 
-// overtaken reports whether another peer has answered since p was last asked. What p still sends is then in nobody's way.
-func (f *Fetcher) overtaken(p *Peer) bool { return p.asked < f.answered }
-
-// accept reports whether a piece is the next of the open stream, and accounts for it.
+// accept reports whether a piece is the next of the donor's stream, or wins a race, and accounts for it.
 func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	s := &f.stream
 	f.Arriving(from, v.Now)
-	if !f.overtaken(from) && piece.End == wire.Piece_END_NONE && len(piece.Entries)+len(piece.Chunk) > 0 {
-		f.trial.flowing = true
-	}
-	f.grace.notePiece(piece.Fetch, s.number, from.Path.Patience())
-	if !s.open || from != f.donor || piece.Fetch != s.number || piece.Number < s.nextPiece {
+	f.judgeRival(v, from, piece)
+	if from != f.donor || !s.brings(piece) || piece.Marker && piece.Number == s.nextPiece {
 		return false
 	}
-	f.answered = s.number
-	if piece.Number > s.nextPiece { // one was lost
-		f.closeStream(v.Now)
+	if piece.Number > s.nextPiece { // One was lost, and is asked for again. Its rivals stay in the race.
+		s.open = false
 		return false
 	}
-	from.Path.Carried(int(piece.Spent-s.spent), v.Now)
+	f.race.end(f.fetches)
+	f.pieceBytes = int(piece.Spent - s.spent)
+	from.Path.Carried(f.pieceBytes, v.Now)
 	f.trial.bytes += len(piece.Chunk)
 	for _, e := range piece.Entries {
 		f.trial.bytes += e.SizeVT()
@@ -241,9 +228,8 @@ func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	if piece.End != wire.Piece_END_NONE {
 		f.closeStream(v.Now + fetchBackoff)
 	}
-	if piece.End == wire.Piece_END_HEAD { // All that was asked for has come, so there is no queue left to wait for.
-		f.trial.flowing = false
-		f.drain = 0
+	if !isRefusal(piece) {
+		s.pieceAt = v.Now
 	}
 	return true
 }

@@ -1,16 +1,15 @@
 package catchup
 
-import (
-	"time"
-
-	"google.golang.org/protobuf/proto"
-)
+import "time"
 
 // This file judges a donor by what it gives. There is one rule: a donor makes progress, or the fetcher moves on.
 //
 // The donor is always on trial, and trials follow one another by the clock, whether or not anything arrives. A donor fails if it
-// gives next to nothing in one, for any reason. Silence, a refusal and rejected data only end the trial early. A failure is
+// gives next to nothing in one, for any reason. A lost race, a refusal and rejected data only end it early. A failure is
 // forgiven when it is old and the catch-up is going well, so a round of useless followers always ends at the leader.
+//
+// A donor that is to be left gets no more credit, and the next is asked once all that was granted has come. So a change
+// wastes nothing, even if every donor fails because the narrow link is this replica's own. If the rest is slow to come, see race.go.
 //
 // For example, large packets are lost between this replica and both other followers. Each is silent and fails, and the leader
 // gives the log. Some seconds later the followers are forgiven and asked again, in case the leader can be spared.
@@ -23,9 +22,9 @@ const (
 	trialStands = 20
 	// A donor that gives under one part in poorPart of its best rate is held up by more than its own load.
 	poorPart = 16
-	// A donor that has failed may still deliver what it was asked for: for leastDrain, or for maxSilence once a piece has come.
-	// To ask another sooner would have those bytes cross twice, and the narrow link may be this replica's own.
-	leastDrain = 2 * time.Second
+	// longStall is longer than a sound machine is held up. A donor whose read of its log takes so long gives up on that,
+	// and one that has begun the small state is borne with for so long, since another would have to begin it again.
+	longStall = 2 * time.Second
 )
 
 // A trial counts what the donor has given since some time.
@@ -33,13 +32,7 @@ type trial struct {
 	donor *Peer // nil while the fetcher is not waiting for any
 	since time.Duration
 	bytes int
-	// flowing says that entries or state have come with more to follow, even of an abandoned stream, behind which the donor's may be waiting.
-	flowing bool
-	// donorHeard says that some of the donor's own bytes have come. Without either, a longer wait would not have helped.
-	donorHeard bool
-
-	next      *Peer // the donor to go on with, once nothing is on its way
-	decidedAt time.Duration
+	next  *Peer // the donor to go on with, once nothing is on its way
 }
 
 // A yield is the result of a peer's latest trial.
@@ -65,9 +58,6 @@ func (f *Fetcher) reviewTrial(v *View) {
 	if !f.host.Due(t.since + lasts) {
 		return
 	}
-	if s := &f.stream; s.open && s.nextPiece == 0 {
-		f.send(proto.CloneOf(s.request)) // It may have been lost, while another peer's bytes hide the silence. A donor ignores a repeat.
-	}
 	var next *Peer
 	switch y := f.scoreTrial(v); {
 	case y.failed:
@@ -80,8 +70,6 @@ func (f *Fetcher) reviewTrial(v *View) {
 		return
 	}
 	t.next = next
-	t.decidedAt = v.Now
-	t.flowing = false // What came at once was the tail of a fast stream, and no sign of a queue.
 }
 
 // scoreTrial records what the donor has given in the trial so far.
@@ -103,48 +91,39 @@ func (f *Fetcher) bestRate(p *Peer) float64 {
 	return min(float64(f.limits.CopyBytesASecond), float64(f.limits.FetchBytes)/p.Path.Distance().Seconds())
 }
 
-// followTrial leaves the donor if a trial has decided so. It waits for what is on its way, and for the end of the small state, which
-// another donor would begin again. The wait doubles each time that it loses the small state, or that every peer has failed, so both end at last.
-func (f *Fetcher) followTrial(v *View) {
-	t := &f.trial
-	if t.next == nil || t.donor != f.donor || f.copy.jobs > 0 {
-		return
+// leaving reports whether the donor should be asked for no more.
+func (f *Fetcher) leaving(v *View) bool {
+	if f.donor == nil || (f.trial.next == nil && !f.worthLeaving(v)) {
+		f.contentAt = v.Now
+		return false
 	}
-	wasteful := f.stream.outstanding() > 0 || f.copy.tied()
-	drain := max(leastDrain, f.drain, f.grace.lasts)
-	if t.flowing {
-		drain = max(drain, maxSilence)
-	}
-	if wasteful && !f.host.Due(t.decidedAt+drain) {
-		return
-	}
-	if f.donor.yield.failed && !f.scoreTrial(v).failed || wasteful && !f.donor.yield.failed {
-		f.trial = trial{} // It has done well enough after all.
-		return
-	}
-	if wasteful {
-		f.copy.course.abandoned++
-	}
-	allFailed := t.next.yield.failed && !t.next.Report.Leading // The leader's failure may be old, so its next trial comes first.
-	if wasteful && (allFailed || f.copy.tied()) && (t.flowing || t.donorHeard) {
-		f.drain = 2 * drain
-	}
-	if wasteful && !t.donorHeard && !f.donor.Report.Leading && v.Leader != nil {
-		f.passOverFollowers(v)
-		t.next = v.Leader
-	}
-	f.closeStream(v.Now)
-	f.donor = t.next
-	f.trial = trial{}
+	return !f.copy.tied() || f.host.Due(f.contentAt+max(longStall, f.tiedPatience))
 }
 
-// passOverFollowers is for when an abandoned stream hides a donor's silence. Each further follower could then cost a whole wait.
-func (f *Fetcher) passOverFollowers(v *View) {
-	for _, p := range v.Peers {
-		if !p.Report.Leading && (!p.yield.failed || !p.yield.stands(v.Now)) {
-			f.fail(v, p, "another's bytes would hide its silence", 0)
-		}
+// leave goes on to the next donor, now that this one has nothing on its way.
+func (f *Fetcher) leave(v *View) {
+	next := f.trial.next
+	switch {
+	case next == nil:
+		next = f.nextDonor(v)
+	case f.donor.yield.failed && !f.scoreTrial(v).failed: // It has done well enough after all.
+		next = f.donor
 	}
+	f.trial = trial{}
+	if next != f.donor {
+		f.stream.open = false
+		f.changeDonor(v, next, v.Now-f.contentAt)
+	}
+	f.contentAt = v.Now
+}
+
+// changeDonor is told for how long the last one was borne with.
+func (f *Fetcher) changeDonor(v *View, next *Peer, waited time.Duration) {
+	if f.copy.tied() {
+		f.tiedPatience = 2 * max(f.tiedPatience, min(waited, longStall))
+	}
+	f.donor = next
+	f.contentAt = v.Now
 }
 
 // pass ends a trial whose donor has given all that the fetcher can use for now.
@@ -169,7 +148,7 @@ func (f *Fetcher) fail(v *View, p *Peer, why string, wasted time.Duration) {
 
 // moveOn fails the donor without waiting for the end of its trial, and chooses another.
 func (f *Fetcher) moveOn(v *View, why string) {
-	f.fail(v, f.donor, why, min(v.Now-f.stream.heardAt, maxSilence))
+	f.fail(v, f.donor, why, min(v.Now-f.stream.pieceAt, maxSilence))
 	f.donor = f.nextDonor(v)
 	f.trial = trial{}
 }

@@ -111,12 +111,3 @@ func TestACopyGoesOnHoweverLongAChunkTakesToMake(t *testing.T) {
 		}
 	}
 }
-
-// B1344: the echoes that a partition has held up come with its pieces, and pass for round trips.
-func TestALongPartitionEarnsNoLongGrace(t *testing.T) {
-	var g grace
-	g.noteWasted(1)
-	if g.notePiece(1, 2, time.Minute); g.lasts > maxSilence {
-		t.Errorf("a dead donor would be awaited for %v", g.lasts)
-	}
-}
