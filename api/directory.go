@@ -9,8 +9,8 @@ import (
 
 // A Directory follows a cluster's members, for a client that was configured with some of them.
 //
-// It adds nothing until it has seen that the configured endpoints are two or more voters, a
-// majority, under the very addresses that they advertise. That shows both that the client means
+// It adds nothing until it has seen that the configured endpoints are two or more members, and more
+// than the other voters, under the very addresses that they advertise. That shows both that the client means
 // the whole cluster, and that advertised addresses work from where it is. So one that was pointed
 // at a single replica, at relays, at a load balancer or through a NAT stays as it was told.
 // The zero value is ready, and should be put back when the configuration changes.
@@ -18,7 +18,7 @@ type Directory struct {
 	cluster uint64 // zero until it follows
 	applied uint64 // of the list in force
 	model   string // an advertised URL that the client was configured with
-	// Found are the URLs of the voters that the configured endpoints do not reach.
+	// Found are the URLs of the voters and standbys that the configured endpoints do not reach.
 	Found []string
 }
 
@@ -29,15 +29,17 @@ func (d *Directory) Hear(configured []string, withTLS bool, n *Notice) bool {
 		return false
 	}
 	var found, models []string
-	var strangers []*Member
+	var strangers, standbys []*Member
 	for _, m := range n.Members {
 		i := slices.IndexFunc(m.ClientUrls, func(url string) bool {
 			return slices.ContainsFunc(configured, func(endpoint string) bool { return standsFor(url, endpoint, withTLS) })
 		})
 		switch {
-		case m.Learner:
+		case m.Learner && !m.Standby:
 		case i >= 0:
 			models = append(models, m.ClientUrls[i])
+		case m.Standby: // Adding one must not stop a client from following the members.
+			standbys = append(standbys, m)
 		default:
 			strangers = append(strangers, m)
 		}
@@ -49,7 +51,7 @@ func (d *Directory) Hear(configured []string, withTLS bool, n *Notice) bool {
 		d.model = models[0]
 	}
 	d.cluster, d.applied = n.ClusterId, n.Applied
-	for _, m := range strangers {
+	for _, m := range slices.Concat(strangers, standbys) {
 		if i := slices.IndexFunc(m.ClientUrls, func(url string) bool { return alike(url, d.model) }); i >= 0 {
 			found = append(found, m.ClientUrls[i])
 		}

@@ -10,10 +10,11 @@ func listing(applied uint64, urls string) *Notice {
 	n := &Notice{ClusterId: 1, Leader: 1, Serving: true, Applied: applied}
 	for url := range strings.FieldsSeq(urls) {
 		url, learner := strings.CutSuffix(url, "?")
+		url, standby := strings.CutSuffix(url, "+")
 		if !strings.Contains(url, "://") {
 			url = "http://" + url
 		}
-		n.Members = append(n.Members, &Member{ClientUrls: []string{url}, Learner: learner})
+		n.Members = append(n.Members, &Member{ClientUrls: []string{url}, Learner: learner || standby, Standby: standby})
 	}
 	return n
 }
@@ -26,6 +27,9 @@ func TestWhoIsFound(t *testing.T) {
 		{"a minority", "a:1 b:1", "a:1 b:1 c:1 d:1 e:1", ""},
 		{"other names for them", "x:1 y:1 z:1", "a:1 b:1 c:1", ""},
 		{"a learner", "a:1 b:1", "a:1 b:1 c:1?", ""},
+		{"standbys", "a:1 b:1", "a:1 b:1 c:1 d:1+ e:1+", "http://c:1 http://d:1 http://e:1"},
+		{"voters that have become standbys", "a:1 b:1 c:1", "a:1+ b:1+ c:1 d:1 e:1", "http://d:1 http://e:1"},
+		{"one replica and its standby", "a:1", "a:1 b:1+", ""},
 		{"a member that advertises loopback", "a:1 b:1", "a:1 b:1 localhost:1", ""},
 		{"a member that advertises any address", "a:1 b:1", "a:1 b:1 0.0.0.0:1", ""},
 		{"all on this machine", "127.0.0.1:1 127.0.0.1:2", "127.0.0.1:1 127.0.0.1:2 127.0.0.1:3", "http://127.0.0.1:3"},

@@ -55,6 +55,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 - [donor-race](donor-race.md): a late piece is asked of rivals too, and nothing is given up by the clock.
+- [feeding](feeding.md): a standby is a laggard that never catches up. Whole entries filled its feeder's link.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.

@@ -21,7 +21,7 @@ All are from the simulator, and each figure is of one run.
 | | Before | Now |
 |---|--:|--:|
 | The longest of 108 catch-ups beside useless followers | 6.9 s | 1.6 s |
-| Seeds in which recovery took over 5 s | @OLD@ | @NEW@ |
+| Seeds from 106000 that missed their 30 s | 1 of 1,000 | 0 of 4,000, of which 4 took over 5 s |
 | A leader loses 20 ms of pieces, beside three followers that trickle | 12.7 s | under 0.5 s |
 
 Seconds for one copy through one shared queue, over TCP, while writes take a tenth of the link:
@@ -37,7 +37,7 @@ Seconds for one copy through one shared queue, over TCP, while writes take a ten
 | 10 Mbit/s, near or 300 ms, 17.5 MB | 17, 26 | 17, 26 |
 | 50 Mbit/s, 300 ms, 32.5 MB | 11 | 11 |
 
-@NARROW@
+At 0.25 Mbit/s a copy still hardly moves. At 0.5 Mbit/s it gets half of the link, so other messages take about 25 kB/s, and the writes take the rest. One earlier version took 1,013 s there, by what was not traced.
 
 ## What failed on the way
 
@@ -51,6 +51,9 @@ Seconds for one copy through one shared queue, over TCP, while writes take a ten
 | That fix alone | The overrun had hidden that a window can be under one chunk. At 1 Mbit/s and 300 ms, a copy took 71 s. The window now exceeds the last piece. |
 
 One test of a full disk had passed only because the choice of donor was made twice, and so went round to a follower. Among equals, a follower is now preferred by rule.
+
+`scenario.TestALimitThatIsNoLongerSharedKeepsNoLeader` failed with this change, as it had with the last. Of 20 seeds, 7 failed with the change and 7 without: it was [B1152](bugs/b1151-limit-no-longer-shared.md), and its two seeds had been lucky.
+The test was left alone, and this waited for [the link's owner](link-owner.md), with which all 20 passed.
 
 **Cost.** A piece that is over 100 ms late draws one more piece from another peer, which in a cluster of three is the leader.
 

@@ -35,4 +35,4 @@ These messages share one TCP connection with the probes, so a network cannot los
 
 To provoke a needless change of leader, 1.4 MB was written at once over simulated links of 1 to 20 Mbit/s, in values of 10 kB to 1.4 MB, at the leader or a follower of three or five. The rule acted in none of the 36 cases.
 Such bursts do cost up to four elections, and at 4 Mbit/s or less most of the writes time out, but exactly as often without the rule.
-No simple rule was found for B1641.
+No simple rule was found for B1641. To close it, idle followers would have to test the leader with calls of their own whenever one follower complains.

@@ -972,7 +972,7 @@ type LogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`           // an encoded Entry, less its gaps
-	Gaps          []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`           // only in an append, and only for a holder of those batches
+	Gaps          []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`           // only in an append or a standby's piece, and only for a holder of those batches
 	Checksum      uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"` // with gaps: the CRC-32C of the whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1118,7 +1118,8 @@ type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // the encoded Batch
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`                   // the encoded Batch
+	Standbys      []uint64               `protobuf:"varint,252,rep,packed,name=standbys,proto3" json:"standbys,omitempty"` // that are sent it too, so that their feeders can leave it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1171,13 @@ func (x *Copy) GetNumber() uint64 {
 func (x *Copy) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Copy) GetStandbys() []uint64 {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -2298,6 +2306,8 @@ type Fetch struct {
 	More          bool                   `protobuf:"varint,341,opt,name=more,proto3" json:"more,omitempty"`                               // it opens nothing, and only raises the credit of the stream with this number
 	PieceBytes    uint32                 `protobuf:"varint,342,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"` // the size of the pieces from now on, if less than the donor's own limit
 	Check         bool                   `protobuf:"varint,252,opt,name=check,proto3" json:"check,omitempty"`                             // the donor answers at once with a marker. Older programs ignore this.
+	Follow        bool                   `protobuf:"varint,253,opt,name=follow,proto3" json:"follow,omitempty"`                           // the stream of entries does not end at the donor's last, and goes on with each that it applies
+	Stop          bool                   `protobuf:"varint,254,opt,name=stop,proto3" json:"stop,omitempty"`                               // with more: the stream's credit is taken back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2388,6 +2398,20 @@ func (x *Fetch) GetCheck() bool {
 	return false
 }
 
+func (x *Fetch) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *Fetch) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
 type Piece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fetch         uint64                 `protobuf:"varint,1,opt,name=fetch,proto3" json:"fetch,omitempty"`
@@ -2402,6 +2426,7 @@ type Piece struct {
 	Spare         bool                   `protobuf:"varint,207,opt,name=spare,proto3" json:"spare,omitempty"`                             // the donor sends it with only what its link has to spare
 	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
 	Marker        bool                   `protobuf:"varint,252,opt,name=marker,proto3" json:"marker,omitempty"`                           // it is no piece, and says only that all those before its number have been sent
+	Level         bool                   `protobuf:"varint,253,opt,name=level,proto3" json:"level,omitempty"`                             // in a stream that follows: the donor has nothing newer yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2516,6 +2541,13 @@ func (x *Piece) GetStateBytes() int64 {
 func (x *Piece) GetMarker() bool {
 	if x != nil {
 		return x.Marker
+	}
+	return false
+}
+
+func (x *Piece) GetLevel() bool {
+	if x != nil {
+		return x.Level
 	}
 	return false
 }
@@ -2878,11 +2910,12 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x19\n" +
 	"\aomitted\x18\xde\x02 \x03(\rR\aomitted\x12\x13\n" +
-	"\x04size\x18\xdf\x02 \x01(\rR\x04size\"T\n" +
+	"\x04size\x18\xdf\x02 \x01(\rR\x04size\"q\n" +
 	"\x04Copy\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"F\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
+	"\bstandbys\x18\xfc\x01 \x03(\x04R\bstandbys\"F\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"j\n" +
@@ -3024,7 +3057,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xd0\x01\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xfe\x01\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
@@ -3034,7 +3067,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04more\x18\xd5\x02 \x01(\bR\x04more\x12 \n" +
 	"\vpiece_bytes\x18\xd6\x02 \x01(\rR\n" +
 	"pieceBytes\x12\x15\n" +
-	"\x05check\x18\xfc\x01 \x01(\bR\x05checkJ\x04\b+\x10,\"\xaa\x03\n" +
+	"\x05check\x18\xfc\x01 \x01(\bR\x05check\x12\x17\n" +
+	"\x06follow\x18\xfd\x01 \x01(\bR\x06follow\x12\x13\n" +
+	"\x04stop\x18\xfe\x01 \x01(\bR\x04stopJ\x04\b+\x10,\"\xc1\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -3049,7 +3084,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05spare\x18\xcf\x01 \x01(\bR\x05spare\x12 \n" +
 	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\x06marker\x18\xfc\x01 \x01(\bR\x06marker\"H\n" +
+	"\x06marker\x18\xfc\x01 \x01(\bR\x06marker\x12\x15\n" +
+	"\x05level\x18\xfd\x01 \x01(\bR\x05level\"H\n" +
 	"\x03End\x12\f\n" +
 	"\bEND_NONE\x10\x00\x12\f\n" +
 	"\bEND_HEAD\x10\x02\x12\x0f\n" +

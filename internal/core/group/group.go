@@ -58,6 +58,11 @@ func (g *Group) Removed() bool { return g.removed }
 // Votes reports whether this replica is a voter.
 func (g *Group) Votes() bool { return g.self != nil && !g.self.Learner }
 
+// Fed reports whether followers feed this replica, and the leader sends it no entries. That is so of a standby, until it is to have a vote.
+func (g *Group) Fed() bool { return fed(g.self) }
+
+func fed(m *wire.Member) bool { return m.GetStandby() && !m.GetWantsVote() }
+
 // Voters lists the voters' IDs, which may include this replica's.
 func (g *Group) Voters() []uint64 { return g.voters }
 
@@ -109,6 +114,7 @@ func (g *Group) Adopt(roster *wire.Roster, nextIndex uint64) {
 		}
 		p := cmp.Or(g.Peer(m.Id), &Peer{ID: m.Id, Report: new(wire.Report), HeardAt: LongAgo})
 		p.Name, p.Learner, p.Standby = g.Name(m.Id), m.Learner, m.Standby
+		p.Fed = fed(m)
 		if len(m.PeerUrls) > 0 && m.PeerUrls[0] != p.address {
 			if p.address != "" {
 				p.MovedAt = nextIndex

@@ -19,6 +19,7 @@ type Peer struct {
 	Name    string
 	Learner bool
 	Standby bool   // it is a learner too
+	Fed     bool   // see Group.Fed
 	MovedAt uint64 // the first entry logged here since its peer URL changed, or zero
 
 	// These are set by TakeReport and Arriving.

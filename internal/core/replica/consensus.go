@@ -251,7 +251,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if !r.rejoin.Admitted() || r.links.Of(p).repeatsAck(m, r.now) {
+		if !r.rejoin.Admitted() || r.links.Of(p).repeatsAck(m, r.group.Fed(), r.now) {
 			return
 		}
 	}

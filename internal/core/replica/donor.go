@@ -18,6 +18,11 @@ import (
 func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fetch) {
 	r.donor.Receive(&from.CatchUp, incarnation, f, func(piece *wire.Piece) {
 		piece.Spare = r.now < from.CatchUp.SlowUntil
+		if f.Follow && from.Report.WantsCopies {
+			for _, e := range piece.Entries {
+				r.feedElider.Elide(e, from.ID, r.now)
+			}
+		}
 		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Piece: piece})
 	})
 }

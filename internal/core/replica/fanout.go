@@ -17,6 +17,36 @@ import (
 // delivers. It is then lost like any message, and raft sends the entries again, whole.
 const gapTimeout = 250 * time.Millisecond
 
+// spread sends a copy of this frontend's batch to the peers that would use it, and returns all who hold one.
+func (r *Replica) spread(c *wire.Copy) (holders []uint64) {
+	v := r.view()
+	holders = append(make([]uint64, 0, len(v.Peers())), r.cfg.ID)
+	for _, p := range v.Peers() {
+		if r.spreader.WouldUseCopy(v, p) {
+			holders = append(holders, p.ID)
+			if p.Fed {
+				c.Standbys = append(c.Standbys, p.ID)
+			}
+		}
+	}
+	if v.Fed() {
+		c.Standbys = append(c.Standbys, r.cfg.ID)
+	}
+	r.keepCopy(c)
+	for _, id := range holders[1:] {
+		r.send(v.Peer(id), wire.Log, &wire.Message{Copy: c})
+	}
+	return holders
+}
+
+// keepCopy holds a batch until its entry comes, and notes which standbys need not be fed it.
+func (r *Replica) keepCopy(c *wire.Copy) {
+	r.filler.Keep(c)
+	if len(c.Standbys) > 0 && !r.group.Fed() {
+		r.feedElider.Note(wire.BatchID{Incarnation: c.Incarnation, Number: c.Number}, len(c.Data), nil, slices.Clone(c.Standbys))
+	}
+}
+
 // receiveWant sends a follower the batches that it lacks.
 func (r *Replica) receiveWant(p *group.Peer, w *wire.Want) {
 	if !r.raft.Leads() || w.Index <= r.memLog.Base().Index || w.Index > r.memLog.Last().Index {
@@ -36,6 +66,7 @@ func (r *Replica) receiveInOrder(p *group.Peer, m *wire.Message) {
 	case raftpb.MessageType(m.Raft.Type) != raftpb.MsgApp || !mayWait:
 		r.receiveRaft(p, m)
 	case m.Raft.Term >= r.raft.Term():
+		r.feedElider.Amend(m.Raft.Entries)
 		r.filler.Hold(fanout.Append{From: p.ID, Message: m}, r.now)
 		r.releaseAppends()
 	}

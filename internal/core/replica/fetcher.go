@@ -38,7 +38,7 @@ func (r *Replica) fetcherView() *catchup.View {
 	v := &r.fetcher.view
 	*v = catchup.View{
 		Now: r.now, Summary: &r.summary, Commit: r.raft.Commit(), Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
-		Leading: r.raft.Leads(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
+		Leading: r.raft.Leads(), Standby: r.group.Fed(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
@@ -51,6 +51,7 @@ func (r *Replica) fetcherView() *catchup.View {
 		d.Lineage = p.Lineage
 		d.Present = p.Present(r.now)
 		d.Slow = r.health.Slow(p.ID)
+		d.Standby = p.Fed
 		d.Path = &p.Path
 		v.Peers = append(v.Peers, d)
 	}
@@ -111,6 +112,12 @@ func (h fetcherHost) Outdated(l lineage.Lineage) bool { return forks.Outdated(h.
 func (h fetcherHost) Announce()                       { h.r.reports.Announce() }
 func (h fetcherHost) Due(at time.Duration) bool       { return h.r.due(at) }
 func (h fetcherHost) Again()                          { h.r.again() }
+
+func (h fetcherHost) Fill(piece *wire.Piece) bool {
+	filled := h.r.filler.Fill(piece.Entries, h.r.now)
+	h.r.reports.AnnounceIf(!filled)
+	return filled
+}
 
 func (h fetcherHost) CopyBegan() {
 	h.r.checkpoints.PrepareForCopy()

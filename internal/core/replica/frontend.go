@@ -113,14 +113,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 	m := &wire.Message{Forward: encoded, Applied: r.applied()}
 	if v := r.view(); batch.Calls() > 0 && r.spreader.WorthCopying(v, r.monitor.Link(), len(encoded)) {
 		c := &wire.Copy{Incarnation: batch.Incarnation, Number: batch.Number, Data: encoded}
-		r.filler.Keep(c)
-		m.Holders = append(make([]uint64, 0, len(v.Peers())), r.cfg.ID)
-		for _, p := range v.Peers() {
-			if r.spreader.WouldUseCopy(v, p) {
-				r.send(p, wire.Log, &wire.Message{Copy: c})
-				m.Holders = append(m.Holders, p.ID)
-			}
-		}
+		m.Holders = r.spread(c)
 	}
 	sends := max(len(m.Holders), 1)
 	r.intake.Sent(len(encoded), sends, len(r.group.Peers())-sends)

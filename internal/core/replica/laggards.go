@@ -16,6 +16,8 @@ import (
 //
 // Only committed entries count as lacking. So if a quorum comes to need that follower, the commit
 // index stands still, the follower reaches it, and the leader's appends resume.
+//
+// A standby counts as a laggard for as long as it is one. So its promotion is the end of a catch-up, and a voter's demotion the start of one.
 
 const (
 	// A follower is a laggard once it lacks entries as old as laggardAfter, and until they are under laggardUntil.
@@ -41,7 +43,7 @@ func (r *Replica) noteLaggards() {
 		was := r.links.Of(p).laggard
 		// One that is unfit may be unable to fetch.
 		r.links.Of(p).laggard = r.view().LagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
-		if r.burdensLink(p, was) {
+		if p.Fed || r.burdensLink(p, was) {
 			r.links.Of(p).laggard = true
 		}
 		if was && !r.links.Of(p).laggard && !p.Report.Unfit {
@@ -113,11 +115,11 @@ func (r *Replica) skipKnownEntries(p *group.Peer, m *raftpb.Message) *raftpb.Mes
 // sparedHeartbeatInterval is the least time between the heartbeats of a follower that is spared them.
 const sparedHeartbeatInterval = group.HeartbeatInterval / 5
 
-// sparesHeartbeat reports whether to drop a heartbeat for a slow follower that a quorum has left behind. Every round of reads is
+// sparesHeartbeat reports whether to drop a heartbeat for a standby, or a slow follower that a quorum has left behind. Every round of reads is
 // one, and to answer them all would take most of a starved follower's time.
 func (r *Replica) sparesHeartbeat(p *group.Peer) bool {
 	isSoon := r.now-r.links.Of(p).heartbeatAt < sparedHeartbeatInterval
-	if isSoon && r.view().LagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.view().SlowToReach(p.ID) {
+	if isSoon && (p.Fed || r.view().LagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.view().SlowToReach(p.ID)) {
 		return true
 	}
 	r.links.Of(p).heartbeatAt = r.now

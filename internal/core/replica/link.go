@@ -43,13 +43,14 @@ func (l *link) repeatsAppend(m *raftpb.Message, now time.Duration) bool {
 	return false
 }
 
-func (l *link) repeatsAck(m *raftpb.Message, now time.Duration) bool {
+// repeatsAck counts every acknowledgement as the same if it is a standby's, since no commit waits for that.
+func (l *link) repeatsAck(m *raftpb.Message, standby bool, now time.Duration) bool {
 	l.enter(m.GetTerm())
 	if m.GetReject() {
 		l.ackedAt = group.LongAgo // the leader will probe, and must hear the answer
 		return false
 	}
-	if m.GetIndex() == l.acked && now-l.ackedAt < repeatAfter {
+	if (standby || m.GetIndex() == l.acked) && now-l.ackedAt < repeatAfter {
 		return true
 	}
 	l.acked, l.ackedAt = m.GetIndex(), now

@@ -90,6 +90,7 @@ type Replica struct {
 	direct      *direct.Agent
 	spreader    *fanout.Spreader
 	filler      *fanout.Filler
+	feedElider  *fanout.Elider // for the standbys that this replica feeds
 
 	// Who may take part, and who leads.
 	rejoin   *rejoin.Process
@@ -175,7 +176,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.startFrontend()
 	r.direct = direct.New(direct.Config{From: r.limits.DirectFrom, Send: r.send, Release: r.leaderState.readRounds.Release})
 	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, laggardAfter)
-	r.filler = fanout.NewFiller(r.limits.WindowBytes/2, r.memLog.Checksum)
+	r.filler, r.feedElider = fanout.NewFiller(r.limits.WindowBytes/2, r.memLog.Checksum), fanout.NewElider(r.memLog.Checksum)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
 	r.walQueue = walqueue.New(cfg.ID, from.State)
 	r.startCheckpoints(from)
@@ -266,7 +267,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Durable != nil && forMe:
 		r.direct.Count(r.view(), from, m.Durable)
 	case m.Copy != nil:
-		r.filler.Keep(m.Copy)
+		r.keepCopy(m.Copy)
 		r.releaseAppends()
 	case m.UserCalls != nil:
 		r.throttle.Charge(r.throttleView(), m.UserCalls)

@@ -34,8 +34,9 @@ func (r *Replica) report() *wire.Report {
 		HistoryBytes: r.summary.HistoryBytes, LacksHistory: r.summary.LacksHistory,
 		RenewalWait: int64(r.frontend.RenewalWait()), UnreadWait: int64(r.cfg.Unread()),
 
-		WantsCopies: r.rejoin.Admitted() && !v.Copying && r.hasRoom(), WantsDurable: r.direct.Far(v, r.directSelf()),
-		LongWrite: r.longWrite.Sending(r.now), Overloaded: r.overloaded(),
+		WantsCopies:  r.rejoin.Admitted() && !v.Copying && r.hasRoom() && r.filler.WantsCopies(r.now),
+		WantsDurable: r.direct.Far(v, r.directSelf()) && !v.Fed(),
+		LongWrite:    r.longWrite.Sending(r.now), Overloaded: r.overloaded(),
 	}
 	if leader := v.Peer(r.raft.Leader()); leader != nil && r.now < leader.ArrivingUntil {
 		report.AwaitsRest = r.raft.Term()

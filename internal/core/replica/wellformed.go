@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 )
 
 // maxNumber is beyond any real term or index, and leaves room to count on from it.
@@ -21,7 +20,7 @@ func wellFormed(m *wire.Message) bool {
 	case report != nil:
 		return max(report.Term, report.LastIndex) < maxNumber && (report.Term != 0 || !report.Leading)
 	case p != nil:
-		return p.After < maxNumber && termsRise(p.AfterTerm, p.Entries, p.Term) && !slices.ContainsFunc(p.Entries, fanout.HasGaps)
+		return p.After < maxNumber && termsRise(p.AfterTerm, p.Entries, p.Term) && !slices.ContainsFunc(p.Entries, gapsStray)
 	}
 	return true
 }

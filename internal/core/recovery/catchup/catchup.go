@@ -1,6 +1,6 @@
 // Package catchup brings a replica that has fallen behind up to date, from a follower if it can, so that the
 // leader does no extra work. A Fetcher asks for committed entries; if the Donor has them neither in memory nor in its Archive, for the
-// records that changed since its last checkpoint; failing that, for all.
+// records that changed since its last checkpoint; failing that, for all. A standby goes on fetching for good (feed.go).
 //
 // Invariants:
 //   - While a copy is under way the store belongs to it: no entry is applied, and no read is run.
@@ -41,6 +41,7 @@ type Peer struct {
 	Lineage     lineage.Lineage
 	Present     bool
 	Slow        bool
+	Standby     bool
 	Path        *netpath.Estimate
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration
@@ -64,6 +65,7 @@ type View struct {
 	Rank    int   // of this replica among the members
 
 	Leading  bool
+	Standby  bool // no leader sends it entries, so it never stops fetching: see feed.go
 	Admitted bool // its acknowledgements count, so a leader sends it entries
 	Diverged bool
 	Starved  bool // there is a verdict against its processor
@@ -75,6 +77,8 @@ type View struct {
 // A Host is what a Fetcher asks of its replica.
 type Host interface {
 	SendFetch(to uint64, f *wire.Fetch)
+	// Fill puts back the batches that a feeder has left out of a piece, and reports whether it had them all.
+	Fill(*wire.Piece) bool
 	// Append hands Raft a piece's entries, and reports whether it could.
 	Append(*wire.Piece) bool
 	// StartJob has the state loop do a job, which then goes to TakeJob.

@@ -40,10 +40,16 @@ func (f *Fetcher) suitable(v *View, p *Peer) bool {
 // eligible reports whether p would be a good donor, to judge by the reports.
 func (f *Fetcher) eligible(v *View, p *Peer) bool {
 	needed := f.Applied(v.Summary)
+	if v.Standby && !f.Copying() {
+		if p.Standby { // Each would add a hop, and two could wait for each other.
+			return false
+		}
+		needed = 0 // A standby that keeps up is ahead of every report.
+	}
 	if v.Leader != nil {
 		leader := v.Leader.Report
 		needed = max(needed, leader.FirstIndex-1) // or laggards could ask each other for ever
-		if leader.YouAreBehind && !f.Copying() && leader.Applied > v.Commit {
+		if leader.YouAreBehind && !f.Copying() && !v.Standby && leader.Applied > v.Commit {
 			needed = max(needed, v.Commit+1) // likewise, while the leader withholds entries that it still has
 		}
 	}
@@ -84,7 +90,7 @@ func (f *Fetcher) nextDonor(v *View) *Peer {
 
 // bestPeer is nextDonor among some of the peers.
 func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
-	start := v.Rank
+	start := v.firstChoice()
 	for i, p := range v.Peers {
 		if p == f.donor {
 			start = i + 1

@@ -38,6 +38,7 @@ type Donor struct {
 	source Source
 
 	turns     []*outStream // those with more to send
+	level     []*outStream // those that follow the log, and have been sent all of it
 	exporting bool         // the state loop is making chunks for one more
 	spare     sparePace
 }
@@ -48,7 +49,7 @@ type outStream struct {
 	reply         func(*wire.Piece)
 	boot          uint64
 	fetch         uint64
-	state         bool
+	state, follow bool
 	after         uint64
 	cursor        store.Cursor
 	pieces        uint64
@@ -74,6 +75,9 @@ func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire
 			d.answerCheck(s)
 		}
 		s.credit = max(s.credit, f.Credit)
+		if f.Stop {
+			s.credit = s.spent
+		}
 		s.pieceBytes = pieceBytes
 		if s.starved {
 			d.queue(s)
@@ -81,10 +85,11 @@ func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire
 	case f.More:
 	case sameRun && f.Number <= s.fetch: // A second series of pieces under one number would be mixed up with the first.
 	default:
-		d.turns = slices.DeleteFunc(d.turns, func(s *outStream) bool { return s.to == from })
+		replaced := func(s *outStream) bool { return s.to == from }
+		d.turns, d.level = slices.DeleteFunc(d.turns, replaced), slices.DeleteFunc(d.level, replaced)
 		from.served = &outStream{
 			to: from, reply: reply, boot: boot, fetch: f.Number,
-			state: f.State, after: f.After, cursor: f.Cursor, credit: f.Credit, pieceBytes: pieceBytes,
+			state: f.State, follow: f.Follow && !f.State, after: f.After, cursor: f.Cursor, credit: f.Credit, pieceBytes: pieceBytes,
 		}
 		d.queue(from.served)
 		if f.Check {
@@ -112,8 +117,9 @@ func (d *Donor) queue(s *outStream) {
 	}
 }
 
-// Step sends, or begins to make, at most one piece.
+// Step feeds the streams that follow the log. For the others it sends, or begins to make, at most one piece.
 func (d *Donor) Step() {
+	d.level = slices.DeleteFunc(d.level, func(s *outStream) bool { return !d.feed(s) })
 	next := slices.IndexFunc(d.turns, d.spare.allows)
 	if next < 0 || d.exporting || !d.source.MayWork() {
 		return
@@ -121,6 +127,8 @@ func (d *Donor) Step() {
 	s := d.turns[next]
 	d.turns = slices.Delete(d.turns, next, next+1)
 	switch applied, sound := d.source.Applied(); {
+	case sound && s.follow && applied < s.after: // A standby may be a moment ahead of its new feeder.
+		d.level = append(d.level, s)
 	case !sound || applied < s.after:
 		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
 	case s.state:
@@ -128,6 +136,23 @@ func (d *Donor) Step() {
 	default:
 		d.sendEntries(s, applied)
 	}
+}
+
+// feed sends the entries that were applied since the last Step, and reports whether the stream is level again. They wait for no turn
+// and cost no budget, since they are only as many as the writes. A stream that runs out of credit goes on as a catch-up.
+func (d *Donor) feed(s *outStream) (level bool) {
+	applied, sound := d.source.Applied()
+	for sound && s.after < applied && s.spent < s.credit {
+		entries, term, held := d.source.Entries(s.after, s.pieceBytes)
+		if !held {
+			break
+		}
+		d.transmit(s, s.nextPiece(entries, term, applied))
+	}
+	if level = sound && s.after >= applied; !level {
+		d.queue(s)
+	}
+	return level
 }
 
 func (d *Donor) sendEntries(s *outStream, applied uint64) {
@@ -167,15 +192,24 @@ func (d *Donor) readEntries(s *outStream) {
 }
 
 func (d *Donor) sendPiece(s *outStream, entries []*wire.LogEntry, term, applied uint64) {
+	d.send(s, s.nextPiece(entries, term, applied))
+	switch {
+	case s.after < applied:
+		d.queue(s)
+	case s.follow:
+		d.level = append(d.level, s)
+	}
+}
+
+// nextPiece moves the stream past some entries, which follow one of the given term.
+func (s *outStream) nextPiece(entries []*wire.LogEntry, term, applied uint64) *wire.Piece {
 	piece := &wire.Piece{After: s.after, AfterTerm: term, Entries: entries}
 	s.after += uint64(len(entries))
-	if s.after == applied {
+	piece.Level = s.after == applied && s.follow
+	if s.after == applied && !s.follow {
 		piece.End = wire.Piece_END_HEAD
 	}
-	d.send(s, piece)
-	if s.after < applied {
-		d.queue(s)
-	}
+	return piece
 }
 
 // export asks the state loop for as many chunks as the credit and the budget allow, if they are as long as the last.
@@ -212,21 +246,27 @@ func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 	}
 }
 
-// send numbers a piece, pays for it and sends it.
+// send transmits a piece, and pays for it.
 func (d *Donor) send(s *outStream, piece *wire.Piece) {
+	size := d.transmit(s, piece)
+	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
+	d.spare.spend(s, float64(size)/float64(d.limits.PieceBytes))
+	d.source.Again()
+}
+
+// transmit numbers a piece, takes it from the credit and sends it. It returns its size.
+func (d *Donor) transmit(s *outStream, piece *wire.Piece) (size int) {
 	piece.Fetch = s.fetch
 	piece.Number = s.pieces
 	piece.Term = d.source.Term()
-	size := piece.SizeVT()
-	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
-	d.spare.spend(s, float64(size)/float64(d.limits.PieceBytes))
-	if s.state {
-		// A chunk is short while a range's tombstones are being written, and the receiver's queue is of chunks.
-		size = max(size, s.pieceBytes/2)
-	}
+	size = piece.SizeVT()
 	s.pieces++
 	s.spent += int64(size)
+	if s.state {
+		// A chunk is short while a range's tombstones are being written, and the receiver's queue is of chunks.
+		s.spent += int64(max(s.pieceBytes/2-size, 0))
+	}
 	piece.Spent = s.spent
 	s.reply(piece)
-	d.source.Again()
+	return size
 }

@@ -24,6 +24,7 @@ type Fetcher struct {
 	refusals refusals
 	stream   inStream
 	race     race
+	owed     owed
 	fetches  uint64        // the number of the latest
 	askAt    time.Duration // when the next stream may be opened
 	heardAt  time.Duration // when any peer's bulk lane last brought bytes
@@ -75,10 +76,11 @@ func (f *Fetcher) Step(v *View) {
 }
 
 func (f *Fetcher) stepEntries(v *View) {
-	follows := v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind
-	if v.Leading || (follows && v.Commit >= v.Leader.Report.Applied) {
+	follows := v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind && !v.Standby
+	if v.Leading || (follows || v.Standby) && v.level() {
 		f.copy.installed = false
 		f.forgive(v)
+		f.race.end(f.fetches)
 		for _, p := range v.Peers {
 			p.rival = rival{}
 		}
@@ -90,9 +92,10 @@ func (f *Fetcher) stepEntries(v *View) {
 		f.appendEntries(v)
 	case v.Leader != nil && v.MayAppend:
 		f.followLeader(v)
+		f.reviewFeed(v)
 		f.stepStream(v)
 	default:
-		f.trial = trial{} // The wait is not the donor's.
+		f.trial, f.owed = trial{}, owed{} // The wait is not the donor's.
 	}
 }
 
@@ -141,12 +144,15 @@ func (f *Fetcher) appendEntries(v *View) {
 func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	switch {
 	case !f.accept(v, from, piece):
+		f.stopFeed(from, piece)
 	case isRefusal(piece):
 		f.takeRefusal(v, piece.End)
 	case f.Copying():
 		f.takeChunk(v, from, piece)
+	case !f.host.Fill(piece): // No batch is left out twice, so it comes whole when it is asked for again.
+		f.closeStream(v.Now)
 	default:
-		if piece.End == wire.Piece_END_HEAD && (len(piece.Entries) > 0 || piece.After >= f.stream.leaderApplied) {
+		if (piece.End == wire.Piece_END_HEAD || piece.Level) && (len(piece.Entries) > 0 || piece.After >= f.stream.leaderApplied) {
 			f.pass(v)
 		}
 		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from, from.Lineage})

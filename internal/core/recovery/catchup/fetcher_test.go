@@ -18,6 +18,7 @@ type countingHost struct {
 
 func (*countingHost) SendFetch(uint64, *wire.Fetch) {}
 func (*countingHost) Due(at time.Duration) bool     { return at <= 0 }
+func (*countingHost) Fill(*wire.Piece) bool         { return true }
 func (*countingHost) Again()                        {}
 
 func (h *countingHost) Append(*wire.Piece) bool {

@@ -63,6 +63,7 @@ func newLaggard(followers int) *laggard {
 func (l *laggard) leader() *linkedDonor      { return l.donors[len(l.donors)-1] }
 func (l *laggard) followers() []*linkedDonor { return l.donors[:len(l.donors)-1] }
 func (l *laggard) Due(at time.Duration) bool { return at <= l.view.Now }
+func (*laggard) Fill(*wire.Piece) bool       { return true }
 func (*laggard) Again()                      {}
 
 func (l *laggard) Append(p *wire.Piece) bool {

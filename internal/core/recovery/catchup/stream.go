@@ -37,6 +37,7 @@ type inStream struct {
 	openedAt  time.Duration
 	pieceAt   time.Duration // since when the next piece has been awaited
 	checkedAt time.Duration
+	level     bool // it follows the log, and its latest piece was all that the donor had
 }
 
 // brings reports whether a piece or a marker is of this stream, and is no repeat.
@@ -111,7 +112,7 @@ func (f *Fetcher) stepStream(v *View) {
 	}
 	f.reviewTrial(v)
 	leaving := f.leaving(v)
-	if leaving && f.stream.outstanding() == 0 && f.copy.jobs == 0 {
+	if leaving && (f.stream.outstanding() == 0 || f.stream.level) && f.copy.jobs == 0 {
 		f.leave(v)
 		leaving = false
 	}
@@ -165,7 +166,7 @@ func (f *Fetcher) open(v *View, p *Peer, s *inStream, credit int) {
 	f.fetches++
 	f.copy.course.fetches++
 	p.Path.Resume(v.Now)
-	request := &wire.Fetch{Number: f.fetches, After: v.Commit, Check: credit == 0}
+	request := &wire.Fetch{Number: f.fetches, After: v.Commit, Check: credit == 0, Follow: v.Standby && !f.Copying()}
 	if f.Copying() {
 		request.State = true
 		request.After = f.copy.leftAt
@@ -225,6 +226,7 @@ func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	}
 	s.spent = piece.Spent
 	s.nextPiece++
+	s.level = piece.Level
 	if piece.End != wire.Piece_END_NONE {
 		f.closeStream(v.Now + fetchBackoff)
 	}

@@ -16,7 +16,7 @@ const (
 	notedBytes = 1 << 20
 )
 
-// An Elider leaves out of a leader's appends the batches that a follower has copies of. It lasts for one term.
+// An Elider leaves out of a leader's appends the batches that a follower has copies of. A leader's lasts for one term.
 //
 // A batch is left out once for each follower. So whatever goes wrong with a gap, Raft's next sending
 // mends it, and a follower can drop a copy that it has used.
@@ -52,6 +52,17 @@ func NewElider(checksum Checksum) *Elider {
 func (l *Elider) Note(id wire.BatchID, size int, omitted []uint32, holders []uint64) {
 	if _, known := l.batches.get(id); !known && len(holders) > 0 {
 		l.batches.put(id, &copied{holders, size, omitted}, 8*len(holders)+4*len(omitted))
+	}
+}
+
+// Amend is shown the entries of a leader's append. Their gaps tell a feeder which commands the leader has left out of a batch.
+func (l *Elider) Amend(entries []*wire.LogEntry) {
+	for _, e := range entries {
+		for _, g := range e.Gaps {
+			if c, known := l.batches.get(gapID(g)); known && len(g.Omitted) > 0 {
+				c.size, c.omitted = int(g.Size), g.Omitted
+			}
+		}
 	}
 }
 

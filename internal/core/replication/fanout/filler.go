@@ -26,7 +26,8 @@ type Filler struct {
 	asked   int // how many of them have been looked at for missing batches
 	bytes   int // what has arrived of them; the leader bounds the rest
 
-	tally Tally
+	wantsFrom time.Duration
+	tally     Tally
 }
 
 // An Append is a leader's message with entries.
@@ -65,9 +66,10 @@ func (f *Filler) Hold(a Append, now time.Duration) {
 
 // Ready reports whether there is an oldest append, and all its gaps can be filled.
 func (f *Filler) Ready() bool {
-	incomplete := func(e *wire.LogEntry) bool { return slices.ContainsFunc(e.Gaps, f.lacks) }
-	return len(f.appends) > 0 && !slices.ContainsFunc(f.appends[0].Message.Raft.Entries, incomplete)
+	return len(f.appends) > 0 && !slices.ContainsFunc(f.appends[0].Message.Raft.Entries, f.incomplete)
 }
+
+func (f *Filler) incomplete(e *wire.LogEntry) bool { return slices.ContainsFunc(e.Gaps, f.lacks) }
 
 func (f *Filler) lacks(g *wire.Gap) bool {
 	batch, ok := f.copies.get(gapID(g))
@@ -78,16 +80,37 @@ func (f *Filler) lacks(g *wire.Gap) bool {
 func (f *Filler) Pop() (Append, error) {
 	a := f.appends[0].Append
 	f.drop(1)
-	for _, e := range a.Message.Raft.Entries {
+	if err := f.fillAll(a.Message.Raft.Entries); err != nil {
+		return Append{}, err
+	}
+	return a, nil
+}
+
+// Fill makes a standby's committed entries whole, and reports whether it could. Their copies have had a whole commit's time
+// to come, so it waits for none. After a miss it wants no copies for a while, and its feeder sends everything.
+func (f *Filler) Fill(entries []*wire.LogEntry, now time.Duration) bool {
+	if slices.ContainsFunc(entries, f.incomplete) || f.fillAll(entries) != nil {
+		f.tally.Missed++
+		f.wantsFrom = now + missBackoff
+		return false
+	}
+	return true
+}
+
+// WantsCopies is false after Fill has missed one.
+func (f *Filler) WantsCopies(now time.Duration) bool { return now >= f.wantsFrom }
+
+func (f *Filler) fillAll(entries []*wire.LogEntry) error {
+	for _, e := range entries {
 		if !HasGaps(e) {
 			continue
 		}
 		f.fill(e)
 		if f.checksum(e.Data) != e.Checksum {
-			return Append{}, ErrDiffers
+			return ErrDiffers
 		}
 	}
-	return a, nil
+	return nil
 }
 
 func (f *Filler) fill(e *wire.LogEntry) {

@@ -235,6 +235,8 @@ func TestProbes(t *testing.T) {
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true}}})
 	f.expect(failed, "[-]non_learner", "/readyz", "")
+	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true, Standby: true}}})
+	f.expect(ok, "ok", "/readyz", "")
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Stalled: true})
 	f.expect(failed, "no write", "/readyz", "")

@@ -153,7 +153,7 @@ func (p prober) alive(ctx context.Context) error {
 
 func (p prober) notLearner(context.Context) error {
 	st, _ := p.Status()
-	if slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Learner }) {
+	if slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Learner && !m.Standby }) {
 		return errors.New("this replica is a learner")
 	}
 	return nil

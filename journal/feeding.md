@@ -1,0 +1,54 @@
+# Followers feed the standbys
+
+**Problem.** Four learners that the leader fed raised its traffic from 114 to 199 MB/s, and p99 from 13.5 to 34.9 ms ([relays.md](relays.md)). A standby should cost the leader nothing, and still answer about as soon as a follower.
+
+**Design.** A standby is a laggard that never catches up. The leader sends it no entries, and it fetches them by the code of any catch-up, with [the same rules](donor-race.md) for a useless donor. Four things are added.
+
+1. **The stream follows the log.** It does not end at the donor's last entry, and each later one goes out in the step that sees it applied. Those pieces wait for no background budget, since they are only as many as the writes. A stream that runs out of credit goes on as a catch-up.
+2. **A late feeder is left.** If another follower reports an entry, and the feeder has not brought it 10 ms and a round trip later, that follower takes over. This needs no verdict, so it covers a fault on one link too.
+3. **Standbys get copies of batches,** as followers do, and the feeder leaves those out. A missing copy is not awaited: the piece is asked for again, whole.
+4. **The leader hears little of a standby:** an answer to a heartbeat in 10 ms, an acknowledgement in 80 ms, its reports, and its clients' calls.
+
+A promotion is the end of a catch-up, since the leader stops treating the standby as a laggard once a swap is logged. A demotion is the start of one. Neither has code of its own.
+
+An archiver can use the donor's side as it is: it sends a `Fetch` with `follow`, and grants credit. While its reports ask for no copies, it gets whole entries.
+
+## What was tried
+
+Simulated: five voters in noisy zones with links of 1 Gbit/s, and 60,000 writes of 1 kB a second from clients that use the standbys too. Each row is one run of 4 s, with the link's owner in place, and such runs vary much.
+
+| Two standbys | p99, ms | The leader's MB/s and cores | The busiest follower's MB/s |
+|---|--:|--:|--:|
+| None | 22.8 | 53, 1.48 | 69 |
+| Fed by the leader | 21.8 | 65, 1.66 | 75 |
+| Fed whole entries by followers | 22.0 | 60, 1.58 | **119** |
+| The same, with copies left out | 24.5 | 47, 1.54 | 75 |
+
+| Four standbys | p99, ms | The leader's MB/s and cores | The busiest follower's MB/s |
+|---|--:|--:|--:|
+| Fed by the leader | 24.3 | 79, 1.85 | 69 |
+| Fed whole entries by followers | 50.5 | 121, 1.65 | 122 |
+| The same, with copies left out | 36.5 | 45, 1.58 | 91 |
+
+**The wrong guess** was that whole entries from a follower cost little. The leader had long stopped sending most bytes, since frontends [spread them](fan-out.md), so one feeder sent more than the leader ever had, and filled its link.
+With a second seed the last rows were 32.9 and 50.2 ms, and the links of the last were full. A feeder then sent whole every batch from which the leader had removed a hedge. It now learns those from the leader's gaps. What that gains was not measured.
+
+A window of 8 MB for a level stream halved how often it ran out of credit, and p99 was no better. It was not kept.
+
+**So it is a trade.** The leader is spared, and nothing that a standby does can reach it. But the standbys' own clients wait one hop longer, and feel their feeder's pauses. At that load, feeding by the leader had the better p99.
+
+## Faults
+
+In `sim/feeds_test.go`, p99 at a standby is within 1 ms of a follower's. When its feeder freezes, dies, falls silent, or has a slow, narrow or cut link, the worst call takes 15 to 22 ms.
+
+## Real processes
+
+Five voters and two standbys had one core each, on a host that was busy with other work. Steadyhand's client knew only the voters' addresses. Runs of 4 s alternated with the standbys running and stopped. This was before copies were left out.
+
+| Linearizable reads a second | Without | With | Gain |
+|---|---|---|---|
+| Ranges that scan about 550 keys | 75,400, 72,700, 70,100 | 97,900, 91,500, 89,700 | 26 to 30% |
+| Single keys | 280,000, 250,000, 243,000 | 269,000, 252,000, 254,000 | none |
+
+With single keys the followers' cores were a quarter idle, so the limit was the leader's one core, or the generator. With a third as many callers, one pair of runs gave 178,000 and 214,000.
+A follower's median was 2.6 ms for a read and 2.9 for a write. The standbys' were 2.6 and 3.0, and 3.5 and 4.1. Freezing one left the leader's clients as they were.
