@@ -558,3 +558,8 @@ These are not yet checked by anyone else. [The entry](donor-race.md) has the des
 | `catchup/trial_test.go` is replaced by `race_test.go` | Its stories set the fields of rules that are gone. The new ones run real donors over modelled links, and time the whole fetch. They allow 0.5 s for each useless follower, where the old allowed 2.5 s, and include the two that were expected to fail. |
 | `catchup.TestALongPartitionEarnsNoLongGrace` is deleted | There is no grace. No wait for a dead donor grows, except amid the small state, where it is capped. |
 | The host in `catchup/refusal_test.go` no longer calls every time due | That made every piece late at once, so rivals were asked. It still skips the pause between fetches. The assertions are unchanged. |
+## A narrow path that mends, in the whole-node tests
+
+Seed 3 of `wholenode.TestSeeds` failed calls "although a majority was sound". One replica of three had a link of 10 KB/s, which mended 0.7 s before another lost its disk.
+But the in-memory network fixed each segment's time of arrival when it was written, so a window of 128 KiB still took 13 s after the mend. The test counted that replica as sound while its link was still narrow.
+Now what was waiting leaves when the path mends, as on a real link. The seeds, faults, load and assertions are unchanged. It has yet to be checked independently.

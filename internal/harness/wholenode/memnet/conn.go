@@ -46,6 +46,7 @@ func (s *signal) await(mu *sync.Mutex, until time.Time) {
 // A segment without data is the end of the stream.
 type segment struct {
 	data []byte
+	sent time.Time // when the path takes it
 	due  time.Time
 }
 
@@ -155,10 +156,21 @@ func (c *conn) send(data []byte) {
 		c.sentUntil = c.sentUntil.Add(time.Duration(len(data)) * time.Second / time.Duration(trouble.BytesASecond))
 	}
 	due := c.sentUntil.Add(trouble.Delay + n.latency + time.Duration(n.rand.Int64N(int64(n.latency))))
-	c.peer.input, c.peer.inputBytes = append(c.peer.input, segment{data, due}), c.peer.inputBytes+len(data)
+	c.peer.input, c.peer.inputBytes = append(c.peer.input, segment{data, c.sentUntil, due}), c.peer.inputBytes+len(data)
 	if len(c.peer.input) == 1 {
 		c.peer.wake()
 	}
+}
+
+// sendQueued is for a path that is no longer narrow. What was waiting for it leaves now.
+func (c *conn) sendQueued() {
+	now := time.Now()
+	for i := range c.peer.input {
+		if s := &c.peer.input[i]; s.sent.After(now) {
+			s.sent, s.due = now, now.Add(s.due.Sub(s.sent))
+		}
+	}
+	c.peer.wake()
 }
 
 func (c *conn) fail(errno syscall.Errno) {

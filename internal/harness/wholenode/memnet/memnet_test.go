@@ -118,3 +118,16 @@ func TestAPowerCutIsHeardOnlyByWritingToTheRebootedHost(t *testing.T) {
 		expect(t, p.near, syscall.ECONNRESET)
 	})
 }
+
+func TestWhatWaitedForANarrowPathLeavesWhenThatMends(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		time.AfterFunc(time.Second, p.Spoil(fromClient, Trouble{BytesASecond: 1000}))
+		sent, began := bytes.Repeat([]byte("0123456789"), 2000), time.Now()
+		p.near.Write(sent)
+		p.near.Close()
+		got, err := io.ReadAll(p.far)
+		if took := time.Since(began); err != nil || !bytes.Equal(got, sent) || took.Round(time.Second) != time.Second {
+			t.Errorf("read %d bytes in %v: %v", len(got), took, err)
+		}
+	})
+}

@@ -88,6 +88,9 @@ func (n *Network) Spoil(match Match, trouble Trouble) (mend func()) {
 		defer n.mu.Unlock()
 		n.rules = slices.DeleteFunc(n.rules, func(r *rule) bool { return r == added })
 		for _, c := range n.conns {
+			if n.trouble(c.peer.owner.host, c.owner.host).BytesASecond == 0 {
+				c.peer.sendQueued() // which may have been closed since
+			}
 			c.wake()
 		}
 	}
