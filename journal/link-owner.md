@@ -48,6 +48,7 @@ once as a debt and once as a wait, and a link that was half used had a p99 of 1.
 ## What it does not do
 
 - A queue outside the machine is not seen. Rising round trips would show it, but so would a host that pauses or a longer path, and holding answers back cures neither. It was not tried.
-  So package `uplink`, the row of overloaded leaders and the shared limit all remain, for those links.
+  So package `uplink`, the row of overloaded leaders, the shared limit and the donor's pace for slow replicas all remain, for those links.
+  Package `background` remains too, since it guards the processors, which have no owner.
 - A link that is only just wide enough never has a queue for 20 ms, so [B435](bugs/b435-nearly-wide-enough.md) is as it was.
 - A leader that must send every write itself, because the operator stated a far higher rate than it has, answers fewer commands when overloaded: 345,000 failed in `narrow-creep-unspread`, against 238,000, though it is no longer replaced.

@@ -548,7 +548,6 @@ None of these has yet been checked by anyone but their author.
 | `sim.outgrownFollower`, and `TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds` | They took every checkpoint file for part of the chain, which is no longer so while an old chain is being freed. The first now asks the chain for its size, and the second frees the old one before it picks the base. |
 | `background`'s tests | Checkpoints no longer use that budget, so a backup or a huge read stands where one did. |
 
-
 ## The race between donors
 
 These are not yet checked by anyone else. [The entry](donor-race.md) has the design.
@@ -563,3 +562,10 @@ These are not yet checked by anyone else. [The entry](donor-race.md) has the des
 Seed 3 of `wholenode.TestSeeds` failed calls "although a majority was sound". One replica of three had a link of 10 KB/s, which mended 0.7 s before another lost its disk.
 But the in-memory network fixed each segment's time of arrival when it was written, so a window of 128 KiB still took 13 s after the mend. The test counted that replica as sound while its link was still narrow.
 Now what was waiting leaves when the path mends, as on a real link. The seeds, faults, load and assertions are unchanged. It has yet to be checked independently.
+
+## The link's owner
+
+| Change | Judgement (not yet checked independently) |
+|---|---|
+| The expected failures of B1152 and B1324 are ordinary tests | Stricter. B1152's runs all eight seeds among which it used to look for the miss. |
+| The table of layers lets `poll`, `native`, `h2` and `etcdapi` import `egress`, and `poll` import `linkowner` | **Looser** by those packages, which show nothing of a replica. |

@@ -33,6 +33,9 @@ type Figures struct {
 	// DiskDelay is the latest sync, or the one in progress if that is longer.
 	DiskDelay, LoopDelay time.Duration
 	DiskRates            DiskRates
+	// LinkCapacity is what the link sent when it was last full, in bytes a second, and LinkWait how long clients' work now waits for it.
+	LinkCapacity int64
+	LinkWait     time.Duration
 
 	// HistorySpan is how far back the history is known to reach, and HistoryPeriod how far it should, or zero.
 	HistorySpan, HistoryPeriod time.Duration

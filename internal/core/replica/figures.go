@@ -18,10 +18,12 @@ import (
 // Figures copies what the replica has counted, and measures its queues. Its cost does not
 // depend on how much they hold.
 func (r *Replica) Figures() *service.Figures {
+	link := r.monitor.Link()
 	traffic := r.frontend.Traffic()
 	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
 		Traffic: traffic, DiskDelay: r.walQueue.Delay(r.now), LoopDelay: r.monitor.LoopDelay(r.now),
+		LinkCapacity: link.Capacity, LinkWait: max(link.QuorumWait, link.AnswerWait),
 		DiskRates: r.disk.Rates(r.now), DamagedFiles: r.checkpoints.DamagedFiles(),
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,

@@ -136,6 +136,8 @@ func (s scrape) traffic() {
 	s.gauge("steadyhand_disk_limit_bytes_per_second", "The rate at which the log and all other work together may use the disk.", f.DiskRates.Limit)
 	s.gauge("steadyhand_disk_proven_bytes_per_second", "The highest rate that the disk has been seen to keep up.", f.DiskRates.Proven)
 	s.gauge("steadyhand_disk_delay_seconds", "The latest sync of the log, or the one in progress if that is longer.", f.DiskDelay.Seconds())
+	s.gauge("steadyhand_link_capacity_bytes_per_second", "What the network link sent when it was last full, or 0.", float64(f.LinkCapacity))
+	s.gauge("steadyhand_link_wait_seconds", "How long the log or the oldest answer now waits for the network link.", f.LinkWait.Seconds())
 	s.gauge("steadyhand_loop_delay_seconds", "The most that the loop has lately been kept waiting.", f.LoopDelay.Seconds())
 	s.counter("steadyhand_damaged_files_total", "Times that this replica has found a damaged file in its data folder while it ran.", f.DamagedFiles)
 	s.counter("steadyhand_memory_damage_restarts_total", "Times that this replica has restarted itself because its memory was damaged.", f.MemoryDamages)
