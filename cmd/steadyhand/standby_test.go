@@ -61,6 +61,12 @@ func TestAStandbyTakesTheVoteOfAFrozenLeader(t *testing.T) {
 	if list := member(t, c, other, "list"); !strings.Contains(list, swapped) {
 		t.Errorf("the list is:\n%s", list)
 	}
+	for page, want := range map[string]string{
+		"/console.json": swapped,
+		"/metrics":      `steadyhand_swap_timestamp_seconds{member="` + c.Name(frozen) + `",reason="silent",standby="` + c.Name(standby) + `"} 1`,
+	} {
+		eventually(t, func() error { return pageHas(c.MetricsURL(other)+page, want) })
+	}
 	member(t, c, other, "swaps", "--pause")
 
 	c.Kill(other) // The cluster has its slack back.

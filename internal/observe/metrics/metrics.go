@@ -184,15 +184,19 @@ func (s scrape) swaps() {
 	s.counter("steadyhand_swaps_total", ended, swaps.GetAbandoned(), "outcome", "abandoned")
 	s.gauge("steadyhand_swaps_paused", "1 while an operator has paused swaps.", bit(swaps.GetSettings().GetPaused()))
 	s.gauge("steadyhand_swap_held_back", "1 while a voter is due to lose its vote to a standby, and keeps it.", bit(s.status.SwapObstacle != ""))
-	latest := map[[3]string]int64{}
+	latest := map[uint64]*api.Swap{}
 	for _, swap := range swaps.GetRecent() {
 		if swap.State == api.SwapState_SWAP_STATE_FINISHED {
-			latest[[3]string{s.status.Label(swap.From), s.status.Label(swap.To), swap.Reason}] = swap.BeganUnixMs
+			latest[swap.From] = swap
 		}
 	}
-	for labels, began := range latest {
-		s.gauge("steadyhand_swap_timestamp_seconds", "When a recent swap began, in which a standby took the vote of a member.",
-			float64(began)/1000, "member", labels[0], "standby", labels[1], "reason", labels[2])
+	for _, m := range s.status.Members {
+		swap, standby := latest[m.ID], ""
+		if swap != nil {
+			standby = s.status.Label(swap.To)
+		}
+		s.gauge("steadyhand_swap_timestamp_seconds", "When a standby last took a member's vote, or 0 if none has lately.",
+			float64(swap.GetBeganUnixMs())/1000, "member", s.status.Label(m.ID), "standby", standby, "reason", swap.GetReason())
 	}
 }
 
