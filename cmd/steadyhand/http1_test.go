@@ -22,7 +22,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-// A TLS client that offers both versions of HTTP is given this one.
 func TestGRPCWorksOverHTTP1(t *testing.T) {
 	c := localtest.Start(t, 1)
 	defer http.DefaultClient.CloseIdleConnections()

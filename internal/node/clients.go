@@ -36,7 +36,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	etcdServer.LimitMemory(n.cfg.Budget.EtcdBytes/5*3, n.cfg.Budget.EtcdBytes/5)
 	etcdServer.ShareHeap(heap.IsWanted)
 	gateway.AddProbes(etcdServer.Probes(), probed{n, n.readiness})
-	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, n.httpHandler(etcdServer)))
+	httpServer := ports.AllowHTTP2(ports.NewHTTPServer(gateway.WithGRPC(etcdServer, n.httpHandler(etcdServer))))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -77,7 +77,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	}
 	mux := relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
-	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, mux))
+	httpServer := ports.AllowHTTP2(ports.NewHTTPServer(gateway.WithGRPC(etcdServer, mux)))
 
 	// The relay outlives its servers, so that the calls which they hold are answered.
 	relaying, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -60,6 +60,7 @@ type loaded struct {
 	lists          []byte                  // the same, in PEM
 	digest         uint64
 	server, client *tls.Config
+	http2First     *tls.Config // server, but for its order of protocols
 }
 
 type ownCertificates struct{ serving, dialling []tls.Certificate }
@@ -141,13 +142,13 @@ func (k *Keys) publish(l *loaded) {
 	if pool := l.trusted.value.pool; pool != nil {
 		server.ClientCAs, server.ClientAuth, client.RootCAs = pool, tls.RequireAndVerifyClientCert, pool
 	}
-	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
 	server.NextProtos = []string{"http/1.1", "h2"}
 	server.VerifyConnection = func(state tls.ConnectionState) error {
 		return cmp.Or(l.binding.check(state), k.settings.checkAllowed(state))
 	}
 	client.VerifyConnection = server.VerifyConnection // A connection carries messages both ways, whoever made it.
-	l.server, l.client = server, client
+	l.server, l.client, l.http2First = server, client, server.Clone()
+	l.http2First.NextProtos = []string{"h2", "http/1.1"}
 	l.joinLists()
 	k.current.Store(l)
 }

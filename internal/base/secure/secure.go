@@ -143,9 +143,25 @@ func (k *Keys) Dial(ctx context.Context, socket net.Conn, address string) (net.C
 // Accept shakes hands on an incoming TCP connection. The result's remote address tells
 // service.CallerOf whose it is.
 func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
+	return k.accept(ctx, socket, k.current.Load().server)
+}
+
+// AcceptPreferringHTTP2 is Accept for a port that serves all its requests over HTTP/2 too. It reports whether the client offered HTTP/1.1.
+func (k *Keys) AcceptPreferringHTTP2(ctx context.Context, socket net.Conn) (conn net.Conn, offeredHTTP1 bool, err error) {
+	conn, err = k.accept(ctx, socket, &tls.Config{
+		SessionTicketsDisabled: true,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			offeredHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
+			return k.current.Load().http2First, nil
+		},
+	})
+	return conn, offeredHTTP1, err
+}
+
+func (k *Keys) accept(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
 	address := share.Address(socket.RemoteAddr())
 	defer k.turns.leave(address)
-	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns.join(address))
+	conn, err := tlsconn.Server(ctx, socket, config, k.turns.join(address))
 	if err == nil {
 		err = k.track(conn)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 var errTooLargeToConvert = status.Error(codes.ResourceExhausted,
-	"steadyhand: over HTTP/1 the response would exceed what --memory-budget allows; read the range in pages, or over HTTP/2")
+	"steadyhand: over HTTP/1 the response would exceed what --memory-budget allows; read the range in pages, or over HTTP/2 from a gRPC client that offers nothing else")
 
 // LimitRequests makes way for writes of so many bytes. The backend refuses larger ones. It must come before any call.
 func (s *Server) LimitRequests(bytes int) { s.limits.MessageBytes = service.MessageBytes(bytes) }

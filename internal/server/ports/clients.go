@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
 	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
@@ -19,6 +20,7 @@ const http2Preface = "PRI * HT"
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
 // The gauge, if not nil, is given those of the native protocol and gRPC. Crowded, if not nil, says that memory is short for more.
+// The HTTP server must come from AllowHTTP2.
 func AcceptClients(
 	ctx context.Context, listeners []net.Listener, limit int, crowded func() bool, gauge *unread.Gauge,
 	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
@@ -33,7 +35,11 @@ func AcceptClients(
 			socket.Close()
 			return
 		}
-		conn := Handshake(ctx, l, socket)
+		var offeredHTTP1 bool
+		conn := handshake(ctx, l, socket, func(keys *secure.Keys, ctx context.Context, socket net.Conn) (conn net.Conn, err error) {
+			conn, offeredHTTP1, err = keys.AcceptPreferringHTTP2(ctx, socket)
+			return conn, err
+		})
 		if conn == nil {
 			leave()
 			return
@@ -49,6 +55,8 @@ func AcceptClients(
 		case api.IsOtherPreface(greeting):
 			refuseVersion(conn, greeting)
 			leave()
+		case string(greeting) == http2Preface && offeredHTTP1:
+			serveHTTP2(httpServer, &rewoundConn{Conn: conn, unread: greeting, leave: leave})
 		case string(greeting) == http2Preface:
 			gauge.Add(socket)
 			etcdServer.ServeConn(conn, greeting, leave)

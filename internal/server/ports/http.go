@@ -48,7 +48,7 @@ func limitNames(handler http.Handler) http.Handler {
 		if len(r.Trailer)+strings.Count(r.URL.RawQuery, "&") > maxHTTPHeaderLines {
 			r.Trailer = nil
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // or the server would wait for the body
-			w.Header().Set("Connection", "close")
+			gateway.LeaveBodyUnread(w, r)
 			http.Error(w, "too many trailers or parameters", http.StatusRequestHeaderFieldsTooLarge)
 			return
 		}

@@ -131,13 +131,17 @@ type secureListener struct {
 
 // Handshake returns a connection that l accepted, ready for use, or closes it and returns nil.
 func Handshake(ctx context.Context, l net.Listener, socket net.Conn) net.Conn {
+	return handshake(ctx, l, socket, (*secure.Keys).Accept)
+}
+
+func handshake(ctx context.Context, l net.Listener, socket net.Conn, accept func(*secure.Keys, context.Context, net.Conn) (net.Conn, error)) net.Conn {
 	secured, ok := l.(secureListener)
 	if !ok {
 		return socket
 	}
 	ctx, cancel := context.WithTimeout(ctx, GreetingTimeout)
 	defer cancel()
-	conn, err := secured.keys.Accept(ctx, socket)
+	conn, err := accept(secured.keys, ctx, socket)
 	if err != nil {
 		socket.Close()
 		return nil

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -78,9 +79,9 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		meter, ctx := server.NewMeter(callerOf(r))
 		defer meter.Release()
 		meter.Arrived(arrivalOf(r), strings.Contains(r.URL.Path, "/kv/"))
-		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r), length: r.ContentLength}
+		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfRequest(r, meter), length: r.ContentLength}
 		if err := meter.Hold(body.headers); err != nil {
-			w.Header().Set("Connection", "close") // or the server would wait for the body, and keep the headers meanwhile
+			LeaveBodyUnread(w, r) // or the server would keep the headers while it waited for the body
 			runtime.DefaultHTTPErrorHandler(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), calls, codec, w, r, err)
 			return
 		}
@@ -97,7 +98,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			defer end(nil)
 			r, body.endStream = r.WithContext(streaming), end
 			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {
-				body.stream = runBothWays(w)
+				body.stream = runBothWays(w, r)
 				defer stopReading(body.stream)
 			} else if whole, err := io.ReadAll(r.Body); err == nil {
 				body.ReadCloser = io.NopCloser(bytes.NewReader(whole))
@@ -114,11 +115,18 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 
 // runBothWays keeps a stream's first response from discarding the requests not yet read. The call may end while its body
 // is being read, or before, and net/http cannot then find the start of another request. So the connection ends with it.
-func runBothWays(w http.ResponseWriter) *http.ResponseController {
-	w.Header().Set("Connection", "close")
+func runBothWays(w http.ResponseWriter, r *http.Request) *http.ResponseController {
+	LeaveBodyUnread(w, r)
 	control := http.NewResponseController(w)
 	_ = control.EnableFullDuplex()
 	return control
+}
+
+// LeaveBodyUnread lets a response end before its request has. In HTTP/1 that takes the end of the connection.
+func LeaveBodyUnread(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close")
+	}
 }
 
 // stopReading keeps the server from waiting for the rest of a stream that has ended.
@@ -189,7 +197,12 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	if c, ok := conn.(interface{ HungUp() bool }); ok {
 		ctx = locks.WithHangUpCheck(ctx, c.HungUp)
 	}
-	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
+	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(atomic.Int64))
 	ctx = context.WithValue(ctx, progressKey{}, conn)
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
+}
+
+// StreamContext is for a request over HTTP/2, whose response makes progress apart from its connection.
+func StreamContext(ctx context.Context, response interface{ Written() int64 }) context.Context {
+	return context.WithValue(ctx, progressKey{}, response)
 }

@@ -26,8 +26,8 @@ const (
 	costOfMessageByte = 4
 )
 
-// WithGRPC serves gRPC over HTTP/1.1, with trailers, and leaves other requests to next. A TLS client that offers both
-// versions of HTTP is given the older, since it most likely wants JSON. But it may be a proxy with gRPC calls to pass on.
+// WithGRPC serves gRPC on the connections of net/http, and leaves other requests to next. Those are a proxy's, which
+// speaks HTTP/1.1 with trailers, or offered both versions and may mix gRPC with JSON.
 func WithGRPC(server *etcdapi.Server, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		kind := r.Header.Get("Content-Type")
@@ -42,11 +42,11 @@ func WithGRPC(server *etcdapi.Server, next http.Handler) http.Handler {
 		switch r.URL.Path {
 		case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, tunnel.FullMethod:
 			call.bothWays = true
-			runBothWays(w)
+			runBothWays(w, r)
 		}
 		code, message := h2.Outcome(call.serve(server, r))
 		if call.end(); !call.bothWays && !call.wholeBody {
-			w.Header().Set("Connection", "close") // or the server would wait for the rest
+			LeaveBodyUnread(w, r)
 		}
 		_ = call.control.Flush() // so that what follows are trailers
 		w.Header().Set("Grpc-Status", code)
@@ -88,7 +88,7 @@ func (c *grpcCall) serve(server *etcdapi.Server, r *http.Request) error {
 	c.meter, c.ctx = server.NewMeter(ctx)
 	defer c.meter.Release()
 	c.meter.Arrived(arrivalOf(r), strings.HasPrefix(r.URL.Path, "/etcdserverpb.KV/"))
-	c.w, c.headers = meteredWriter{c.w, ctx, c.meter}, costOfHeaders(r)
+	c.w, c.headers = meteredWriter{c.w, ctx, c.meter}, costOfRequest(r, c.meter)
 	if err := c.meter.Hold(c.headers); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -27,28 +28,44 @@ const (
 	freeRequests, requestBytes = 4, 2 << 10
 	// messageStall is how long a stream's message may take to arrive. The server limits other requests.
 	messageStall = time.Minute
+	// StreamWindow is how much of a body may arrive over HTTP/2 before it is read. A client may assume as much from the start.
+	StreamWindow = 64 << 10
 )
 
 var errTooManyValues = status.Errorf(codes.InvalidArgument,
 	"steadyhand: the request has more than %d JSON values", maxValues)
 
-// strangersRequestsKey holds the number of a connection's latest requests that were a stranger's. HTTP/1
-// serves one at a time, so it needs no lock.
+// strangersRequestsKey holds the number of a connection's latest requests that were a stranger's.
 type strangersRequestsKey struct{}
 
 // paceRequest keeps strangers from costing more through many small requests than through a large one.
 func paceRequest(ctx context.Context, m *etcdapi.Meter) error {
-	inARow, _ := ctx.Value(strangersRequestsKey{}).(*int)
+	inARow, _ := ctx.Value(strangersRequestsKey{}).(*atomic.Int64)
 	switch {
 	case inARow == nil:
 	case !m.IsStranger():
-		*inARow = 0
-	case *inARow < freeRequests:
-		*inARow++
-	default:
+		inARow.Store(0)
+	case inARow.Add(1) > freeRequests:
 		return m.Pace(ctx, requestBytes)
 	}
 	return nil
+}
+
+// costOfRequest is what a request holds before any of its body is read. In HTTP/1 the limit on connections covers its
+// goroutine and its buffers, and the kernel holds a body that waits to be paced. A stream of HTTP/2 pays for those itself.
+func costOfRequest(r *http.Request, m *etcdapi.Meter) int {
+	cost := costOfHeaders(r)
+	if r.ProtoMajor == 1 {
+		return cost
+	}
+	cost += StreamWindow / 4 * 3 // That leaves 16 KiB, a goroutine's stack and buffers, beyond what a Meter holds for nothing.
+	switch {
+	case !m.IsStranger():
+		return cost
+	case r.ContentLength < 0:
+		return cost + StreamWindow
+	}
+	return cost + int(min(r.ContentLength, StreamWindow))
 }
 
 // costOfHeaders counts the server's copy of a request's headers, and those that are made for its call.
