@@ -136,9 +136,17 @@ func (n *node) awaitRoomFor(order *store.Order) bool {
 // awaitHeapFor reports whether an oversized response can borrow what the queues are not using. The heap itself is measured,
 // so earlier responses count wherever they wait to be read. There must be room to turn this one into JSON, and some to spare.
 func (n *node) awaitHeapFor(responseBytes int) bool {
+	return awaitHeap(n.heapNeededFor(responseBytes), n.cfg.Budget.HeapBytes())
+}
+
+// heapHasRoomFor is awaitHeapFor without the wait.
+func (n *node) heapHasRoomFor(responseBytes int) bool {
+	return heap.IsBelow(n.cfg.Budget.HeapBytes()/8*7 - n.heapNeededFor(responseBytes))
+}
+
+func (n *node) heapNeededFor(responseBytes int) int {
 	const copies = 3
-	plan := n.cfg.Budget
-	return awaitHeap(min(copies*responseBytes, plan.Limits.LargestResponseBytes), plan.HeapBytes())
+	return min(copies*responseBytes, n.cfg.Budget.Limits.LargestResponseBytes)
 }
 
 func awaitHeap(neededBytes, heapBytes int) bool {

@@ -71,6 +71,8 @@ type Config struct {
 	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
 	// the replica's own work, for its peers to compare with theirs.
 	Stopwatch func() time.Duration
+	// HeapHasRoom, if not nil, says whether an oversized response to a watch may be built. The state loop calls it.
+	HeapHasRoom func(bytes int) bool
 	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins, and to date swaps.
 	TimeOfDay func() (micros int64)
 	// TokenSecret, if not nil, returns a new auth.Secret, which this replica logs if it leads a cluster that has none.

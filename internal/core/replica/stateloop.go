@@ -25,7 +25,7 @@ func newStateLoop(cfg *Config, st *store.Store) *state.Loop {
 		StepBytes: l.BatchBytes, CostUnit: l.costUnit(), Memory: l.Memory, Retention: l.Retention,
 		ResponseBytes: l.ResponseBytes, LargestResponseBytes: l.LargestResponseBytes,
 		Watches: l.Watches, WatchProgressEvery: cfg.WatchProgressEvery,
-		Stopwatch: cfg.Stopwatch,
+		Stopwatch: cfg.Stopwatch, HeapHasRoom: cfg.HeapHasRoom,
 	}, st)
 }
 

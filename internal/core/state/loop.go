@@ -60,6 +60,8 @@ type Config struct {
 
 	// Stopwatch reads a clock that also runs during a Step. It is used only to time entries.
 	Stopwatch func() time.Duration
+	// HeapHasRoom is as for watch.Hub.AllowOversized.
+	HeapHasRoom func(bytes int) bool
 }
 
 // A Loop must be used by one goroutine at a time, and so must the watch streams that it opens.
@@ -93,6 +95,7 @@ func New(cfg Config, st *store.Store) *Loop {
 		return st.Lineage().ClusterID(cfg.ClusterID, l.conditions.Term), cfg.MemberID, l.conditions.Term
 	})
 	l.watches.Limit(cmp.Or(cfg.Watches, watch.DefaultLimits()))
+	l.watches.AllowOversized(cfg.LargestResponseBytes, cfg.HeapHasRoom)
 	l.watches.CatchUp = l.outbox.addBarrier
 	if cfg.WatchProgressEvery > 0 {
 		l.watches.ProgressEvery = cfg.WatchProgressEvery

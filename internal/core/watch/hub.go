@@ -47,6 +47,7 @@ type Hub struct {
 	crowdWatchers int // tests lower it
 
 	limits       Limits
+	lender       lender
 	eventBytes   int // in use
 	watcherBytes *share.Ledger
 	waitingBytes *share.Ledger // of responses for full streams
@@ -123,6 +124,7 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.now = now
 	more = h.reviewAccess(budget)
 	more = h.endUnread() || more // Others may hold the same memory.
+	h.retryBorrowers()
 	busy := 0
 	for _, l := range h.lanes {
 		if l.busy() {
@@ -136,12 +138,12 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.hold()
 	more = h.answerProgress(budget) || more
 	h.notifyIdle()
-	return more || slices.ContainsFunc(h.lanes, (*lane).busy)
+	return more || h.lender.dueAt() <= now || slices.ContainsFunc(h.lanes, (*lane).busy)
 }
 
-// DueAt returns when the next Pump is needed for events that are waiting to share a response, which may be never.
+// DueAt returns when the next Pump is needed for events that are waiting to share a response or for the heap, which may be never.
 func (h *Hub) DueAt() time.Duration {
-	due := never
+	due := h.lender.dueAt()
 	for _, l := range h.lanes {
 		due = min(due, l.crowdsDueAt())
 	}

@@ -96,10 +96,12 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 	case measuring:
 		cost = l.measure(e, budget)
 	case waiting:
-		if e.measured.size > h.limits.laneBytes() {
+		if e.measured.size > max(h.limits.laneBytes(), h.lender.largestBytes) {
 			// Without a compacted revision, etcd's client would close its channel and give no error.
 			reason := fmt.Sprintf(reasonTooLarge, e.through)
 			l.cancelLagging(w, head{id: w.id, canceled: true, compacted: e.through + 1, reason: reason})
+		} else if e.measured.size > h.limits.laneBytes() {
+			l.borrow(e, st)
 		} else if e.measured.size <= smallBytes || l.starved.streams == 0 && st.hasRoom(l.bytesNeeded(e)) {
 			l.allocate(e, st)
 		} else {
@@ -151,6 +153,9 @@ func (l *lane) allocate(e *encoding, owner *Stream) {
 	if e.payload == nil {
 		e.payload = &payload{selection: e.measured.selection, resumeAt: max(e.from, e.measured.first)}
 		e.out.Grow(e.measured.size)
+	}
+	if e.measured.size > l.hub.limits.laneBytes() {
+		l.hub.lender.loan = e.payload
 	}
 	l.charge(e.payload, e.measured.size)
 	e.owner = owner.connection

@@ -27,7 +27,7 @@ var errUnread = status.Error(codes.Unavailable,
 type Limits struct {
 	// EventBytes is for large responses being encoded, and for the response that filled each sink,
 	// until the sink has room again or has written it. What a sink takes before that is its server's to limit. One
-	// lane may use three quarters, so that is also the largest response.
+	// lane may use three quarters, and a larger response is oversized.
 	EventBytes int
 	// WatcherBytes is for the watchers themselves. It is divided among parties.
 	WatcherBytes int
@@ -84,6 +84,9 @@ func (l *lane) charge(p *payload, bytes int) {
 	if p.holders > 1 {
 		return
 	}
+	if p == l.hub.lender.loan {
+		bytes = 0
+	}
 	p.charged = bytes
 	l.eventBytes += bytes
 	l.hub.eventBytes += bytes
@@ -97,6 +100,7 @@ func (l *lane) release(p *payload) {
 	if p.holders > 0 {
 		return
 	}
+	l.hub.lender.repay(p)
 	l.eventBytes -= p.charged
 	l.hub.eventBytes -= p.charged
 	if l.payloads[p.selection] == p {

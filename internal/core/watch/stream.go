@@ -73,6 +73,7 @@ type Stream struct {
 	encoding    *watcher // the one that waits for a large revision to be encoded
 	unread      *payload // the response that filled the sink
 	unreadSince time.Duration
+	awaitsLoan  bool // it is in lender.waiting
 
 	reached int64  // no watcher has begun after, or been sent, a later revision
 	askedAt int64  // the store's revision at the latest progress request, or 0 once that is answered

@@ -16,11 +16,7 @@ func IsWanted() bool { return waiters.Load() > 0 }
 // AwaitBelow waits for the heap to hold no more than so many bytes, and reports whether it came to that within patience.
 // It may start collections, so few goroutines should call it at a time.
 func AwaitBelow(bytes int, patience time.Duration) bool {
-	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	isBelow := func() bool {
-		metrics.Read(sample)
-		return int(sample[0].Value.Uint64()) <= bytes
-	}
+	isBelow := func() bool { return objectBytes() <= bytes }
 	for pause := patience / 64; ; pause *= 2 {
 		if !isBelow() {
 			runtime.GC()
@@ -32,4 +28,26 @@ func AwaitBelow(bytes int, patience time.Duration) bool {
 		time.Sleep(pause)
 		waiters.Add(-1)
 	}
+}
+
+// collecting is set while IsBelow has a collection under way.
+var collecting atomic.Bool
+
+// IsBelow is AwaitBelow for a caller that must not block, and asks again later. Garbage is collected meanwhile.
+func IsBelow(bytes int) bool {
+	below := objectBytes() <= bytes
+	if !below && !collecting.Swap(true) {
+		go func() {
+			defer collecting.Store(false)
+			AwaitBelow(bytes, time.Second)
+		}()
+	}
+	return below
+}
+
+// objectBytes includes garbage.
+func objectBytes() int {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
 }
