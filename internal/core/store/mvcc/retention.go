@@ -31,6 +31,8 @@ type Policy struct {
 	Period time.Duration
 	// Revisions is how many are wanted, if there is no Period.
 	Revisions int64
+	// Lag makes Period and Revisions want what they wanted so long ago.
+	Lag time.Duration
 	// Bytes, unless zero, cuts the period short when the history is larger than both this and the live keys and values.
 	Bytes int64
 	// YieldsToClients wants all revisions for as long as some client compacts.
@@ -138,7 +140,7 @@ func (r *Retention) Tick(m Moment) {
 	}
 	r.horizon = Horizon{
 		Wanted: r.wanted(m),
-		Oldest: r.revisionAt(m.Clock - r.policy.Period - longestOvertime),
+		Oldest: r.revisionAt(m.Clock - r.policy.Period - r.policy.Lag - longestOvertime),
 		Span:   m.Clock - r.samples[0].clock,
 	}
 	if !m.ByClient {
@@ -169,9 +171,9 @@ func (r *Retention) wanted(m Moment) (oldest int64) {
 	case p.YieldsToClients && m.Clock < r.compactorUntil:
 		return 0
 	case p.Period > 0:
-		oldest = r.revisionAt(m.Clock - p.Period)
+		oldest = r.revisionAt(m.Clock - p.Period - p.Lag)
 	case p.Revisions > 0:
-		oldest = max(newest-p.Revisions, 0)
+		oldest = max(r.revisionAt(m.Clock-max(p.Lag, leastAge))-p.Revisions, 0)
 	}
 	if p.Bytes > 0 {
 		most := max(p.Bytes, m.LiveBytes)
