@@ -569,3 +569,8 @@ Now what was waiting leaves when the path mends, as on a real link. The seeds, f
 |---|---|
 | The expected failures of B1152 and B1324 are ordinary tests | Stricter. B1152's runs all eight seeds among which it used to look for the miss. |
 | The table of layers lets `poll`, `native`, `h2` and `etcdapi` import `egress`, and `poll` import `linkowner` | **Looser** by those packages, which show nothing of a replica. |
+## Founders that etcd starts (B1534), and retention (B1532)
+
+- `reachableFounder` listened on `0.0.0.0` and advertised loopback, which now founds without `init`. It advertises an address that does not count as loopback instead. The tests that use it are unchanged.
+- The bad input of two founders is now eight. `TestEverySizeWorksAndSurvivesAMinority` also has two and four, and kills the same numbers as before in the other sizes.
+- `TestRetentionIsReadAsByEtcd` expects the new lag in each policy.

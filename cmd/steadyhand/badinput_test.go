@@ -52,9 +52,9 @@ func TestBadFlags(t *testing.T) {
 		"--initial-cluster other=http://a:1": `--name "default" is not in --initial-cluster`,
 		"--data-dir " + os.DevNull:           "not a directory",
 
-		"--initial-cluster default=http://a:1,b=http://b:1":                             "must have 1, 3, 5 or 7",
-		"--initial-cluster default=http://a:1,b=http://a:1,c=http://c:1":                "both have the address a:1",
-		"--initial-cluster default=http://a:1 --initial-advertise-peer-urls http://b:1": "--initial-advertise-peer-urls has http://b:1",
+		"--initial-cluster default=http://a:1,b=http://b:1,c=http://c:1,d=http://d:1,e=http://e:1,f=http://f:1,g=http://g:1,h=http://h:1": "at most 7",
+		"--initial-cluster default=http://a:1,b=http://a:1,c=http://c:1":                                                                  "both have the address a:1",
+		"--initial-cluster default=http://a:1 --initial-advertise-peer-urls http://b:1":                                                   "--initial-advertise-peer-urls has http://b:1",
 	} {
 		mustRefuse(t, want, serveAnywhere(strings.Fields(flags)...)...)
 	}

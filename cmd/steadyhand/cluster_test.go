@@ -42,19 +42,19 @@ func awaitStatus(t *testing.T, c *local.Cluster, wantCode int, wants ...string) 
 }
 
 func TestEverySizeWorksAndSurvivesAMinority(t *testing.T) {
-	for _, n := range []int{1, 3, 5, 7} {
+	for _, n := range []int{1, 2, 3, 4, 5, 7} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			c := localtest.Start(t, n)
 			check := plant(t, c)
 			check()
 			leader, err := c.Leader(patient(t))
 			must(t, err)
-			for i := range n / 2 {
+			for i := range (n - 1) / 2 {
 				c.Kill((leader + i) % n)
 			}
 			_, err = connect(t, c.Endpoints()...).Put(patient(t), "meanwhile", "")
 			must(t, err)
-			for i := range max(n/2, 1) {
+			for i := range max((n-1)/2, 1) {
 				must(t, c.Restart((leader+i)%n))
 			}
 			check()

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,11 +15,20 @@ import (
 
 func byInit(int) []string { return []string{"init"} }
 
-// reachableFounder returns a cluster of one that listens for peers on every address.
+// reachableFounder returns a cluster of one that seems to advertise an address for other machines. That is
+// 127.0.0.1 with a zone, which a replica does not take for loopback.
 func reachableFounder(t *testing.T) *local.Cluster {
-	c := localtest.Start(t, 1)
+	c := localtest.StartWith(t, local.Config{
+		Replicas: 1,
+		PeerRelay: func(address string) (string, error) {
+			return strings.Replace(address, "127.0.0.1", "[::ffff:127.0.0.1%25lo]", 1), nil
+		},
+		Prepare: func(_ int, identity []string) error {
+			return exec.Command(localtest.Binary(t), append([]string{"init"}, identity...)...).Run()
+		},
+	})
 	must(t, c.Wipe(0))
-	must(t, c.RestartWith(0, "--listen-peer-urls", "http://0.0.0.0:0"))
+	must(t, c.Restart(0))
 	awaitRefusal(t, c, 0, "steadyhand init")
 	c.Kill(0)
 	if _, stderr, code := steadyhand(t, initArgs(c)...); code != 0 {
@@ -103,4 +113,23 @@ func TestInitEndsTheWaitForAnEarlierClusterWhereverItRuns(t *testing.T) {
 	must(t, os.CopyFS(c.DataDir(0), os.DirFS(justMade)))
 	must(t, c.Restart(0))
 	awaitRefusal(t, c, 0, "whose writes no voter present has")
+}
+
+// B1534.
+func TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain(t *testing.T) {
+	c := localtest.Start(t, 1)
+	must(t, c.Wipe(0))
+	must(t, c.RestartWith(0, onAllAddresses))
+	must(t, c.WaitServing(patient(t)))
+	putValue(t, c, 0, "v")
+
+	add := []string{"member", "add", "b", "--peer-urls", "http://[::ffff:127.0.0.1%25lo]:1", "--endpoints", c.Endpoints()[0]}
+	mustRefuse(t, "would found a second cluster", add...)
+	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
+	must(t, c.WaitServing(patient(t)))
+	if _, stderr, code := steadyhand(t, add...); code != 0 {
+		t.Fatal(stderr)
+	}
+	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
+	eventually(t, func() error { return logged(c.Log(0), "would found a second cluster") })
 }

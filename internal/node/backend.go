@@ -103,7 +103,9 @@ func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
 	kind, err := n.cfg.Budget.Requests.Check(call.Command.Op, call.Command.Body)
 	if err == nil && status.Serving {
-		err = n.refuseOpenPort(call.Command)
+		if err = n.refuseOpenPort(call.Command); err == nil {
+			err = n.refuseGrowth(call.Command)
+		}
 	}
 	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
 		call.Room = nil

@@ -158,8 +158,8 @@ func (c *Config) parseCluster() (*cluster, error) {
 	if urls[c.Name] == nil {
 		return nil, fmt.Errorf("--name %q is not in --initial-cluster", c.Name)
 	}
-	if n := len(urls); !c.Existing && (n%2 == 0 || n > 7) {
-		return nil, fmt.Errorf("--initial-cluster has %d members; it must have 1, 3, 5 or 7", n)
+	if n := len(urls); !c.Existing && n > 7 {
+		return nil, fmt.Errorf("--initial-cluster has %d members; it may have at most 7", n)
 	}
 	for _, advertised := range c.InitialAdvertisePeerURLs {
 		if !slices.Contains(urls[c.Name], advertised) {

@@ -9,14 +9,22 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // A sole member's first start, and its start after the loss of its disk, have the same flags and the same empty
-// folder. Only the first may found a cluster. So one that other machines could have joined founds only on a folder
-// that Init has marked, and the mark is lost with the disk. Several founders need no mark: each waits for all the others.
+// folder. Only the first may found a cluster. So one that advertises an address for other machines founds only on a
+// folder that Init has marked, and the mark is lost with the disk. Several founders need no mark: each waits for all the others.
+// A lone container advertises none, but listens beyond loopback. It founds by itself, and so takes no member from another machine.
 
 const uninitialized = "the data folder is empty, and a sole member that other machines can reach does not found a cluster by itself. " +
 	"For a new cluster, stop this replica, run `steadyhand init` once with the same flags, and start it again. " +
@@ -61,8 +69,60 @@ func Init(cfg Config) (uint64, error) {
 // mayFound reports whether the replica may take part in founding the flags' cluster, on a folder of this owner.
 func (s *setup) mayFound(owner datadir.Identity) bool {
 	alone := len(s.flags.roster.Members) == 1
-	needsInit := alone && s.cfg.peersCanReach(s.flags)
+	needsInit := alone && s.cfg.advertisesRealAddress(s.flags)
 	return !s.cfg.Existing && (owner.Founder || !needsInit)
+}
+
+// advertisesRealAddress reports whether a sole member's flags may be those of a member of a cluster on several machines.
+func (c *Config) advertisesRealAddress(flags *cluster) bool {
+	// A member may drop its initial-* flags. Only its address for clients then shows that it is no lone container.
+	unstated := c.InitialCluster == "" && len(c.InitialAdvertisePeerURLs) == 0
+	return slices.ContainsFunc(flags.member().PeerUrls, isRealAddress) ||
+		unstated && c.peersCanReach(flags) && slices.ContainsFunc(c.AdvertiseClientURLs, isRealAddress)
+}
+
+// isLoneContainer reports whether other machines can reach the replica, although it would found a cluster if it were emptied.
+func (n *node) isLoneContainer() bool {
+	return !n.cfg.Existing && len(n.flags.roster.Members) == 1 && n.cfg.peersCanReach(n.flags) && !n.cfg.advertisesRealAddress(n.flags)
+}
+
+const wouldFoundAgain = "this replica advertises no address for other machines, so if it lost its disk it would found a second cluster: " +
+	"restart it with --initial-cluster-state existing"
+
+// refuseGrowth returns an error for a command that would give a lone container a member on another machine.
+func (n *node) refuseGrowth(c *api.Command) error {
+	var peerURLs []string
+	switch c.Op {
+	case api.Op_OP_MEMBER_ADD, api.Op_OP_STANDBY_ADD:
+		if add := new(pb.MemberAddRequest); proto.Unmarshal(c.Body, add) == nil {
+			peerURLs = add.PeerURLs
+		}
+	case api.Op_OP_MEMBER_UPDATE:
+		if move := new(pb.MemberUpdateRequest); proto.Unmarshal(c.Body, move) == nil && move.ID != n.cluster.self {
+			peerURLs = move.PeerURLs
+		}
+	default:
+	}
+	if slices.ContainsFunc(peerURLs, isRealAddress) && n.isLoneContainer() {
+		return status.Error(codes.FailedPrecondition, "steadyhand: "+wouldFoundAgain+" before it takes a member on another machine")
+	}
+	return nil
+}
+
+// warnOfSecondFounding is for a lone container's flags on a member that already has others elsewhere.
+func (n *node) warnOfSecondFounding(members []service.Member) {
+	elsewhere := func(m service.Member) bool {
+		return m.ID != n.cluster.self && slices.ContainsFunc(m.PeerURLs, isRealAddress)
+	}
+	if slices.ContainsFunc(members, elsewhere) && n.isLoneContainer() {
+		n.log.Warn(wouldFoundAgain)
+	}
+}
+
+// isRealAddress reports whether another machine could call a URL. To call 0.0.0.0 is to call oneself.
+func isRealAddress(rawURL string) bool {
+	u, err := url.Parse(rawURL)
+	return err != nil || beyondLoopback(rawURL) && !net.ParseIP(u.Hostname()).IsUnspecified()
 }
 
 // peersCanReach reports whether other machines could have joined this replica.

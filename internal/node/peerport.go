@@ -87,6 +87,7 @@ func (n *node) publishStatus(changed bool) error {
 			return err
 		}
 		n.hasServed = true
+		n.warnOfSecondFounding(current.Members)
 	}
 	n.publish(current, changed)
 	return nil

@@ -78,7 +78,7 @@ var differences = map[string]string{
 	"enable-distributed-tracing":        "a span for each call, with one for each of its [stages](on-call.md#why-was-a-request-slow), and no keys",
 	"warning-unary-request-duration":    "logs the [stages](on-call.md#why-was-a-request-slow) of up to four calls a second, renewals included, and counts the rest",
 	"host-whitelist":                    "applies to the JSON API, with TLS as well as without",
-	"initial-cluster":                   "founds a cluster of 1, 3, 5 or 7",
+	"initial-cluster":                   "founds a cluster of at most 7",
 	"listen-client-http-urls":           "these and --listen-client-urls all speak every protocol",
 	"listen-peer-urls":                  "no Unix sockets, which only clients can use",
 	"listen-metrics-urls":               "also serves the console",
