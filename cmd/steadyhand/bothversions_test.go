@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
@@ -21,7 +22,7 @@ import (
 
 // B1530. A proxy may drop the trailers of HTTP/1.1, and mixes gRPC, JSON and probes on one connection.
 func TestAClientThatOffersBothVersionsGetsHTTP2ForEverything(t *testing.T) {
-	s := startSecured(t, 1)
+	s := startSecured(t, 1, "--relay-cert-cn", "relay")
 	for _, endpoint := range []string{s.Endpoints()[0], s.startRelay("relay")} {
 		transport := &http.Transport{TLSClientConfig: s.as("root"), ForceAttemptHTTP2: true}
 		defer transport.CloseIdleConnections()
@@ -38,7 +39,7 @@ func TestAClientThatOffersBothVersionsGetsHTTP2ForEverything(t *testing.T) {
 			return response
 		}
 		more, requests := io.Pipe()
-		defer requests.Close()
+		defer context.AfterFunc(ctx, func() { requests.Close() })()
 		create := fmt.Sprintf(`{"create_request":{"key":%q}}`, base64.StdEncoding.EncodeToString([]byte("k")))
 		watch := call(http.MethodPost, "/v3/watch", "application/json", io.MultiReader(strings.NewReader(create), more))
 		defer watch.Body.Close()
