@@ -25,6 +25,7 @@ require (
 
 require (
 	github.com/cockroachdb/datadriven v1.0.2
+	github.com/coder/websocket v1.8.15
 	github.com/dustin/go-humanize v1.0.1
 	github.com/golang-jwt/jwt/v5 v5.3.1
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58

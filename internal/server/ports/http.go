@@ -35,7 +35,7 @@ func NewHTTPServer(handler http.Handler) *http.Server {
 		IdleTimeout: -1, // To close an idle connection races with its next request, which clients do not repeat.
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
-				c.restart(state != http.StateActive)
+				c.restart(state == http.StateNew || state == http.StateIdle)
 			}
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/coder/websocket"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,8 @@ func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
 		err := decoder.Decode(v)
 		if _, rounded := errors.AsType[*roundedError](err); rounded {
 			metered.endStream(err) // The generated handlers would only stop reading, and tell the client nothing.
+		} else if err != nil && metered.socket != nil {
+			metered.socket.end(websocket.StatusPolicyViolation, err.Error())
 		}
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
@@ -73,6 +74,9 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))
 
 	serve := func(w http.ResponseWriter, r *http.Request) {
+		if wantsWebSocket(r) {
+			r = withPlainHeaders(r)
+		}
 		if !cfg.admit(w, r) {
 			return
 		}
@@ -93,8 +97,18 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			r.URL.Path = "/v3/" + rest
 		}
 		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
+		if wantsWebSocket(r) {
+			open, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if body.socket = acceptWebSocket(w, r, meter, body.unary, cancel); body.socket == nil {
+				return
+			}
+			defer body.socket.end(websocket.StatusNormalClosure, "")
+			w, r, body.ReadCloser, body.length = body.socket, r.WithContext(open), body.socket, -1
+			r.Method, r.ContentLength = http.MethodPost, -1
+		}
 		if !body.unary {
-			streaming, end := context.WithCancelCause(ctx)
+			streaming, end := context.WithCancelCause(r.Context())
 			defer end(nil)
 			r, body.endStream = r.WithContext(streaming), end
 			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {

@@ -142,6 +142,7 @@ type meteredBody struct {
 	unary   bool                     // the call takes one message
 	stream  *http.ResponseController // nil unless the body is a stream of messages
 
+	socket    *webSocket              // nil unless the call came over one
 	endStream context.CancelCauseFunc // nil if the call is unary
 
 	gauge   gauge
