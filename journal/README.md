@@ -735,6 +735,12 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1504 and B1507](bugs/b1504-one-id-two-histories.md): a second founding passed for the first, and a second recovery lowered the term under one cluster ID.
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.
 - [B1523](bugs/b1523-strangers-get-members.md): callers without a credential were told the members, and which users exist.
+- [B1530](bugs/b1530-proxy-offers-both.md): behind a proxy that offers both versions of HTTP, an applied put was reported as failed.
+- [B1532](bugs/b1532-retention-to-the-letter.md): retention by revisions kept far less than on etcd.
+- [B1533](bugs/b1533-large-delete-ends-a-watch.md): one large delete ended a watch with `prev_kv`.
+- [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.
+- [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
+- [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
 - [B1602](bugs/b1602-laggards-ask-each-other.md): replicas that lacked the same entries asked only each other.
 - [B1601](bugs/b1601-restart-forgets-authentication.md): a replica that restarted alone forgot that authentication had just been turned on.

@@ -52,7 +52,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	mux.Handle("/", n.forUsers(pages, strangers))
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
-	stopServing, err := serveMetricsURLs(n.cfg.ListenMetricsURLs, n.keys.clients, mux)
+	stopServing, err := serveMetricsURLs(n.log, n.cfg.ListenMetricsURLs, n.keys.clients, mux)
 	if err != nil {
 		return nil, err
 	}

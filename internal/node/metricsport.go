@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -12,7 +13,7 @@ import (
 )
 
 // serveMetricsURLs serves handler on the URLs of --listen-metrics-urls, if there are any, until stop is called.
-func serveMetricsURLs(urls []string, keys *secure.Keys, handler http.Handler) (stop func(), err error) {
+func serveMetricsURLs(log *slog.Logger, urls []string, keys *secure.Keys, handler http.Handler) (stop func(), err error) {
 	if len(urls) == 0 {
 		return func() {}, nil
 	}
@@ -21,6 +22,7 @@ func serveMetricsURLs(urls []string, keys *secure.Keys, handler http.Handler) (s
 		ports.CloseAll(listeners)
 		return nil, err
 	}
+	log.Info("listening", "listen_metrics", ports.URLs(listeners))
 	server := ports.NewHTTPServer(handler)
 	server.IdleTimeout = time.Minute // Its room is small, and browsers and scrapers repeat a GET.
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 4, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10}

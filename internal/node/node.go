@@ -196,6 +196,8 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 		closeAll()
 		return nil, nil, err
 	}
+	n.log.Info("listening", "listen", ports.URLs(n.clientListeners), "listen_peers", ports.URLs(n.peerListeners))
+	n.cfg.AdvertiseClientURLs = ports.WithGivenPorts(cfg.AdvertiseClientURLs, cfg.ListenClientURLs, n.clientListeners)
 	if url := outOfReach(s.flags.member().PeerUrls, n.peerListeners); url != "" {
 		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
 	}

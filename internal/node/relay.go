@@ -69,7 +69,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
 	etcdServer.ShareHeap(heap.IsWanted)
 	gateway.AddProbes(etcdServer.Probes(), r)
-	stopMetrics, err := serveMetricsURLs(cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof))
+	stopMetrics, err := serveMetricsURLs(cfg.Log, cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof))
 	if err != nil {
 		nativeServer.Close()
 		etcdServer.Close()
@@ -92,7 +92,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		etcdServer.Close()
 		ports.CloseHTTP(httpServer)
 	})
-	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
+	cfg.Log.Info("relaying", "listen", ports.URLs(listeners), "endpoints", upstream.Endpoints)
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, heap.Crowded, nil, nativeServer, etcdServer, httpServer)
 	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -86,6 +87,35 @@ func listen(rawURL string, listenTCP ListenFunc) (net.Listener, error) {
 		return nil, err
 	}
 	return listenTCP(address)
+}
+
+// URLs says where listeners are, with commas between. It has the port that each was given, if it asked for port 0.
+func URLs(listeners []net.Listener) string {
+	var urls []string
+	for _, l := range listeners {
+		scheme := "http"
+		if l.Addr().Network() == "unix" {
+			scheme = "unix"
+		}
+		if IsSecure(l) {
+			scheme += "s"
+		}
+		urls = append(urls, scheme+"://"+l.Addr().String())
+	}
+	return strings.Join(urls, ",")
+}
+
+// WithGivenPorts returns the advertised URLs. One that asks for port 0, and was listened on, gets its listener's port.
+func WithGivenPorts(advertised, listened []string, listeners []net.Listener) []string {
+	advertised = slices.Clone(advertised)
+	for i, l := range listeners {
+		host, anyPort := strings.CutSuffix(strings.TrimSuffix(listened[i], "/"), ":0")
+		address, isTCP := l.Addr().(*net.TCPAddr)
+		if at := slices.Index(advertised, listened[i]); at >= 0 && anyPort && isTCP {
+			advertised[at] = fmt.Sprint(host, ":", address.Port)
+		}
+	}
+	return advertised
 }
 
 // CloseAll closes listeners.
