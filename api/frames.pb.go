@@ -192,6 +192,8 @@ type Request struct {
 	WaitedFor uint64 `protobuf:"fixed64,6,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	// An earlier copy may have run. If the replica has its result, this one need not cross the log.
 	Repeat bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// With KIND_ACCEPT_RISK: the revision is to rise by exactly so much, and not to the clock.
+	ExactBump int64 `protobuf:"varint,300,opt,name=exact_bump,json=exactBump,proto3" json:"exact_bump,omitempty"`
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
 	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
 	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -305,6 +307,13 @@ func (x *Request) GetRepeat() bool {
 		return x.Repeat
 	}
 	return false
+}
+
+func (x *Request) GetExactBump() int64 {
+	if x != nil {
+		return x.ExactBump
+	}
+	return 0
 }
 
 func (x *Request) GetOrigin() uint32 {
@@ -1507,7 +1516,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\xed\x05\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\x8d\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1517,7 +1526,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\twaited_us\x18\x05 \x01(\rR\bwaitedUs\x12\x1d\n" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
-	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
+	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x1e\n" +
+	"\n" +
+	"exact_bump\x18\xac\x02 \x01(\x03R\texactBump\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12 \n" +
 	"\vrelayed_for\x18\x92\x04 \x01(\fR\n" +
 	"relayedFor\x12#\n" +

@@ -105,6 +105,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.ExactBump != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactBump))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RelayWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayWaitMs))
 		i--
@@ -1358,6 +1365,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.RelayWaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWaitMs))
 	}
+	if m.ExactBump != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactBump))
+	}
 	if m.Renewer != 0 {
 		n += 10
 	}
@@ -2177,6 +2187,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RelayWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactBump", wireType)
+			}
+			m.ExactBump = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactBump |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

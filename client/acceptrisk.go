@@ -38,6 +38,12 @@ func AcceptRiskAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, u
 // AcceptRiskIn is AcceptRiskAs for a caller that has the replica's data folder at a path of its own.
 // With no path it proves nothing, and gets the replica's reason for refusing.
 func AcceptRiskIn(ctx context.Context, endpoint, dataDir string, tlsConfig *tls.Config, user, password string) error {
+	return AcceptRiskWithBump(ctx, endpoint, dataDir, tlsConfig, user, password, 0)
+}
+
+// AcceptRiskWithBump is AcceptRiskIn, but raises the revision by exactly bump unless that is zero. The caller must see that
+// it covers every revision that clients have seen. If the first leader stops at once, the revision still jumps to the clock.
+func AcceptRiskWithBump(ctx context.Context, endpoint, dataDir string, tlsConfig *tls.Config, user, password string, bump int64) error {
 	token, err := logInAt(ctx, endpoint, tlsConfig, user, password)
 	if err != nil {
 		return err
@@ -63,7 +69,7 @@ func AcceptRiskIn(ctx context.Context, endpoint, dataDir string, tlsConfig *tls.
 		}
 		defer os.Remove(proof)
 	}
-	_, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: token, Body: secret})
+	_, err = askWith(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Request{Command: &api.Command{Credential: token, Body: secret}, ExactBump: bump})
 	return err
 }
 

@@ -288,7 +288,7 @@ func (r *fakeReplica) Status() (*service.Status, <-chan struct{}) {
 	return &status, r.changed
 }
 
-func (r *fakeReplica) AcceptRisk(context.Context, []byte, []byte) error {
+func (r *fakeReplica) AcceptRisk(context.Context, []byte, []byte, int64) error {
 	return errors.New("nothing to accept")
 }
 

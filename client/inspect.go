@@ -86,7 +86,11 @@ func logInAt(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, 
 
 // ask makes one request on a connection of its own, and returns the answer's body.
 func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind, command *api.Command) ([]byte, error) {
-	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind, command)
+	return askWith(ctx, endpoint, tlsConfig, kind, &api.Request{Command: command})
+}
+
+func askWith(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind, request *api.Request) ([]byte, error) {
+	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind, request)
 	if err != nil {
 		if ctx.Err() != nil {
 			err = ctx.Err()
@@ -96,14 +100,14 @@ func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.K
 	return answer.Body, answer.Failure.Err()
 }
 
-func exchange(ctx context.Context, to address, kind api.Kind, command *api.Command) (*api.Answer, error) {
+func exchange(ctx context.Context, to address, kind api.Kind, request *api.Request) (*api.Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := to.connect(ctx, dialSocket)
 	if err != nil {
 		return nil, err
 	}
-	request := &api.Request{Command: command, TimeoutMs: timeoutMs(ctx, time.Now())}
+	request.TimeoutMs = timeoutMs(ctx, time.Now())
 	if _, err := conn.Write(api.AppendFrame(nil, kind, request)); err != nil {
 		return nil, err
 	}

@@ -736,6 +736,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1522](bugs/b1522-expired-jwt-watches.md): an expired JWT opened watches of new keys.
 - [B1523](bugs/b1523-strangers-get-members.md): callers without a credential were told the members, and which users exist.
 - [B1530](bugs/b1530-proxy-offers-both.md): behind a proxy that offers both versions of HTTP, an applied put was reported as failed.
+- [B1531](bugs/b1531-revisions-too-long-for-lua.md): after a recovery, Lua cannot hold the revisions. No default can mend that, so `accept-risk` has an exact bump.
 - [B1532](bugs/b1532-retention-to-the-letter.md): retention by revisions kept far less than on etcd.
 - [B1533](bugs/b1533-large-delete-ends-a-watch.md): one large delete ended a watch with `prev_kv`.
 - [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
@@ -38,8 +39,10 @@ func init() { root.AddCommand(acceptRiskCommand()) }
 // riskFlags say where the risk is accepted, and whether to ask first.
 type riskFlags struct {
 	clusterFlags
-	dataDir string
-	yes     bool
+	dataDir       string
+	yes           bool
+	keepRevisions bool
+	bump          int64
 }
 
 func acceptRiskCommand() *cobra.Command {
@@ -63,6 +66,9 @@ folder, and have that member among the endpoints. It asks before it acts.
 			if err := target.check(); err != nil {
 				return err
 			}
+			if target.keepRevisions != (target.bump != 0) || target.bump < 0 || target.bump > store.MaxFoundingRevision/2 {
+				return errors.New("for an exact bump, give both --keep-revisions and a --bump-revision from 1 to 2^61; without them the revision jumps to the clock")
+			}
 			if !target.yes {
 				if err := confirmRisk(cmd, target.clusterFlags); err != nil {
 					return err
@@ -74,6 +80,8 @@ folder, and have that member among the endpoints. It asks before it acts.
 	target.register(cmd, 2*time.Second)
 	cmd.Flags().StringVar(&target.dataDir, "data-dir", "", "a running member's data folder, if its path here is not the member's own")
 	cmd.Flags().BoolVar(&target.yes, "yes", false, "do not ask for confirmation")
+	cmd.Flags().BoolVar(&target.keepRevisions, "keep-revisions", false, "do not jump to the clock, whose 16 digits Lua's clients cannot hold; it needs --bump-revision")
+	cmd.Flags().Int64Var(&target.bump, "bump-revision", 0, "with --keep-revisions, raise the revision by exactly so much, which must cover all that clients have seen")
 	return cmd
 }
 
@@ -139,7 +147,7 @@ func acceptRisk(ctx context.Context, out io.Writer, target riskFlags) error {
 		}
 		// One replica is enough, since it tells the others.
 		asking, cancel := context.WithTimeout(ctx, target.timeout)
-		err := client.AcceptRiskIn(asking, a.Endpoint, cmp.Or(target.dataDir, a.Status.DataDir), target.tls, target.user, target.password)
+		err := client.AcceptRiskWithBump(asking, a.Endpoint, cmp.Or(target.dataDir, a.Status.DataDir), target.tls, target.user, target.password, target.bump)
 		cancel()
 		if err == nil {
 			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")

@@ -93,3 +93,38 @@ func TestAcceptRiskTakesAMembersFolderAndConsent(t *testing.T) {
 		t.Errorf("it left %q", left)
 	}
 }
+
+// B1531. Whichever member is told, the other may be elected.
+func TestAcceptRiskMakesAnExactBump(t *testing.T) {
+	c := localtest.Start(t, 3)
+	bumped := func(via int, flags ...string) int64 {
+		put, err := connect(t, c.Endpoints()[0]).Put(patient(t), "k", "v")
+		must(t, err)
+		requireValue(t, c, "v", 0, 1)
+		for i := range 3 {
+			c.PowerOff(i)
+		}
+		must(t, errors.Join(c.Restart(0), c.Restart(1)))
+		awaitStatus(t, c, 1, "accept-risk")
+		eventually(t, func() error {
+			if _, stderr, code := steadyhand(t, append([]string{"accept-risk", "--yes", "--endpoints", c.Endpoints()[via]}, flags...)...); code != 0 {
+				return errors.New(stderr)
+			}
+			return nil
+		})
+		must(t, c.WaitServing(patient(t), 0, 1))
+		got, err := connect(t, c.Endpoints()[0]).Get(patient(t), "k")
+		must(t, err)
+		return got.Header.Revision - put.Header.Revision
+	}
+	c.Kill(2)
+	mustRefuse(t, "give both", "accept-risk", "--bump-revision", "5")
+	for via := range 2 {
+		if by := bumped(via, "--keep-revisions", "--bump-revision", "1000000000"); by != 1e9 {
+			t.Errorf("the revision rose by %d", by)
+		}
+	}
+	if by := bumped(0); by < 1e15 {
+		t.Errorf("without the flags, the revision rose by only %d", by)
+	}
+}

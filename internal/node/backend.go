@@ -121,7 +121,7 @@ func (n *node) Pass(call *service.Call) {
 	}
 }
 
-func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error {
+func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte, exactBump int64) error {
 	if !n.looping.Load() {
 		return api.ErrNotServing
 	}
@@ -135,7 +135,7 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error 
 	result := make(chan error, 1)
 	accept := func(now time.Duration) {
 		if ctx.Err() == nil { // or else the operator has been told that it failed
-			result <- n.replica.AcceptRisk(credential, now)
+			result <- n.replica.AcceptRisk(credential, exactBump, now)
 		}
 	}
 	if !n.inbox.Offer(event{do: accept}, eventOverhead) {

@@ -44,7 +44,7 @@ func TestNothingWaitsForALoopThatHasNotStarted(t *testing.T) {
 	if _, err := n.CurrentAuth(ctx); !errors.Is(err, api.ErrNotServing) {
 		t.Errorf("asking for the users: %v", err)
 	}
-	if err := n.AcceptRisk(ctx, nil, nil); !errors.Is(err, api.ErrNotServing) {
+	if err := n.AcceptRisk(ctx, nil, nil, 0); !errors.Is(err, api.ErrNotServing) {
 		t.Errorf("accepting the risk: %v", err)
 	}
 }

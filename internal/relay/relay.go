@@ -286,7 +286,7 @@ func (r *Relay) publish() {
 }
 
 // AcceptRisk implements service.Backend.
-func (r *Relay) AcceptRisk(context.Context, []byte, []byte) error {
+func (r *Relay) AcceptRisk(context.Context, []byte, []byte, int64) error {
 	return status.Error(codes.FailedPrecondition, "steadyhand: this is a relay; ask the replicas themselves")
 }
 

@@ -56,7 +56,7 @@ type Backend interface {
 	// although a missing or emptied one may have held the only copy of a write. It fails
 	// unless the cluster is waiting for just that, the credential is root's, and the data folder
 	// has the file that api.FolderProofName gives for the secret.
-	AcceptRisk(ctx context.Context, credential, secret []byte) error
+	AcceptRisk(ctx context.Context, credential, secret []byte, exactBump int64) error
 }
 
 // A Call is one command and the way back to its client.

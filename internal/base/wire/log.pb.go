@@ -36,6 +36,8 @@ type Entry struct {
 	Change *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
 	// The leader's time of day, if this entry may be the first of a new history. The revision then jumps, before all else.
 	ClockMicros int64 `protobuf:"varint,220,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	// From cluster version 4: that jump adds exactly so much, as the operator who accepted a risk has asked.
+	ExactBump int64 `protobuf:"varint,300,opt,name=exact_bump,json=exactBump,proto3" json:"exact_bump,omitempty"`
 	// The keys have used up the leader's memory budget: commands that would grow them are refused.
 	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	// The most keys that the ranges of one command may cover. Zero means any number.
@@ -141,6 +143,13 @@ func (x *Entry) GetChange() *Change {
 func (x *Entry) GetClockMicros() int64 {
 	if x != nil {
 		return x.ClockMicros
+	}
+	return 0
+}
+
+func (x *Entry) GetExactBump() int64 {
+	if x != nil {
+		return x.ExactBump
 	}
 	return 0
 }
@@ -1463,14 +1472,16 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\x8f\x06\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\xaf\x06\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
 	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12@\n" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\"\n" +
-	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x19\n" +
+	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x1e\n" +
+	"\n" +
+	"exact_bump\x18\xac\x02 \x01(\x03R\texactBump\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
 	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12'\n" +
 	"\x0fdivide_sessions\x184 \x01(\bR\x0edivideSessions\x12\x19\n" +

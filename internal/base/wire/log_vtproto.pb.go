@@ -59,6 +59,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ExactBump != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactBump))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RejoinMarks != nil {
 		size, err := m.RejoinMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1488,6 +1495,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.RejoinMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExactBump != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactBump))
+	}
 	if m.KeptResultBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptResultBytes))
 	}
@@ -2460,6 +2470,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactBump", wireType)
+			}
+			m.ExactBump = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactBump |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 920:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptResultBytes", wireType)

@@ -1405,6 +1405,7 @@ type Report struct {
 	Unfit       bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                           // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
+	RiskBump     int64  `protobuf:"varint,309,opt,name=risk_bump,json=riskBump,proto3" json:"risk_bump,omitempty"` // the exact bump that the operator asked for then, or 0
 	AuthEnabled  bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	AuthHash     uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"`             // of its users and roles
 	Existing     bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                              // it was told that the cluster exists, and so takes no part in founding it
@@ -1632,6 +1633,13 @@ func (x *Report) GetUnfit() bool {
 func (x *Report) GetRiskUntil() int64 {
 	if x != nil {
 		return x.RiskUntil
+	}
+	return 0
+}
+
+func (x *Report) GetRiskBump() int64 {
+	if x != nil {
+		return x.RiskBump
 	}
 	return 0
 }
@@ -2929,7 +2937,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\x8c\x16\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaa\x16\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2953,7 +2961,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
 	"\x05unfit\x18\f \x01(\bR\x05unfit\x12\x1d\n" +
 	"\n" +
-	"risk_until\x18L \x01(\x03R\triskUntil\x12!\n" +
+	"risk_until\x18L \x01(\x03R\triskUntil\x12\x1c\n" +
+	"\trisk_bump\x18\xb5\x02 \x01(\x03R\briskBump\x12!\n" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
 	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1a\n" +
 	"\bexisting\x18G \x01(\bR\bexisting\x12!\n" +

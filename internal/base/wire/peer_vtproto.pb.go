@@ -1481,6 +1481,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.RiskBump != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RiskBump))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TickAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickAge))
 		i--
@@ -3450,6 +3457,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.TickAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickAge))
+	}
+	if m.RiskBump != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RiskBump))
 	}
 	if m.WantsDurable {
 		n += 3
@@ -8621,6 +8631,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TickAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 309:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RiskBump", wireType)
+			}
+			m.RiskBump = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RiskBump |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -67,6 +67,7 @@ type Driver struct {
 	unanimousRequests  uint64        // how many have
 
 	riskUntil time.Duration // when an operator's acceptance at this replica lapses
+	riskBump  int64         // the exact bump that it asked for
 	attested  []uint64      // the processes that could attest at a campaign at risk, since there was last a leader
 
 	peers group.PerPeer[peer]

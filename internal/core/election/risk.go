@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // With accept-risk an operator lets a quorum hold a unanimous election without the other voters, or in spite of a doubt.
@@ -18,7 +20,8 @@ const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and m
 
 // AcceptRisk lets the members now present elect a leader, if that is what they wait for, and the
 // credential is root's by the newest users that any of them has. The peers should then have a report at once.
-func (d *Driver) AcceptRisk(v group.View, credential []byte) error {
+// An exact bump, unless zero, takes the place of the revision's jump to the clock.
+func (d *Driver) AcceptRisk(v group.View, credential []byte, exactBump int64) error {
 	switch obstacle := d.Obstacle(v); {
 	case obstacle == "" || v.Leads():
 		return errors.New(cmp.Or(d.StuckVoter(v), "the cluster is not waiting for an operator"))
@@ -28,7 +31,10 @@ func (d *Driver) AcceptRisk(v group.View, credential []byte) error {
 	if err := d.cfg.Judge.RefuseRisk(v, credential); err != nil {
 		return err
 	}
-	d.riskUntil = v.Now + riskLasts
+	if exactBump != 0 && v.ClusterVersion() < version.Fourth {
+		return fmt.Errorf("an exact bump needs cluster version %d, and this replica's data is not at that version", version.Fourth)
+	}
+	d.riskUntil, d.riskBump = v.Now+riskLasts, exactBump
 	d.cfg.Log.Warn("an operator accepted the risk of losing writes")
 	return nil
 }
@@ -85,6 +91,35 @@ func (d *Driver) riskDeadline(v group.View) time.Duration {
 		return 0
 	}
 	return until
+}
+
+// RiskBump is the exact bump of the acceptance at this replica, or 0.
+func (d *Driver) RiskBump() int64 { return d.riskBump }
+
+// agreedBump returns the largest exact bump among the acceptances that hold, or 0 if any asks for the clock.
+func (d *Driver) agreedBump(v group.View) int64 {
+	var asked []int64
+	if d.RiskLeft(v) > 0 {
+		asked = append(asked, d.riskBump)
+	}
+	for _, p := range v.Peers() {
+		if time.Duration(p.Report.RiskUntil) > v.Now && p.Present(v.Now) && !d.cfg.Judge.HasOlderUsers(v, p) {
+			asked = append(asked, p.Report.RiskBump)
+		}
+	}
+	if len(asked) == 0 || slices.Min(asked) <= 0 {
+		return 0
+	}
+	return slices.Max(asked)
+}
+
+// ExactBump is what this replica logs for the jump of the view's epoch. It is 0 unless that epoch began with its own campaign.
+// So if it stops before the jump commits, the next leader jumps to the clock, which is always safe.
+func (d *Driver) ExactBump(v group.View) int64 {
+	if v.Epoch() != lineage.Epoch(d.unanimous.term) || v.ClusterVersion() < version.Fourth {
+		return 0
+	}
+	return d.unanimous.exactBump
 }
 
 // riskIsOver reports whether the campaign rests on an acceptance that has lapsed, or was begun

@@ -28,6 +28,7 @@ type unanimousVote struct {
 
 	// If it rests on an operator's acceptance of risk: when that lapses, and who was present.
 	riskUntil time.Duration
+	exactBump int64
 	present   []*group.Peer
 }
 
@@ -132,6 +133,7 @@ type Plan struct {
 
 	voters        []*group.Peer
 	riskUntil     time.Duration
+	exactBump     int64
 	sparesMissing bool
 }
 
@@ -147,7 +149,7 @@ func (d *Driver) PlanUnanimous(v group.View, voters []*group.Peer) (Plan, bool) 
 	}
 	if plan.riskUntil != 0 {
 		plan.Term = lineage.NextEpoch(plan.Term, d.cfg.Rand) // the missing members may have used the next few terms
-		plan.sparesMissing = d.marksOutlastRisk(v, voters)
+		plan.sparesMissing, plan.exactBump = d.marksOutlastRisk(v, voters), d.agreedBump(v)
 	} else if d.cfg.Forks.Lineage(v).JustRestored() {
 		plan.Term = lineage.FoundingTerm(plan.Term, d.cfg.Rand)
 	}
@@ -160,7 +162,7 @@ func (d *Driver) BeginUnanimous(v group.View, plan Plan) {
 	campaign := rejoin.Campaign{Term: v.Term + 1, Voters: plan.voters, AtRisk: plan.riskUntil != 0, SparesMissing: plan.sparesMissing}
 	d.unanimous = unanimousVote{
 		term: campaign.Term, needed: len(plan.voters), electors: []uint64{v.Incarnation()},
-		newcomers: d.cfg.Process.Newcomers(v, campaign), riskUntil: plan.riskUntil, present: plan.voters,
+		newcomers: d.cfg.Process.Newcomers(v, campaign), riskUntil: plan.riskUntil, exactBump: plan.exactBump, present: plan.voters,
 	}
 }
 

@@ -57,7 +57,7 @@ func withUsersAfter(t *testing.T, setUp string) *script {
 
 func (s *script) acceptsRisk(name, user string) bool {
 	n := s.node(name)
-	return n.replica.AcceptRisk(api.Vouch(user), n.now) == nil
+	return n.replica.AcceptRisk(api.Vouch(user), 0, n.now) == nil
 }
 
 // goesOnForRoot asks members in turn, as the command does, and waits for the first of them to serve.
@@ -178,7 +178,7 @@ func TestAVoterThatLacksAnAbsentLearnersUsersNamesTheWayOut(t *testing.T) {
 	s := withUsersOnlyAtALearner(t)
 	s.play(t, "isolate r4 \n run 2s")
 	n := s.node("r3")
-	if err := n.replica.AcceptRisk(nil, n.now); err == nil || !strings.Contains(err.Error(), "restart this one") {
+	if err := n.replica.AcceptRisk(nil, 0, n.now); err == nil || !strings.Contains(err.Error(), "restart this one") {
 		t.Errorf("a stranger got %v", err)
 	}
 	s.play(t, "restart r2 r3 \n run 1s")

@@ -73,9 +73,9 @@ func (r *Replica) campaignUnanimously(voters []*group.Peer) {
 
 // AcceptRisk lets the members now present elect a leader, if that is what they wait for, and the
 // credential is root's by the newest users that any of them has.
-func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
+func (r *Replica) AcceptRisk(credential []byte, exactBump int64, now time.Duration) error {
 	r.advance(now)
-	err := r.election.AcceptRisk(r.view(), credential)
+	err := r.election.AcceptRisk(r.view(), credential, exactBump)
 	r.reports.AnnounceIf(err == nil)
 	return err
 }

@@ -142,7 +142,9 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	}
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
-	e.ClockMicros = clockForJump(r.view(), r.cfg.TimeOfDay, r.log)
+	if e.ClockMicros = clockForJump(r.view(), r.cfg.TimeOfDay, r.log); e.ClockMicros != 0 {
+		e.ExactBump = r.election.ExactBump(r.view())
+	}
 	if !r.summary.HasTokenSecret && r.cfg.TokenSecret != nil && max(r.view().ClusterVersion(), e.Change.GetRoster().GetClusterVersion()) >= version.Fourth {
 		e.TokenSecret = r.cfg.TokenSecret()
 	}

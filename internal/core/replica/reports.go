@@ -101,6 +101,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		report.YouAreBehind, report.YouAreLeaving = slices.Contains(behind, p.ID), r.reconfig.AsksToLeave(p.ID, r.now)
 		report.Attestation = r.rejoin.Attestation(v, p)
 		if left := r.election.RiskLeft(v); left > 0 {
+			report.RiskBump = r.election.RiskBump()
 			report.RiskUntil = p.Report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
 		r.monitor.Sending(p, report, r.cfg.Effects.Packets(p.ID), r.now)

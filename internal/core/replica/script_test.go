@@ -211,7 +211,7 @@ func (n *node) restartOn(d *vfs.Mem) {
 
 // acceptRisk gives up the promise that what has been committed so far will last.
 func (n *node) acceptRisk() {
-	must(n.replica.AcceptRisk(nil, n.now))
+	must(n.replica.AcceptRisk(nil, 0, n.now))
 	n.c.safety.waived = true
 }
 

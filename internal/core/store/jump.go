@@ -107,7 +107,11 @@ func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
 		return
 	}
 	if clock := e.GetClockMicros(); clock != 0 { // or else it was logged before histories jumped
-		s.rev = s.jump.from(s.rev, clock)
+		if bump := e.ExactBump; bump > 0 && bump <= MaxFoundingRevision-s.rev {
+			s.rev += bump
+		} else {
+			s.rev = s.jump.from(s.rev, clock)
+		}
 		_ = s.compact(s.rev) // it cannot fail at a new revision
 		s.retention.Begin(s.moment())
 	}

@@ -278,7 +278,7 @@ func (m *Machine) JumpClock(d time.Duration) {
 // taken, all checking ends but that of revisions.
 func (m *Machine) AcceptRisk() error {
 	p := m.process
-	err := p.replica.AcceptRisk(nil, p.clock())
+	err := p.replica.AcceptRisk(nil, 0, p.clock())
 	if p.wake(m.c.now); err == nil {
 		m.c.stopChecking()
 	}

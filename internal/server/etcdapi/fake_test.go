@@ -55,7 +55,7 @@ func (b *fakeBackend) Submit(c *service.Call) {
 	b.calls <- c
 }
 
-func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte) error { return nil }
+func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte, int64) error { return nil }
 
 func (*fakeBackend) Tenant(_ []byte, address share.Tenant) share.Tenant { return address }
 

@@ -591,7 +591,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		// This only keeps strangers off the loop, which decides. A replica that cannot tell yet may say why.
 		answer.err = service.RequireRoot(ctx, c.server.backend, credential).Err
 		if answer.err == nil || errors.Is(answer.err, api.ErrNotServing) {
-			answer.err = c.server.backend.AcceptRisk(ctx, bytes.Clone(credential), request.Command.GetBody())
+			answer.err = c.server.backend.AcceptRisk(ctx, bytes.Clone(credential), request.Command.GetBody(), request.ExactBump)
 		}
 	}
 	c.mu.Lock()

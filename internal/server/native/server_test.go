@@ -72,7 +72,7 @@ func (b *backend) Status() (*service.Status, <-chan struct{}) {
 	return &status, b.changed
 }
 
-func (*backend) AcceptRisk(context.Context, []byte, []byte) error { return nil }
+func (*backend) AcceptRisk(context.Context, []byte, []byte, int64) error { return nil }
 
 // Party takes any token for its user's, if the status says that authentication is on.
 func (b *backend) Tenant(credential []byte, address share.Tenant) share.Tenant {
