@@ -742,6 +742,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.
 - [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
 - [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
+- [B1537](bugs/b1537-helm-wait.md): `helm --wait` waited for nothing.
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
 - [B1602](bugs/b1602-laggards-ask-each-other.md): replicas that lacked the same entries asked only each other.
 - [B1601](bugs/b1601-restart-forgets-authentication.md): a replica that restarted alone forgot that authentication had just been turned on.

@@ -119,6 +119,11 @@ func TestAFoundedClusterIsNotFoundedAgainOnEmptyVolumes(t *testing.T) {
 	expectWaiting(t, replicas...)
 }
 
+// B1537.
+func TestAnInstallOverOldVolumesAlsoWaitsUntilTheClusterServes(t *testing.T) {
+	find(t, render(t, "founded=true"), "Job", "steadyhand-founding")
+}
+
 func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {
 	_, given := secrets(t)
 	n, values := newNetwork(t), withTLS+",replicas=3,tls.clientCertAuth=true"

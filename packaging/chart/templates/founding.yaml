@@ -1,12 +1,14 @@
 {{- /*
 Replicas on empty volumes may found a cluster only until it has first served. A hook waits for that, and the next
 makes a ConfigMap. Every container that starts afterwards gets --initial-cluster-state=existing from it.
+An install that may not found waits too, since `helm --wait` does not look at pods that are updated OnDelete.
 */}}
-{{- if include "steadyhand.founds" . }}
+{{- $founds := include "steadyhand.founds" . }}
+{{- if or $founds .Release.IsInstall }}
 {{- $replica := list . "replica" }}
 {{- $founding := list . "founding" }}
 {{- $marker := include "steadyhand.set" $founding }}
-{{- if and .Release.IsInstall (lookup "v1" "ConfigMap" .Release.Namespace $marker) }}
+{{- if and $founds .Release.IsInstall (lookup "v1" "ConfigMap" .Release.Namespace $marker) }}
 # An uninstall leaves what hooks have made. This hook only removes the ConfigMap of an earlier release.
 apiVersion: v1
 kind: ConfigMap
@@ -40,6 +42,7 @@ spec:
         - name: tls
           secret: {secretName: {{ quote . }}}
       {{- end }}
+{{- if $founds }}
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -49,4 +52,5 @@ metadata: {{- include "steadyhand.metadata" $founding | nindent 2 }}
     helm.sh/hook-weight: "1"
 data:
   state: existing
+{{- end }}
 {{- end }}
