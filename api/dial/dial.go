@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -28,7 +29,8 @@ func TCP(ctx context.Context, d *net.Dialer, target string) (net.Conn, error) {
 		return dial(ctx, target)
 	}
 	host, port, err := net.SplitHostPort(target)
-	hasName := err == nil && host != "" && net.ParseIP(host) == nil
+	_, notAddress := netip.ParseAddr(host) // which may have a zone
+	hasName := err == nil && host != "" && notAddress != nil
 	if !hasName || ctx.Err() != nil {
 		return d.DialContext(ctx, "tcp", target)
 	}

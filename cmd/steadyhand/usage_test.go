@@ -16,7 +16,7 @@ import (
 func TestNoFlagsHelpMakesAValueOfACommand(t *testing.T) {
 	for commands := []*cobra.Command{root}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
 		commands[0].LocalFlags().VisitAll(func(f *pflag.Flag) {
-			if value, _ := pflag.UnquoteUsage(f); strings.Contains(value, " ") || value != "" && f.Value.Type() == "bool" {
+			if value, _ := pflag.UnquoteUsage(f); !f.Hidden && (strings.Contains(value, " ") || value != "" && f.Value.Type() == "bool") {
 				t.Errorf("%s shows --%s %s", commands[0].CommandPath(), f.Name, value)
 			}
 		})
