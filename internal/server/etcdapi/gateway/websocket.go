@@ -113,7 +113,7 @@ func (s *webSocket) SetWriteDeadline(time.Time) error { return s.conn.CloseNow()
 func (s *webSocket) end(code websocket.StatusCode, reason string) {
 	const mostReasonBytes = 123 // RFC 6455, section 5.5
 	_ = s.conn.Close(code, strings.ToValidUTF8(reason[:min(len(reason), mostReasonBytes)], ""))
-	s.PipeReader.Close()
+	s.Close()
 }
 
 // A pacedHijacker paces all that a stranger sends, since pings and empty frames never reach the body.
