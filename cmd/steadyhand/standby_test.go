@@ -36,7 +36,7 @@ func TestAStandbyIsALearnerToEtcd(t *testing.T) {
 }
 
 func TestAStandbyTakesTheVoteOfAFrozenLeader(t *testing.T) {
-	c := localtest.Start(t, 3)
+	c := localtest.StartWith(t, local.Config{Replicas: 3, Metrics: true})
 	standby := addStandby(t, c)
 	// Until then a voter might be swapped for the noise of other tests.
 	member(t, c, 0, "swaps", "--delay", "2s", "--pause")
