@@ -43,6 +43,8 @@ once as a debt and once as a wait, and a link that was half used had a p99 of 1.
 - **That one marker can stand for all bytes.** A leader writes to its four peers in turn, so the first one's acknowledgement says little of the others'. A link of 200 Mbit/s measured 433, and then 20. Only clients' bytes go by markers now.
 - **That priority could only help the leader.** Slow followers get no copies from frontends, and used to fall behind and fetch from a follower. With appends first they kept up, at 40 MB/s each of the leader's link.
 - **That a window of 100 ms is exact.** On a busy host acknowledgements come in clumps. A real link of 100 Mbit/s was said to have carried 146, and drew a verdict for being full at 87. What was carried is now taken over 200 ms.
+- **That markers are spread evenly among the answers.** A replica that had been held up wrote a megabyte between two looks. A real link of 200 Mbit/s then measured 19, and drew a verdict.
+  That cause was read from the queue's length, and reproduced in a unit test. A window now lasts until the bytes whose order is unknown are under half of it.
 - **That a class asks once for each piece.** The first scheduler forgave all but the last of several writes after one grant, which multiplied the floors.
 
 ## What it does not do

@@ -35,18 +35,20 @@ func (p point) rateSince(from point) float64 {
 func (g *gauge) look(toClients float64, connections []*Connection, now time.Duration) (queued, measured bool) {
 	g.toClients += toClients
 	g.inDevice = 0
-	markers, waiting, anyArrived := 0, 0, false
+	markers, waiting, anyArrived, leftAtMost := 0, 0, false, g.toClients
 	for _, c := range connections {
 		g.toPeers += c.delivered()
 		g.inDevice += float64(c.inDevice())
-		if c.Marks {
-			markers++
-			if c.queued() {
-				waiting++
-			}
-		}
+		waits := c.Marks && c.queued()
 		if left, arrived := c.advance(g.toClients); arrived {
 			g.leftForClients, anyArrived = max(g.leftForClients, left), true
+		}
+		if c.Marks {
+			markers++
+		}
+		if waits {
+			waiting++
+			leftAtMost = min(leftAtMost, c.leftAtMost())
 		}
 	}
 	queued = 2*waiting > markers
@@ -60,7 +62,7 @@ func (g *gauge) look(toClients float64, connections []*Connection, now time.Dura
 	}
 	sent := point{g.toPeers + g.leftForClients, now}
 	g.noteCarried(sent)
-	return queued, queued && g.noteFull(sent)
+	return queued, queued && g.noteFull(sent, leftAtMost-g.leftForClients)
 }
 
 func (g *gauge) noteCarried(p point) {
@@ -77,7 +79,9 @@ func (g *gauge) noteCarried(p point) {
 	g.carriedFrom = [2]point{g.carriedFrom[1], p}
 }
 
-func (g *gauge) noteFull(p point) (measured bool) {
+// noteFull is also told how much more the link may have sent, since nobody knows the order of what was written between two looks.
+// A window lasts until that doubt is small beside it.
+func (g *gauge) noteFull(p point, doubt float64) (measured bool) {
 	if g.fullFrom == (point{}) {
 		g.fullFrom = p
 	}
@@ -89,7 +93,7 @@ func (g *gauge) noteFull(p point) (measured bool) {
 	default:
 		window /= 2 // It only has to bear the last one out.
 	}
-	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < fullBytes {
+	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < max(fullBytes, 2*doubt) {
 		return false
 	}
 	rate := max(p.rateSince(g.fullFrom), g.suspect)

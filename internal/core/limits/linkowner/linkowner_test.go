@@ -201,6 +201,27 @@ func TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas(t *testing.
 	}
 }
 
+// The markers that went just before the burst are acknowledged one by one, and nothing shows that the burst is leaving.
+func TestABurstOfAnswersBetweenTwoMarkersIsNotTakenForANarrowLink(t *testing.T) {
+	m := newMachine(25, 0)
+	offered := [classes]float64{Quorum: 6, Answers: 8}
+	m.run(time.Second+tick, offered)
+	m.seen = func(load Load) {
+		if load.Capacity > 0 && Wider*float64(load.Capacity) < m.capacity {
+			t.Fatalf("%+v", load)
+		}
+	}
+	for i := range 1500 {
+		if m.write(Answers, packetBytes, nil); i%50 == 0 {
+			m.write(Quorum, 1000, m.peers[i/50%4])
+		}
+	}
+	for _, peer := range m.peers[:4] {
+		m.write(Quorum, 50_000, peer)
+	}
+	m.run(time.Second, offered)
+}
+
 func TestAStatedRateIsNeverExceededButMayProveTooHigh(t *testing.T) {
 	offered := [classes]float64{Quorum: 4, Answers: 100}
 	m := newMachine(1000, 25*megabyte)

@@ -1,5 +1,7 @@
 package linkowner
 
+import "slices"
+
 // Progress is the kernel's account of one connection to a peer. Its counts never fall.
 type Progress struct {
 	// Sent counts the bytes that TCP has passed on for the first time, and Acked those that the peer's kernel has acknowledged.
@@ -66,4 +68,13 @@ func (c *Connection) advance(toClients float64) (left float64, arrived bool) {
 	}
 	from, to := c.marks[0], c.marks[1]
 	return from.toClients + (to.toClients-from.toClients)*float64(now.Acked-from.sent)/float64(to.sent-from.sent), true
+}
+
+// leftAtMost is the most of what went to clients that can have left, if the next marker has not. It follows advance.
+func (c *Connection) leftAtMost() float64 {
+	next := slices.IndexFunc(c.marks[:len(c.marks)-1], func(m mark) bool { return m.sent > c.Progress.Acked })
+	if next < 0 {
+		next = len(c.marks) - 1
+	}
+	return c.marks[next].toClients
 }
