@@ -24,6 +24,8 @@ All are from the simulator, and each figure is of one run.
 | Seeds from 106000 that missed their 30 s | 1 of 1,000 | 0 of 4,000, of which 4 took over 5 s |
 | A leader loses 20 ms of pieces, beside three followers that trickle | 12.7 s | under 0.5 s |
 
+Those seeds ran before the last change to the window. The final code then passed 3,000 from 94802607857000, of which 2 took over 5 s. That is too few to show a rate below 2 in 15,000, so the scripted tests are the better evidence.
+
 Seconds for one copy through one shared queue, over TCP, while writes take a tenth of the link:
 
 | Link, round trip, state | Before | Now |

@@ -31,7 +31,7 @@ Simulated: five voters in noisy zones with links of 1 Gbit/s, and 60,000 writes 
 | The same, with copies left out | 36.5 | 45, 1.58 | 91 |
 
 **The wrong guess** was that whole entries from a follower cost little. The leader had long stopped sending most bytes, since frontends [spread them](fan-out.md), so one feeder sent more than the leader ever had, and filled its link.
-With a second seed the last rows were 32.9 and 50.2 ms, and the links of the last were full. A feeder then sent whole every batch from which the leader had removed a hedge. It now learns those from the leader's gaps. What that gains was not measured.
+With a second seed the last rows were 32.9 and 50.2 ms, and the links of the last were full. A feeder then sent whole every batch from which the leader had removed a hedge. It now learns those from the leader's gaps. With that, and other changes to links and disks, the two seeds gave 28.3 and 29.2 ms with two standbys, 31.2 and 62.0 with four, and 22.2 and 22.8 with none. So it gained nothing that these runs show, and four standbys can still fill such links.
 
 A window of 8 MB for a level stream halved how often it ran out of credit, and p99 was no better. It was not kept.
 
