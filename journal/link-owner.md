@@ -37,6 +37,18 @@ once as a debt and once as a wait, and a link that was half used had a p99 of 1.
 | A leader is judged by its capacity, and followers test their links while it queues | [B1152](bugs/b1151-limit-no-longer-shared.md) on 7 seeds of 20 | on none |
 | A measure is announced only if it is the first, or far lower | on links of 1.5 Mbit/s, 105 writes failed | none |
 
+## Real replicas
+
+These ran on 16 cores of a machine that was busy with other work, with the surge's load on another seed, so they are a guide only. The load generators were late in each.
+
+| Build | Links | Goodput in the surge, thousands | Failed | Changes of leader | p99 is back |
+|---|---|--:|--:|--:|---|
+| Before | 200 Mbit/s, 2 ms; the delaying processes collapsed too | not recorded | 312,323 | 4 | not in 9 s |
+| The owner, and the clients' new queue | 200 Mbit/s, no delay | 53 to 58 | 8,372 | 0 | in the sixth second |
+| The same, at half the load | 100 Mbit/s, 2 ms | 23 to 26 | 24,390 | 0 | in the sixth second |
+
+With a leader's link cut from 2,000 Mbit/s to 100, and then a slow follower, the leader was replaced once, and the recoveries took 300 and 100 ms.
+
 ## Wrong guesses
 
 - **That the frontends' windows bound the quorum's traffic.** They do, at 128 KiB each. Sent four times over 200 Mbit/s that is 20 ms, and the device's queue stood at 60 to 75 ms with every answer held back.
@@ -52,5 +64,6 @@ once as a debt and once as a wait, and a link that was half used had a p99 of 1.
 - A queue outside the machine is not seen. Rising round trips would show it, but so would a host that pauses or a longer path, and holding answers back cures neither. It was not tried.
   So package `uplink`, the row of overloaded leaders, the shared limit and the donor's pace for slow replicas all remain, for those links.
   Package `background` remains too, since it guards the processors, which have no owner.
+- Bytes that wait in clients' sockets count as sent. If large answers leave later, the link measures too low. That is the likely cause of one verdict, at 44 Mbit/s of 100, while a client read every key back after a real run.
 - A link that is only just wide enough never has a queue for 20 ms, so [B435](bugs/b435-nearly-wide-enough.md) is as it was.
 - A leader that must send every write itself, because the operator stated a far higher rate than it has, answers fewer commands when overloaded: 345,000 failed in `narrow-creep-unspread`, against 238,000, though it is no longer replaced.
