@@ -117,11 +117,15 @@ func (r *Replica) stepLeader() {
 		o.readAt = r.now
 		r.raft.ReadIndex(o.readRounds.Start())
 	}
-	for proposing && o.proposer.Waiting() {
+	// One entry in a step. A backlog would otherwise keep the leader silent, and the followers idle, until all of it was copied.
+	if proposing {
 		if o.proposer.HasLongWrite() && r.longWrite.Begin(r.nextIndex(), r.now) {
 			r.broadcast(wire.Control)
 		}
 		r.propose(new(wire.Entry), o.proposer.Pop(r.now)...)
+		if o.proposer.Waiting() {
+			r.again()
+		}
 	}
 }
 

@@ -53,8 +53,9 @@ type Proposer struct {
 	decoder    wire.Decoder
 
 	batches     []wire.EncodedBatch
-	bytes       int  // taken since the queue was last empty
-	longWrite   bool // those bytes include a long write
+	bytes       int  // of those
+	longWrite   bool // one has been taken since the queue was last empty
+	overflowed bool // the last entry could not hold them all
 	beyondBytes int  // taken since the window last had room
 
 	dueAt  time.Duration // of the next entry, if no sync is under way
@@ -122,13 +123,17 @@ func (p *Proposer) Waiting() bool { return len(p.batches) > 0 }
 // HasLongWrite reports whether a write of longWriteBytes or more has been taken since the queue was last empty.
 func (p *Proposer) HasLongWrite() bool { return p.longWrite }
 
-// TakenBytes is the size of all that has been taken since the queue was last empty.
+// TakenBytes is the size of the batches that wait.
 func (p *Proposer) TakenBytes() int { return p.bytes }
 
 // DueAt returns when the next entry may be proposed. That is later while the last is being synced,
 // since the next would only wait at every disk, having cost messages and wake-ups of its own.
+// What a full entry has left behind is due at once.
 func (p *Proposer) DueAt(syncing bool) time.Duration {
-	if syncing {
+	switch {
+	case p.overflowed:
+		return p.dueAt - p.cfg.Spacing
+	case syncing:
 		return p.dueAt + (spacingsASync-1)*p.cfg.Spacing
 	}
 	return p.dueAt
@@ -136,16 +141,15 @@ func (p *Proposer) DueAt(syncing bool) time.Duration {
 
 // Pop removes the oldest batches, as many as one entry holds.
 func (p *Proposer) Pop(now time.Duration) []wire.EncodedBatch {
-	n := 0
-	for size := 0; n < len(p.batches) && size < BatchesAnEntry*p.cfg.BatchBytes; n++ {
+	n, size := 0, 0
+	for ; n < len(p.batches) && size < BatchesAnEntry*p.cfg.BatchBytes; n++ {
 		size += len(p.batches[n])
 	}
 	oldest := slices.Clone(p.batches[:n])
 	p.batches = slices.Delete(p.batches, 0, n)
-	if len(p.batches) == 0 {
-		p.bytes = 0
-		p.longWrite = false
-	}
+	p.bytes -= size + n*batchOverhead
+	p.overflowed = p.Waiting()
+	p.longWrite = p.longWrite && p.Waiting()
 	p.dueAt = now + p.cfg.Spacing
 	return oldest
 }
