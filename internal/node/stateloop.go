@@ -14,7 +14,8 @@ type stateRunner struct {
 	clock    func() time.Duration
 	requests *queue.Queue[state.Requests]
 	results  *queue.Queue[state.Results]
-	taken    []state.Results // for its memory
+	taken    []state.Results
+	passed   int // of those
 
 	stopping, stopped chan struct{}
 }
@@ -53,11 +54,19 @@ func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker, restartIfDam
 	}
 }
 
-func (s *stateRunner) passResults(to *replica.Replica, now time.Duration) {
-	s.taken = s.results.Take(s.taken)
-	for _, batch := range s.taken {
-		to.TakeResults(batch, now)
+// passResults gives the replica results for one slice of time, and reports whether some may be left. Whoever is told so cannot wait for more.
+// At the ceiling a loop that has waited for a core finds thousands of answers due, and would be silent for as long as they all took.
+func (s *stateRunner) passResults(to *replica.Replica, now time.Duration) (more bool) {
+	for ; s.clock()-now < clientSlice; s.passed++ {
+		if s.passed == len(s.taken) {
+			s.taken, s.passed = s.results.Take(s.taken), 0
+		}
+		if len(s.taken) == 0 {
+			return false
+		}
+		to.TakeResults(s.taken[s.passed], now)
 	}
+	return true
 }
 
 // stop ends run, and passes on all that is on its way, as Replica.Close requires.
@@ -67,5 +76,6 @@ func (s *stateRunner) stop(r *replica.Replica) {
 	for _, batch := range s.requests.Take(nil) {
 		r.StateLoop().Take(batch, s.deliver)
 	}
-	s.passResults(r, s.clock())
+	for s.passResults(r, s.clock()) {
+	}
 }
