@@ -55,7 +55,7 @@ type Proposer struct {
 	batches     []wire.EncodedBatch
 	bytes       int  // of those
 	longWrite   bool // one has been taken since the queue was last empty
-	overflowed bool // the last entry could not hold them all
+	overflowed  bool // the last entry could not hold them all
 	beyondBytes int  // taken since the window last had room
 
 	dueAt  time.Duration // of the next entry, if no sync is under way

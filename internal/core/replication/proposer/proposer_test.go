@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
 )
@@ -22,5 +23,25 @@ func TestAnEntryWaitsForTheLastOnesSyncButNotForLong(t *testing.T) {
 	}
 	if synced, syncing := p.DueAt(false)-now, p.DueAt(true)-now; synced != spacing || syncing != spacingsASync*spacing {
 		t.Errorf("the next waits %v, or %v for a sync", synced, syncing)
+	}
+}
+
+func TestWhatAFullEntryLeavesIsDueAtOnceAndAloneCounts(t *testing.T) {
+	const batchBytes, now = 1 << 10, time.Second
+	p := New(Config{
+		WindowBytes: 1 << 20, BatchBytes: batchBytes, Spacing: time.Millisecond, Elider: fanout.NewElider(nil),
+		IsChange: func(*api.Command) bool { return false },
+	})
+	var each int
+	for number := range uint64(BatchesAnEntry + 1) {
+		commands := []*api.Command{{Session: 1, Body: make([]byte, batchBytes)}}
+		p.Take(Forwarded{Batch: (&wire.Batch{Incarnation: 1, Number: number + 1, Commands: commands}).Encode()}, 1, 0)
+		each = p.TakenBytes() / int(number+1)
+	}
+	if p.Pop(now); p.DueAt(true) > now || p.TakenBytes() != each {
+		t.Errorf("%d bytes are left, and due after %v", p.TakenBytes(), p.DueAt(true)-now)
+	}
+	if p.Pop(now); p.DueAt(false) <= now || p.TakenBytes() != 0 {
+		t.Errorf("with nothing left, %d bytes count, and the next is due after %v", p.TakenBytes(), p.DueAt(false)-now)
 	}
 }
