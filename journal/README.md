@@ -59,6 +59,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
+- [write-path](write-path.md): why replicas stopped at three cores of four, and what raised the ceiling by a tenth or two, and not by half.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 
 ## Slowness and load
@@ -767,5 +768,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1536](bugs/b1536-large-pages.md): with pages of 64 KiB, each commit wrote 64 KiB.
 - [B1541](bugs/b1541-damage-found-too-late.md): a damaged checkpoint was found only by the restart that needed it.
 - [B1800](bugs/b1800-small-disks-under-load.md): on small disks, bases failed commands.
+- [B1830](bugs/b1830-flood-changes-the-leader.md): a flood of puts changed the leader.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

@@ -574,3 +574,4 @@ Now what was waiting leaves when the path mends, as on a real link. The seeds, f
 - `reachableFounder` listened on `0.0.0.0` and advertised loopback, which now founds without `init`. It advertises an address that does not count as loopback instead. The tests that use it are unchanged.
 - The bad input of two founders is now eight. `TestEverySizeWorksAndSurvivesAMinority` also has two and four, and kills the same numbers as before in the other sizes.
 - `TestRetentionIsReadAsByEtcd` expects the new lag in each policy.
+| `wire.TestAFilteredBatchLosesOnlyWhatIsRefused` | `EncodedBatch.Refused` is gone, since the leader now decodes into reused commands. `TestABatchLosesOnlyWhatIsLeftOut` and `TestADecoderReusesItsCommandsAndKeepsNothingOfThem` make the same three checks, with the same bound on allocations. |

@@ -91,8 +91,9 @@ func (r *Replica) takeResults(results state.Results) {
 		r.takeJob(job)
 	}
 	r.summary = results.Summary
+	v := r.frontendView()
 	for _, read := range results.Reads {
-		r.frontend.TakeReadResult(r.frontendView(), read)
+		r.frontend.TakeReadResult(v, read)
 	}
 	for _, lookup := range results.Lookups {
 		r.frontend.TakeLookup(r.frontendView(), lookup)
