@@ -54,19 +54,22 @@ func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker, restartIfDam
 	}
 }
 
-// passResults gives the replica results for one slice of time, and reports whether some may be left. Whoever is told so cannot wait for more.
-// At the ceiling a loop that has waited for a core finds thousands of answers due, and would be silent for as long as they all took.
+// passResults gives the replica results, and reports whether some may be left. Whoever is told so cannot wait for more.
+//
+// It takes entries for one slice of time. At the ceiling a loop that has waited for a core finds thousands of writes to answer, and
+// would be silent for as long as they all took. Reads are bounded by state.MaxResultBytes, and slicing them only makes their rounds smaller.
 func (s *stateRunner) passResults(to *replica.Replica, now time.Duration) (more bool) {
-	for ; s.clock()-now < clientSlice; s.passed++ {
-		if s.passed == len(s.taken) {
-			s.taken, s.passed = s.results.Take(s.taken), 0
-		}
-		if len(s.taken) == 0 {
-			return false
-		}
-		to.TakeResults(s.taken[s.passed], now)
+	if s.passed == len(s.taken) {
+		s.taken, s.passed = s.results.Take(s.taken), 0
 	}
-	return true
+	for s.passed < len(s.taken) {
+		batch := s.taken[s.passed]
+		s.passed++
+		if to.TakeResults(batch, now); len(batch.Applied) > 0 && s.clock()-now >= clientSlice {
+			return true
+		}
+	}
+	return false
 }
 
 // stop ends run, and passes on all that is on its way, as Replica.Close requires.
@@ -76,6 +79,7 @@ func (s *stateRunner) stop(r *replica.Replica) {
 	for _, batch := range s.requests.Take(nil) {
 		r.StateLoop().Take(batch, s.deliver)
 	}
-	for s.passResults(r, s.clock()) {
+	for _, batch := range append(s.taken[s.passed:], s.results.Take(nil)...) {
+		r.TakeResults(batch, s.clock())
 	}
 }
