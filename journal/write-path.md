@@ -1,7 +1,9 @@
 # The write path's ceiling
 
 **The aim was 1.5 times the writes a second of `dd9a6d4a`, and the gain is 1.1 to 1.2.** From 1,000 connections nothing shows, where the aim was 1.35.
-At 60,000 writes a second, the median and the processor time are unchanged, where the aims were 0.8 and 0.85. A put now allocates a tenth of the objects that it did.
+At 60,000 writes a second, the median and the processor time are unchanged, where the aims were 0.8 and 0.85. A put allocates fewer objects than it did, but as many bytes.
+
+The builds that were timed also [used each call's objects again](#what-was-not-kept), which was then taken out, and lacked the slice for answers.
 
 ## Method
 
@@ -37,7 +39,6 @@ Microseconds for each of the cluster's commands, in profiles of three replicas. 
 | The log, the leader's appends and a follower's check share one CRC of an entry | two passes, of 0.07 to 0.2 each | one |
 | A record is framed for the disk without first being joined | 0.09 | 0 |
 | Frames from peers, and batches, go into buffers that are not cleared first | 0.05 to 0.09 | 0, but the copy now takes the misses |
-| The native server and the frontend use a call's objects again | 0.18 | 0.08 to 0.12 |
 | Calls are prefetched when the loop takes them, and before they are answered | | not separated from the noise |
 | The leader's filter of duplicates is prefetched | | likewise |
 
@@ -47,8 +48,8 @@ Looking at a put's present version once, and hashing a session once, gained 4% o
 **These add up to over a sixth of a replica's time, and about a twentieth came back.** The five replicas took 7.8 to 8.6 µs a write each before, and 7.4 to 8.1 after.
 As [in the store](store-per-command.md), a wait for memory that is removed in one place mostly turns up in the next.
 
-Objects allocated for each further put in a batch, on three replicas together, fell from 4.4 to 0.45, and the native server allocates none. Two tests hold that.
-**The bytes are still garbage:** each replica allocates an entry, and the copy of each batch that it was filled from. Those are nine tenths of the bytes, so collections are about as frequent as they were.
+Objects allocated for each further put in a batch, in the cores of three replicas together, fell from 4.4 to 1.45. The native server allocates three more. Two tests hold those figures.
+**The bytes are still garbage:** each replica allocates an entry, and the copy of each batch that it was filled from. By their sizes, those are five sixths of it among five replicas, so collections should be about as frequent as they were.
 Using an entry's memory again was not built. Peers' queues, the disk's and the donors' all refer to it, and one mistake would send a peer wrong bytes under a right checksum.
 
 ## The switches
@@ -84,6 +85,10 @@ So steps are now bounded ([B1830](bugs/b1830-flood-changes-the-leader.md)). The 
 
 [One patch](data/write-path-switches.patch) has the switches.
 
+- **[Using each call's objects again](data/write-path-reused-calls.patch)** left no allocation for a call in the native server or the frontend, and **cost a flood of gets a fifth to a third of its rate.**
+  Three replicas of two cores answered 405,000 and 362,000 a second with it, 485,000 and 401,000 without the frontend's part, and 498,000 and 524,000 with neither.
+  Fresh objects lie in the order of their calls, so the processor fetches them ahead at every later stage. Reused ones are scattered, and no less cold. For puts, allocation fell by 0.08 µs and the answers rose by as much.
+  We had expected a gain, and looked at gets only afterwards. A ring of calls for each connection would keep the order, and was not built.
 - **[Hashing values on another goroutine](data/write-path-prehash.patch)** takes 0.15 to 0.25 µs off the state loop's 2.2, and adds a pass over cold bytes. The rate did not move.
 - **Stores that bypass the cache** gained 0 to 4% of a put in the benchmark, and prefetches that do so gained nothing. They need assembly.
 - **Profile-guided compilation** gained 3 to 10% in that benchmark, and nothing in the cluster.

@@ -18,7 +18,6 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(forwarding{n}, n.log)
 	nativeServer.TraceWith(n.observer)
 	etcdServer.TraceWith(n.observer)
-	nativeServer.ReuseCalls()
 	nativeServer.SendBy(n.link)
 	etcdServer.SendBy(n.link)
 	nativeServer.RestWith(n.cfg.Idle)

@@ -11,7 +11,8 @@ We logged every step of over 9 ms, with its phases, its thread's processor time 
 
 ## The fix
 
-A leader proposes one full entry in a step, and what is left is due at once. The loop takes the state loop's results for 0.5 ms, as it does clients' tasks. That also bounds the entries that it decodes to replace them.
+A leader proposes one full entry in a step, and what is left is due at once. The loop takes the results of entries for 0.5 ms, as it does clients' tasks. That also bounds the entries that it decodes to replace them.
+Slicing the results of reads too cost a flood of gets 5 to 17%, so those are left out.
 
 Three replicas were flooded for 4 s on a very busy machine, with each build in turn:
 

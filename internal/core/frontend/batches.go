@@ -183,11 +183,7 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 		} else {
 			f.admission.Lost(b.flight)
 		}
-		for _, c := range b.calls {
-			if answered(c) {
-				f.spare.put(c)
-				continue
-			}
+		for _, c := range slices.DeleteFunc(b.calls, answered) {
 			if c.deferred {
 				continue
 			}

@@ -28,7 +28,6 @@ type call struct {
 	clockCeiling  int64  // from a read's round
 	readIndex     uint64 // likewise
 	rebirths      uint8
-	listed        bool  // in lent, renewals or costly, which may go on referring to it once it has been answered
 	duplicate     *call // a later copy of the same write, which waits for the same result
 
 	inSet bool       // it is a renewal, and is not logged as a command
@@ -39,29 +38,6 @@ type call struct {
 	turn        pace.Turn // from there, until it has run
 	resultBytes int       // the room that its result is to have
 	cost        int64     // as in service.Expense
-}
-
-// spareCalls holds the records of answered calls, so that an ordinary call leaves no garbage.
-type spareCalls struct{ calls []*call }
-
-// mostSpareCalls is the calls that a few full batches have. Beyond those, a burst's records are left to the collector.
-const mostSpareCalls = 4096
-
-func (s *spareCalls) take() *call {
-	n := len(s.calls)
-	if n == 0 {
-		return new(call)
-	}
-	c := s.calls[n-1]
-	s.calls = s.calls[:n-1]
-	return c
-}
-
-// put is given an answered call by the last batch or read that referred to it.
-func (s *spareCalls) put(c *call) {
-	if !c.listed && len(s.calls) < mostSpareCalls {
-		s.calls = append(s.calls, c)
-	}
 }
 
 func answered(c *call) bool { return c.Call == nil }

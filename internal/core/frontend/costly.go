@@ -56,7 +56,7 @@ func (f *Frontend) noteCost(c *call, excess int64) {
 // so if it times out here its outcome is unknown.
 func (f *Frontend) deferCall(c *call) {
 	if !c.deferred {
-		c.deferred, c.listed = true, true
+		c.deferred = true
 		c.sentAt = timing.Never // All its time until its turn is the frontend's.
 		for t := c; t != nil; t = t.duplicate {
 			if t.Room != nil {

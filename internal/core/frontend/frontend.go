@@ -3,7 +3,6 @@
 // Reads wait in rounds for the leader's index.
 //
 //   - Every call is answered once, and until then counts against its holder's share of memory.
-//   - Nothing of a call is used once it has been answered, since its server uses the memory again.
 //   - A write may be forwarded any number of times, since its identity lets it run only once.
 //   - A command that has been forwarded is never changed, since the log may share it.
 //   - A write that times out is refused only if it was never forwarded. Otherwise its outcome is unknown.
@@ -87,7 +86,6 @@ type Frontend struct {
 	waiting  [admission.Classes]writeQueue // for a batch
 	costly   *pace.Queue[*call]            // deferred by the store, reads included
 	reads    reads
-	spare    spareCalls
 
 	costlySets *pace.Queue[*call] // renewals of many leases, whose parties are in debt
 
@@ -154,8 +152,7 @@ func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Dur
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := f.spare.take()
-	*c = call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
+	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
 	switch {
 	case classOf(request) == admission.Renewal:
 		f.takeRenewal(c)

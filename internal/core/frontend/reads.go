@@ -204,7 +204,6 @@ func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
 		f.answer(c, service.Answer{Body: members.ListResponse(f.view.Roster, c.Command.Body)})
 	default:
 		f.answer(c, service.Answer{Body: result.Body, Err: result.Err, ReadIndex: c.readIndex})
-		f.spare.put(c)
 	}
 }
 

@@ -24,7 +24,7 @@ func (c *call) bytesInSet() int {
 func (f *Frontend) takeRenewal(c *call) {
 	f.noteDeadlines(c)
 	c.inSet = true
-	f.renewals, c.listed = append(f.renewals, c), true
+	f.renewals = append(f.renewals, c)
 	f.waiting[admission.Renewal].push(c)
 }
 

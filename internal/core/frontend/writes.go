@@ -42,7 +42,7 @@ func (f *Frontend) lend(c *call, session, born uint64) {
 	for len(f.lent) > 0 && answered(f.lent[0]) {
 		f.lent[0], f.lent = nil, f.lent[1:]
 	}
-	f.lent, c.listed = append(f.lent, c), true
+	f.lent = append(f.lent, c)
 	f.lentSequence++
 	c.Command.Session, c.Command.Sequence, c.Command.Born = session, f.lentSequence, born
 	f.lentLowest = min(f.lent[0].Command.Sequence, f.lentLowest+releasedAWrite)

@@ -237,7 +237,7 @@ func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 			return data, nil
 		}
 		c.arrivedAt = c.input.Take(len(data) - len(rest))
-		switch err := c.handle(kind, message, bytes.Clone, mustNotWait); {
+		switch err := c.handle(kind, bytes.Clone(message), mustNotWait); {
 		case errors.Is(err, errMustWait):
 			c.input.Take(len(rest) - len(data)) // It will be taken again.
 			return data, nil
@@ -277,7 +277,7 @@ func (c *conn) congested() bool {
 
 // handle returns errMustWait, or else a reason to close the connection. A panic is one: nothing that
 // runs here has changed replicated state, so the other clients can go on.
-func (c *conn) handle(kind api.Kind, message []byte, keep copier, w waiting) (err error) {
+func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.log.Error("a call's handler panicked", "panic", cause, "stack", string(debug.Stack()))
@@ -286,15 +286,15 @@ func (c *conn) handle(kind api.Kind, message []byte, keep copier, w waiting) (er
 	}()
 	switch kind {
 	case api.Kind_KIND_REQUEST:
-		err = c.submit(message, keep, w)
+		err = c.submit(message, w)
 	case api.Kind_KIND_WATCH_CONTROL:
-		err = c.controlWatch(keep(message), w)
+		err = c.controlWatch(message, w)
 	case api.Kind_KIND_TAKE, api.Kind_KIND_FORGO:
-		err = c.settleOffer(keep(message), kind == api.Kind_KIND_TAKE)
+		err = c.settleOffer(message, kind == api.Kind_KIND_TAKE)
 	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK, api.Kind_KIND_PING:
-		err = c.administer(kind, keep(message), w)
+		err = c.administer(kind, message, w)
 	case api.Kind_KIND_ACTIVITY:
-		err = c.reportActivity(keep(message))
+		err = c.reportActivity(message)
 	default:
 		err = errors.New("no such kind")
 	}
@@ -307,7 +307,6 @@ func (c *conn) handle(kind api.Kind, message []byte, keep copier, w waiting) (er
 // A call gathers what one request needs into a single allocation.
 type call struct {
 	service.Call
-	buffer     []byte // holds the request, unless it is nil: see newCall
 	conn       *conn
 	trace      *service.Trace
 	id         uint64
@@ -322,9 +321,8 @@ type call struct {
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
-func (c *conn) submit(message []byte, keep copier, w waiting) error {
-	call, message := c.newCall(message, keep)
-	call.bytes = len(message)
+func (c *conn) submit(message []byte, w waiting) error {
+	call := &call{conn: c, bytes: len(message)}
 	c.request = api.Request{Command: &call.command}
 	err := c.request.UnmarshalVTUnsafe(message)
 	defer func() { c.request = api.Request{} }() // Its unknown fields could be megabytes.
@@ -352,7 +350,6 @@ func (c *conn) submit(message []byte, keep copier, w waiting) error {
 		// Every limit from here on counts only the body, so nothing else may be kept or passed on.
 		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
 		command.ProtoReflect().SetUnknown(nil)
-		call.buffer = nil
 	}
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
@@ -365,7 +362,7 @@ func (c *conn) submit(message []byte, keep copier, w waiting) error {
 		HeldBack: c.request.HeldBack,
 		Origin:   c.request.Origin,
 		Tracing:  tracingOf(&c.request),
-		Done:     call.Done,
+		Done:     call.done,
 	}
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
@@ -475,7 +472,6 @@ func (call *call) done(a service.Answer) {
 	}
 	if !call.offer(a) {
 		call.answer(a)
-		call.recycle()
 	}
 }
 

@@ -59,11 +59,10 @@ var defaultLimits = limits{
 
 // A Server speaks the native protocol on the connections that it is given.
 type Server struct {
-	backend     service.Backend
-	log         *slog.Logger
-	limits      limits
-	frameBytes  int  // see LimitRequests
-	reusesCalls bool // see ReuseCalls
+	backend    service.Backend
+	log        *slog.Logger
+	limits     limits
+	frameBytes int // see LimitRequests
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc

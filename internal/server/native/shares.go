@@ -199,6 +199,6 @@ func (c *conn) readFrame(frames *api.FrameReader) (open bool, violation error) {
 		return false, readFailure(err)
 	}
 	c.dateFrame(size)
-	violation = c.handle(kind, message, frames.Keep, mayWait)
+	violation = c.handle(kind, frames.Keep(message), mayWait)
 	return violation == nil, violation
 }
