@@ -15,6 +15,8 @@ Its stream waits apart from its lane's queue. A stream that leaves the loan unre
 | Raise the events' share | Every budget would pay for a rare response. |
 | Encode the response as the socket takes it | It alone has no limit. But both protocols, JSON and the relay all take a response whole. |
 
-**What remains.** A revision beyond the largest response, 247 MiB with a budget of 1 GiB, still ends a watch without fragments, with a reason that says so.
+**Measured,** once, with that budget. A delete of 230 MB reached four watchers with their previous values: native and gRPC, directly and through a relay. The replica's peak was 578 MiB.
+
+**What remains.** A revision beyond the largest response, 247 MiB with a budget of 1 GiB, still ends a watch without fragments, with a reason that says so. A watch that begins after a large delete gets no previous values if the history has been trimmed to that revision.
 
 **Tests.** `watch.TestOversizedResponsesAreSentOneAtATime` and `watch.TestAnOversizedResponseWaitsForTheHeap`.
