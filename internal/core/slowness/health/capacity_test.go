@@ -162,3 +162,16 @@ func TestTheSlowestOfManyBusyDisksIsNotGrosslySlow(t *testing.T) {
 		}
 	}
 }
+
+// B1821: in an overload each disk's syncs are long and short by turns, and three were sometimes short together.
+func TestFullDisksThatFallBehindByTurnsAreNotSlow(t *testing.T) {
+	full := machine{reply: ms, disk: 300 * ms}
+	w := newWorld(full)
+	w.machines[0], w.machines[1], w.machines[2] = fast, fast, fast
+	if w.run(600 * ms); len(w.convicted) > 0 {
+		t.Errorf("%v were convicted", w.convicted)
+	}
+	if w.run(3 * time.Second); len(w.convicted) != 2 {
+		t.Errorf("once the others had mended for good, %v were convicted", w.convicted)
+	}
+}

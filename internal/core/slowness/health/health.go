@@ -132,6 +132,8 @@ const (
 	// late reply is.
 	blindAfter = 3 * time.Millisecond
 
+	// syncWindow is how long, at least, a quorum's long syncs excuse any one disk's. It spans a few of an overload's.
+	syncWindow = time.Second
 	// noiseWindow is how long, at least, a pause counts towards what is normal for these machines.
 	noiseWindow = 4 * time.Second
 	// Healthy machines that pause for up to briefPause every few seconds also pause for just under
@@ -159,6 +161,7 @@ type Detector struct {
 	quorum  int
 	updated time.Duration
 
+	usualSync recentMax     // of UsualDisk
 	meanReply time.Duration // a moving average of UsualReply, less its rare extremes
 
 	accusations []Accusation
@@ -425,7 +428,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		tail:    d.usual(func(m *member) time.Duration { return time.Duration(m.pauseTail) }),
 		longest: noise,
 	}
-	usualDisk := norm{now: d.UsualDisk(now)}
+	usualDisk := d.diskNorm(now)
 	usualReplyTail := d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })
 	harmful := harmfulRise(usualReplyTail, usualDisk.now)
 	usualLag := norm{
@@ -485,6 +488,18 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	}
 	d.self.testimony.Accusations = d.accusations
 	return accusations, d.judge(now)
+}
+
+// diskNorm allows for a quorum's recent syncs if they were long, since full disks fall behind by turns.
+func (d *Detector) diskNorm(now time.Duration) norm {
+	usual := norm{now: d.UsualDisk(now)}
+	if sync := d.usualSync.value(syncWindow, now); sync > QuotaPeriod {
+		usual.tail = sync
+	}
+	if usual.now < time.Hour { // A quorum is heard.
+		d.usualSync.observe(usual.now, syncWindow, now)
+	}
+	return usual
 }
 
 // Accusations returns this replica's own, valid until the next Update.
