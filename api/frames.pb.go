@@ -439,7 +439,7 @@ type Answer struct {
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The replica's applied index: a source for Command.born.
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	// The write had to queue for the log, so its sender should keep fewer in flight.
+	// The call had to queue, so its sender should keep fewer in flight.
 	Congested bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
 	// With ErrForgotten or ErrNotOwner: no copy was applied between this one's forwarding and its refusal. If the sender's other
 	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.

@@ -144,7 +144,7 @@ type Answer struct {
 	Index uint64
 	// ReadIndex, for a linearizable read, is the index that a quorum confirmed. The read may have seen later entries too.
 	ReadIndex uint64
-	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
+	// Congested says that the call had to queue, so its sender should keep fewer in flight.
 	Congested bool
 	// NotRun is as in api.Answer.
 	NotRun bool

@@ -1459,6 +1459,7 @@ type Report struct {
 	LogRate        int64  `protobuf:"varint,201,opt,name=log_rate,json=logRate,proto3" json:"log_rate,omitempty"`                      // the bytes a second that its disk has for the log; zero if that is not known
 	RefusingPuts   bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait    int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its frontend has waited
+	SyncLatency    int64  `protobuf:"varint,214,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`          // the part of its sync time that load does not explain; zero from older replicas
 	UnreadWait     int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
 	RelayWait      int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
@@ -1983,6 +1984,13 @@ func (x *Report) GetRefusingPuts() bool {
 func (x *Report) GetRenewalWait() int64 {
 	if x != nil {
 		return x.RenewalWait
+	}
+	return 0
+}
+
+func (x *Report) GetSyncLatency() int64 {
+	if x != nil {
+		return x.SyncLatency
 	}
 	return 0
 }
@@ -2937,7 +2945,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xaa\x16\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xce\x16\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -3023,7 +3031,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\fwriting_base\x18\xc8\x01 \x01(\bR\vwritingBase\x12\x1a\n" +
 	"\blog_rate\x18\xc9\x01 \x01(\x03R\alogRate\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
-	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
+	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\"\n" +
+	"\fsync_latency\x18\xd6\x01 \x01(\x03R\vsyncLatency\x12 \n" +
 	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +
 	"unreadWait\x12\x1e\n" +
 	"\n" +

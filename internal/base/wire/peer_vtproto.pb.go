@@ -1597,6 +1597,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.SyncLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LinkAnswerWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkAnswerWait))
 		i--
@@ -3420,6 +3427,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.LinkAnswerWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkAnswerWait))
+	}
+	if m.SyncLatency != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
 	if m.Overloaded {
 		n += 3
@@ -8351,6 +8361,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LinkAnswerWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
+			}
+			m.SyncLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatency |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,6 +98,9 @@ func (f *Frontend) forward() {
 		most := min(free, f.room(class))
 		for bytes[class] < most && f.waiting[class].len() > 0 {
 			c := f.waiting[class].pop()
+			if class == admission.Ordinary && !c.forwarded && f.admission.TooLate(f.view.Now-c.takenAt, c.deadline-f.view.Now) {
+				c.deadline = f.view.Now
+			}
 			if f.expireWrite(c) || c.inSet && f.deferSet(c) {
 				continue
 			}

@@ -143,14 +143,14 @@ func (f *Frontend) Submit(v View, request *service.Call, kind store.Kind, cameAt
 
 // takeCall admits or refuses a call that came at the given time.
 func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Duration) {
-	ticket, refusal := f.admit(request)
-	if refusal != nil {
-		f.refuse(request, refusal)
-		return
-	}
 	timeout := f.cfg.CallTimeout
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
+	}
+	ticket, refusal := f.admit(request, kind, timeout)
+	if refusal != nil {
+		f.refuse(request, refusal)
+		return
 	}
 	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
 	switch {
@@ -175,12 +175,15 @@ func (f *Frontend) refuse(request *service.Call, why error) {
 }
 
 // admit counts a call against the limits until it is answered, or returns why it is refused.
-func (f *Frontend) admit(c *service.Call) (admission.Ticket, error) {
+func (f *Frontend) admit(c *service.Call, kind store.Kind, timeout time.Duration) (admission.Ticket, error) {
 	if !f.view.Serving {
 		return admission.Ticket{}, api.ErrNotServing
 	}
 	if c.HeldBack > 0 {
 		f.admission.HeldBack(c.Holder(), c.HeldBack, CallBytes(c), f.view.Now)
+	}
+	if kind != store.Write && !f.admission.AdmitsRead(timeout, f.view.Now) {
+		return admission.Ticket{}, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	ticket, admitted := f.admission.Admit(classOf(c), c.Holder(), CallBytes(c), f.view.Now)
 	if !admitted {

@@ -65,9 +65,11 @@ func (f *Frontend) RenewalsHaveRoom() bool { return f.admission.Room(admission.R
 // Window is how many bytes of ordinary writes may be on their way.
 func (f *Frontend) Window() int { return f.admission.Window() }
 
-// SetConditions is told how long a quorum's disks take, and whether processors are used up here or at the leader.
-func (f *Frontend) SetConditions(syncTime time.Duration, saturated bool, now time.Duration) {
+// SetConditions is told how long a quorum's disks take, how long answers wait for the link, and whether processors
+// are used up here or at the leader.
+func (f *Frontend) SetConditions(syncTime, answerWait time.Duration, saturated bool, now time.Duration) {
 	f.admission.SetSyncTime(syncTime, now)
+	f.admission.SetAnswerWait(answerWait)
 	f.admission.SetSaturated(saturated)
 }
 

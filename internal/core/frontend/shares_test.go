@@ -2,11 +2,13 @@ package frontend
 
 import (
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 func TestOneUserCannotFillTheDoor(t *testing.T) {
@@ -16,9 +18,9 @@ func TestOneUserCannotFillTheDoor(t *testing.T) {
 		f.view.Serving = true
 		for client := range uint64(10_000) {
 			c := &service.Call{Command: &api.Command{Op: op}, Tenant: share.User(1), Client: client}
-			_, _ = f.admit(c)
+			_, _ = f.admit(c, store.Write, time.Second)
 		}
-		_, err := f.admit(&service.Call{Command: &api.Command{Op: op}, Tenant: share.User(2)})
+		_, err := f.admit(&service.Call{Command: &api.Command{Op: op}, Tenant: share.User(2)}, store.Write, time.Second)
 		if err != nil || f.HeldBytes() < limit*4/5 || f.HeldBytes() > limit {
 			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, f.HeldBytes(), limit, err)
 		}

@@ -157,6 +157,24 @@ func (v View) QuorumSyncTime(limit time.Duration) time.Duration {
 	return 0
 }
 
+// QuorumSyncLatency is QuorumSyncTime without the part that load explains, given this replica's own such time.
+func (v View) QuorumSyncLatency(own, limit time.Duration) time.Duration {
+	latencies := append(make([]time.Duration, 0, 8), own)
+	for _, p := range v.peers {
+		if p.PresentVoter(v.Now) {
+			latencies = append(latencies, time.Duration(cmp.Or(p.Report.SyncLatency, p.Report.DiskDelay)))
+		}
+	}
+	if len(latencies) < v.quorum {
+		return 0
+	}
+	slices.Sort(latencies)
+	if latency := latencies[v.quorum-1]; latency < limit {
+		return latency
+	}
+	return 0
+}
+
 // SlowToReach reports whether this replica accuses a member of anything that would delay a message.
 func (v View) SlowToReach(id uint64) bool {
 	return slices.ContainsFunc(v.Health.Accusations(), func(a health.Accusation) bool { return a.Member == id && delaysMessages(a.Resource) })

@@ -87,7 +87,8 @@ func (r *Replica) stepFrontend() {
 	r.stepThrottle(r.now)
 	if r.frontend.Sweep(r.frontendView()) {
 		saturated := r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.raft.Leader())
-		r.frontend.SetConditions(r.view().QuorumSyncTime(r.limits.CallTimeout), saturated, r.now)
+		sync := r.view().QuorumSyncLatency(r.syncLatency(), r.limits.CallTimeout)
+		r.frontend.SetConditions(sync, r.monitor.Link().AnswerWait, saturated, r.now)
 		if renewalsAreStarved(r.view(), r.frontend, r.limits.CallTimeout) {
 			r.frontend.Swamp(r.now)
 		}
@@ -100,6 +101,10 @@ func (r *Replica) stepFrontend() {
 	r.frontend.Step(r.frontendView())
 	r.due(r.intake.ReviewAt())
 	r.frontend.StepReadRounds(r.frontendView())
+}
+
+func (r *Replica) syncLatency() time.Duration {
+	return r.syncs.Latency(r.walQueue.Delay(r.now), r.walQueue.Syncing(r.now))
 }
 
 func (r *Replica) forward(batch *wire.Batch) {

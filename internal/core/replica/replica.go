@@ -35,6 +35,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/handover"
 	"github.com/quarrystone/steadyhand/internal/core/leaseclock"
+	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/background"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
 	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
@@ -82,6 +83,7 @@ type Replica struct {
 	asker       uint64 // the incarnation whose vote request is being answered
 	group       *group.Group
 	walQueue    *walqueue.Queue
+	syncs       admission.SyncGauge
 	wal         walWriter
 	leaderState leaderState
 	forwards    forwards

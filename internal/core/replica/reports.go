@@ -33,6 +33,7 @@ func (r *Replica) report() *wire.Report {
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.readers.oldest(v),
 		HistoryBytes: r.summary.HistoryBytes, LacksHistory: r.summary.LacksHistory,
 		RenewalWait: int64(r.frontend.RenewalWait()), UnreadWait: int64(r.cfg.Unread()),
+		SyncLatency: int64(r.syncLatency()),
 
 		WantsCopies:  r.rejoin.Admitted() && !v.Copying && r.hasRoom() && r.filler.WantsCopies(r.now),
 		WantsDurable: r.direct.Far(v, r.directSelf()) && !v.Fed(),

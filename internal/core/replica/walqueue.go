@@ -96,6 +96,7 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	disk := r.rejoin.Synced()
 	r.walQueue.MarkSynced(number, &disk, now)
 	r.disk.Synced(r.walQueue.LastSyncBytes(), r.walQueue.Delay(now), now)
+	r.syncs.Synced(r.walQueue.LastSyncBytes(), r.walQueue.BacklogBytes(), r.walQueue.Delay(now), now)
 	r.rejoin.LogSynced(r.view(), disk)
 	r.timing.Synced(disk.Last.Index, r.now)
 	r.walQueue.Release(r.sendRaft)

@@ -104,6 +104,7 @@ func (conn *Connection) Call(call service.Call, h *Hedge) {
 	if service.IsRenewal(call.Command) {
 		urgency = linkowner.Renewals
 	}
+	var arrivedAt time.Duration
 	reply := func(a service.Answer) output {
 		return output{m.threads.clientsOut, conn.work(frameBytes + len(a.Body)), func() { conn.writeAnswer(urgency, a, done) }}
 	}
@@ -112,6 +113,7 @@ func (conn *Connection) Call(call service.Call, h *Hedge) {
 		o.thread.Do(o.work, o.do)
 	}
 	read := func() {
+		call.Tracing.Socket = m.c.now - arrivedAt
 		p, class, began := m.process, hedge.ClassOf(call.Command.Op), m.c.now
 		if h != nil && p != nil && !p.hedges.Admits(class, h.Member, h.Waited, began) {
 			declined := func(service.Answer) { h.Declined() }
@@ -138,7 +140,10 @@ func (conn *Connection) Call(call service.Call, h *Hedge) {
 			p.wake(m.c.now)
 		}
 	}
-	conn.up.Send(bytes, func() { m.threads.clientsIn.Do(conn.work(bytes), read) })
+	conn.up.Send(bytes, func() {
+		arrivedAt = m.c.now
+		m.threads.clientsIn.Do(conn.work(bytes), read)
+	})
 }
 
 // unread is how long clients' input has waited in the sockets, and then for the loop. Without Hardware it never does.
@@ -166,6 +171,7 @@ func (p *process) runTasks() {
 			panic(err)
 		}
 		p.spend(p.c.rack.scaled(1, submitWork))
+		t.call.Queued = p.c.now - t.at
 		p.replica.Submit(t.call, kind, now)
 	}
 }

@@ -75,6 +75,8 @@ type Controller struct {
 	usuallyReleased int64 // the most in a recent interval
 	answers         int   // to ordinary calls, halved at the end of each interval
 
+	answerWait, answerWaitBefore time.Duration // now, and at the start of the interval
+
 	limit      int64 // what may be held under overload
 	pressure   int   // from 0 to patience
 	overloaded bool
@@ -192,7 +194,7 @@ func (c *Controller) advance(now time.Duration) {
 	case stalled:
 		// Refusing calls would not end a stall. It would only turn late answers into errors. Nor does
 		// it end an overload, which may have caused it.
-	case c.refused || held > c.limit && held-c.heldBefore > c.released/growthPart:
+	case c.refused || c.answersPileUp() || held > c.limit && held-c.heldBefore > c.released/growthPart:
 		c.pressure = min(c.pressure+1, patience)
 	default:
 		c.pressure = max(c.pressure-1, 0)
@@ -200,5 +202,5 @@ func (c *Controller) advance(now time.Duration) {
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
 	c.answers >>= 1 + (now-c.endsAt)/interval
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0
-	c.progressed, c.refused, c.lightBytes = false, false, 0
+	c.progressed, c.refused, c.lightBytes, c.answerWaitBefore = false, false, 0, c.answerWait
 }

@@ -85,7 +85,7 @@ func (c *Controller) Sent(bytes Bytes, now time.Duration) Flight {
 	for class, n := range bytes {
 		w.inFlight[class] += n
 	}
-	f.light = w.inFlight[Ordinary] < w.batchBytes+w.forDisks
+	f.light = w.inFlight[Ordinary] < w.batchBytes
 	// A window is used in pieces, and only the last would fill it exactly.
 	f.limited = 2*w.inFlight[Ordinary] > w.size+w.forDisks || w.room(Renewal) <= 0
 	return f
@@ -134,18 +134,20 @@ func (w *window) measure(f Flight, now time.Duration) {
 // allowed is the round trip at which a full window neither grows nor shrinks.
 func (w *window) allowed() time.Duration { return w.base + targetDelay + syncsABatch*w.sync }
 
-// Congested reports whether the sender of a write that took so long to answer should be told to slow down.
+// Congested reports whether the sender of a call that has been here so long should be told to slow down. The wait that its
+// answer has yet to make for the link counts too.
 //
-// It should if the write took twice what the window allows, since a queue of one round trip keeps the window full.
+// It should if the call took twice what the window allows, since a queue of one round trip keeps the window full.
 // That limit is generous when processors are saturated, because even the base round trip then includes waiting for
 // them. But all such delay is known to be a queue, so it is measured from the quickest round trip instead. This
 // cannot hold clients below the cluster's capacity: it ceases as soon as the processors have time to spare.
 func (c *Controller) Congested(took time.Duration) bool {
 	w := &c.window
+	took += c.answerWait
 	if c.saturated {
 		return took > w.quickest+targetDelay+syncsABatch*w.sync
 	}
-	return took > 2*w.allowed()
+	return took > 2*(w.base+targetDelay)+syncsABatch*w.sync
 }
 
 // SetSaturated says whether this replica or its leader is using nearly all the processor time that it can get.
@@ -194,6 +196,9 @@ func (c *Controller) SetBehind(behind bool) { c.window.behind = behind }
 // writes, so all replicas must call this at about the same time.
 func (c *Controller) Remeasure(now time.Duration) {
 	w := &c.window
+	if w.forDisks > w.size { // The pipeline would not drain, and the wait for the disks would pass for the base.
+		return
+	}
 	if now < w.queuedUntil || w.room(Ordinary) <= 0 && w.inFlight[Ordinary] > w.least() {
 		w.probes = probesAMeasure
 	}
