@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -57,14 +58,16 @@ type call struct {
 	routing.RetryState
 	failures int
 	failedOn *link
-	notUntil time.Time // no further copy before this
-	paid     bool      // the next copy is the first, or the retry budget has allowed it
-	queued   bool      // waiting in a lane for that
-	heldBack bool      // that lane is heldBackLane
-	held     bool      // waiting for room in a throttle
-	turn     turn
-	place    int // in the scheduler's agenda, from 1; 0 if it is looked at only when nudged
+	notUntil time.Time  // no further copy before this
+	paid     bool       // the next copy is the first, or the retry budget has allowed it
+	queued   bool       // waiting in a lane for that
+	heldBack bool       // that lane is heldBackLane
+	slot     queue.Slot // in the scheduler's agenda, unless it is looked at only when nudged
 	nudged   bool
+
+	turn           routing.Turn[*call]
+	budgeted       bool // the retry budget paces it, in place of a window
+	refusedForLoad bool // its latest copy was
 
 	upload    upload
 	arrivesOn *link   // which is bringing its large answer, so that no further copy is wanted
@@ -108,7 +111,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	}
 	now := time.Now()
 	c := r.calls.add(op, class, body, now)
-	r.retries.began(c, now)
+	r.retries.began(c, r.clock.read(now))
 	defer r.recycle(c)
 	c.ctx, c.out, c.requireLeader = ctx, out, needsLeader
 	r.beginRouting(c)
@@ -192,9 +195,17 @@ func (r *router) await(c *call) {
 			r.mu.Lock()
 		case <-cancelled:
 			r.mu.Lock()
-			c.stopped = c.ctx.Err()
+			c.stopped = r.whyEnded(c)
 		}
 	}
+}
+
+// whyEnded returns the error of a call whose context has ended.
+func (r *router) whyEnded(c *call) error {
+	if errors.Is(c.ctx.Err(), context.DeadlineExceeded) && r.isShutOut(c) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return c.ctx.Err()
 }
 
 func requiresLeader(md metadata.MD) bool {
@@ -203,17 +214,16 @@ func requiresLeader(md metadata.MD) bool {
 
 // recycle takes a call that has ended out of every part.
 func (r *router) recycle(c *call) {
-	r.scheduler.agenda.book(c, time.Time{})
+	r.scheduler.agenda.Delete(&c.slot)
 	r.retries.leave(c)
-	r.admission.unhold(c)
-	r.window.leave(c)
+	r.leaveWindow(c)
 	r.calls.remove(c)
 }
 
 func (r *router) reasonToStop(c *call) error {
 	switch {
 	case c.ctx.Err() != nil:
-		return c.ctx.Err()
+		return r.whyEnded(c)
 	case r.closed:
 		return errClosed
 	case r.pool.onlyHTTP():
@@ -253,12 +263,9 @@ func (c *call) settle() {
 
 // beginRouting starts c afresh under its present ID.
 func (r *router) beginRouting(c *call) {
-	kind := routing.Write
-	switch {
-	case r.noHedging:
+	kind := c.kind()
+	if r.noHedging {
 		kind = routing.Costly
-	case c.class == read:
-		kind = routing.Read
 	}
 	r.policy.Begin(&c.route, c.id, kind, len(c.command.Body))
 }

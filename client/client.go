@@ -21,7 +21,7 @@
 // Three things differ. etcd's client buffers an unread watch without limit. Here a watch runs
 // about a megabyte ahead of its reader and then waits; if the cluster trims what it needs
 // meanwhile, it ends with rpctypes.ErrCompacted. In an overload a call may end with
-// rpctypes.ErrTooManyRequests before its deadline. gRPC's options reach only some calls: see [New].
+// rpctypes.ErrTooManyRequests at its deadline. gRPC's options reach only some calls: see [New].
 //
 // All this holds behind a proxy that passes only gRPC, too: see package tunnel, and [ErrNotNative].
 package client

@@ -1,99 +1,85 @@
 package client
 
 import (
-	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// A writeWindow keeps an overload's excess in this client.
-type writeWindow struct {
-	scheduler *scheduler
-	clock     clock
+// This file keeps an overload's excess in the client. The rules are those of routing.Window.
 
-	rules   routing.Window
-	outside []*call // writes that wait for room, oldest first; each is a blocked caller
+func refusedForLoad(a *api.Answer) bool {
+	return a.RetryAfterMs > 0 && a.Failure.GetCode() == uint32(codes.ResourceExhausted)
 }
 
-// A turn is where a write stands with respect to the client's window; see routing.Window.
-type turn uint8
+func (c *call) kind() routing.Kind {
+	if c.class == read {
+		return routing.Read
+	}
+	return routing.Write
+}
 
-const (
-	notAsked turn = iota
-	awaitingRoom
-	inWindow
-	resting // it was refused, and has given up its place until its retry is paid for
-)
-
-// enter reports whether c may be sent. If not, it is nudged when it may. Writes enter oldest first.
-func (w *writeWindow) enter(c *call, now time.Time) bool {
-	if c.class != write {
+// enterWindow reports whether c may be sent. If not, it is nudged when it may.
+func (r *router) enterWindow(c *call, now time.Time) bool {
+	// A short disk refuses only puts, which would otherwise keep out the deletes. The retry budget paces them instead.
+	if c.turn.Inside() && c.failures > 0 && c.route.Copies() == 0 && !c.MayRun && !c.paid {
+		r.leaveWindow(c)
+		c.budgeted = true
+	}
+	if c.class == renewal || c.budgeted || c.turn.Inside() {
 		return true
 	}
-	// A short disk refuses only puts, which would otherwise keep out the deletes.
-	if c.turn == inWindow && c.failures > 0 && c.route.Copies() == 0 && !c.MayRun && !c.paid {
-		w.leave(c)
-		c.turn = resting
+	deadline := routing.Never
+	if at, ok := c.ctx.Deadline(); ok {
+		deadline = r.clock.read(at)
 	}
-	if c.turn == resting {
-		if !c.paid || c.route.Copies() > 0 {
-			return true // The retry budget paces it.
-		}
-		c.turn = notAsked
+	if r.windows.Of(c.kind()).Enter(&c.turn, c, deadline, r.clock.read(now)) {
+		return true
 	}
-	if c.turn == notAsked && len(w.outside) == 0 && w.rules.Room(1, w.clock.read(now)) > 0 {
-		w.rules.Enter()
-		c.turn = inWindow
-	}
-	if c.turn == notAsked {
-		c.turn = awaitingRoom
-		w.outside = append(w.outside, c)
-	}
-	if c.turn == awaitingRoom {
-		w.fill(now)
-	}
-	return c.turn == inWindow
+	r.fillWindow(c.kind(), now)
+	return false
 }
 
-// fill lets in as many waiting writes as there is room for.
-func (w *writeWindow) fill(now time.Time) {
-	n := w.rules.Room(len(w.outside), w.clock.read(now))
-	for _, c := range w.outside[:n] {
-		w.rules.Enter()
-		c.turn = inWindow
-		w.scheduler.nudge(c)
-	}
-	clear(w.outside[:n])
-	w.outside = w.outside[n:]
-}
-
-// leave is told that c has ended. It may be called many times.
-func (w *writeWindow) leave(c *call) {
-	switch c.turn {
-	case awaitingRoom:
-		i := slices.Index(w.outside, c)
-		w.outside = slices.Delete(w.outside, i, i+1)
-	case inWindow:
-		w.rules.Leave()
-		if len(w.outside) > 0 {
-			w.fill(time.Now())
-		}
-	case notAsked, resting:
-	}
-	c.turn = notAsked
-}
-
-// answered is told of a call's result, and whether that shows congestion.
-func (w *writeWindow) answered(c *call, congested bool, now time.Time) {
-	if c.turn == inWindow {
-		w.rules.Took(now.Sub(c.began))
-		w.rules.Answered(congested, w.clock.read(now))
-		w.leave(c)
+// leaveWindow is told that c has ended. It may be called many times.
+func (r *router) leaveWindow(c *call) {
+	if c.turn.Inside() || c.turn.KeptOut() {
+		now := time.Now()
+		r.windows.Of(c.kind()).Leave(&c.turn, r.clock.read(now))
+		r.fillWindow(c.kind(), now)
 	}
 }
 
-// widensAt returns when there will be more room even without an answer.
-func (w *writeWindow) widensAt(now time.Time) time.Time {
-	return w.clock.timeOf(w.rules.WidensAt(w.clock.read(now)))
+// fillWindow lets in the waiting calls whose turn has come.
+func (r *router) fillWindow(kind routing.Kind, now time.Time) {
+	w, clock := r.windows.Of(kind), r.clock.read(now)
+	for c, ok := w.Next(clock); ok; c, ok = w.Next(clock) {
+		c.route.Queued()
+		r.scheduler.nudge(c)
+	}
+	if at := w.WakeAt(clock); at != routing.Never && !r.closed {
+		r.fillDue.advanceTo(r.clock.timeOf(at), now)
+	}
 }
+
+// fillWindowsOnTime runs on the timer.
+func (r *router) fillWindowsOnTime() {
+	r.mu.Lock()
+	defer r.unlock()
+	r.fillDue.passed()
+	now := time.Now()
+	for kind := range routing.Costly {
+		r.fillWindow(kind, now)
+	}
+}
+
+// isShutOut reports whether c has no copy out only because the cluster has too much to do.
+func (r *router) isShutOut(c *call) bool {
+	refused := c.refusedForLoad && c.route.Copies() == 0
+	return r.policy.Primary() != nil && (refused || r.windows.Of(c.kind()).Overloaded(&c.turn, r.clock.read(time.Now())))
+}
+
+// amongBest reports whether l's marks and refusals speak for the cluster. A slow replica's queue is its own.
+func (r *router) amongBest(l *link) bool { return l.endpoint.route.State() <= r.policy.Best() }

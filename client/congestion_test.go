@@ -59,11 +59,11 @@ func TestCongestionKeepsTheExcessAtTheClient(t *testing.T) {
 			t.Errorf("a renewal ended with %v", err)
 		}
 
+		busy, lasted := time.Duration(c.revision())*2*time.Millisecond, time.Since(began)
 		failed := wait()
-		busy := time.Duration(c.revision()) * 2 * time.Millisecond
-		if c.revision() != 5000-failed || busy < time.Since(began)*99/100 || log.longest > 100*time.Millisecond {
-			t.Errorf("%d applied and %d failed in %v; the longest queue was %v",
-				c.revision(), failed, time.Since(began), log.longest)
+		if c.revision() != 5000-failed || busy < lasted*99/100 || log.longest > 100*time.Millisecond {
+			t.Errorf("%d applied and %d failed; busy for %v of the overload's %v; the longest queue was %v",
+				c.revision(), failed, busy, lasted, log.longest)
 		}
 	})
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	firstRetryDelay = 5 * time.Millisecond
-	maxRetryDelay   = 250 * time.Millisecond
 	// notServingPause covers the moment between such a refusal and the notice that explains it.
 	notServingPause = 100 * time.Millisecond
 
@@ -54,8 +52,8 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		r.policy.Await()
 		return time.Time{}
 	}
-	if !r.window.enter(c, now) {
-		return r.window.widensAt(now)
+	if !r.enterWindow(c, now) {
+		return time.Time{}
 	}
 	if l := c.failedOn; l != nil && (l.closed || l.endpoint.route.State() > r.policy.Best()) {
 		// The failure was that replica's own, so it is no reason to spare the others.
@@ -75,23 +73,33 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		}
 	}
 	if c.route.Copies() == 0 && !c.paid {
-		if r.retries.join(c, now) {
+		if r.retries.join(c, r.clock.read(now)) {
 			r.reroute(now)
 		}
 		if !c.paid {
 			return time.Time{}
 		}
 	}
+	return r.routeCopy(c, now)
+}
 
-	if c.held && !r.policy.NeedsCopy(&c.route) {
-		r.admission.unhold(c) // Its replica has recovered.
-	}
+// routeCopy is the end of advance, for a call that nothing in the client holds back.
+func (r *router) routeCopy(c *call, now time.Time) time.Time {
 	var opensAt time.Time
+	unread := false
 	to, next := r.policy.Route(&c.route, r.clock.read(now), func(e *route) bool {
+		if c.class != renewal && r.policy.Behind(e, r.clock.read(now)) {
+			unread = true
+			return false
+		}
 		open, at := r.admits(e.Value.link, c, now)
 		opensAt = earlier(opensAt, at)
 		return open
 	})
+	if to == nil && unread && c.route.Copies() == 0 {
+		r.windows.Of(c.kind()).Unread(&c.turn, r.clock.read(now))
+		r.fillWindow(c.kind(), now)
+	}
 	if to == nil {
 		return earlier(r.clock.timeOf(next), opensAt)
 	}
@@ -124,7 +132,7 @@ func earlier(a, b time.Time) time.Time {
 
 // admits reports whether l can take a copy of c. If not, it returns when it is expected to, or zero.
 func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
-	if l.full() || (c.class == write && r.policy.Behind(l.endpoint.route, r.clock.read(now))) {
+	if l.full() {
 		return false, time.Time{}
 	}
 	if c.class == write && r.bringsUnwanted(l, now) {
@@ -136,10 +144,7 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	if until := l.awayUntil[c.lane()]; now.Before(until) {
 		return false, until
 	}
-	if r.admission.admits(l, c) {
-		return true, time.Time{}
-	}
-	return false, now.Add(throttleLasts)
+	return true, time.Time{}
 }
 
 // send queues a copy of c on l.
@@ -169,7 +174,6 @@ func (r *router) send(c *call, l *link, now time.Time) {
 		c.upload = upload{l, routing.NewUpload(l.queued)}
 	}
 	r.retries.leave(c)
-	r.admission.unhold(c)
 	l.inFlight++
 	c.paid, c.sentAt = false, now
 	if !r.worthGathering(l, now) {
@@ -186,7 +190,7 @@ func (r *router) worthGathering(l *link, now time.Time) bool {
 }
 
 func (r *router) overdue() time.Duration {
-	return max(minOverdue, overdueFactor*max(r.floors[read].value, r.floors[write].value))
+	return max(minOverdue, overdueFactor*max(r.floors[routing.Read].value, r.floors[routing.Write].value))
 }
 
 // answered handles an answer, which is valid only until it returns. The calls that it lets go on are looked at by
@@ -211,7 +215,6 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.release()
 	}
 	l.inFlight, l.arrival = l.inFlight-1, nil
-	r.admission.answered(l, a, now)
 	if l.inFlight == 0 {
 		r.policy.Keep(l.endpoint.route, false)
 	}
@@ -233,9 +236,9 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 			r.account.renewToken(c)
 		}
 		r.scheduler.nudge(c)
-	case routing.OutcomeOf(a) != routing.Final:
+	case !routing.OutcomeOf(a).Ends():
 		r.pool.hearIndex(l, a.Index, now)
-		r.retries.succeeded(now)
+		r.retries.succeeded(r.clock.read(now))
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
 	case r.account.outlivesToken(c, a):
 		r.account.renewToken(c)
@@ -258,8 +261,8 @@ func (r *router) awaitOthers(c *call, err error, notRun bool) {
 
 // finish ends c with a final answer.
 func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader, now time.Time) {
-	// A slow replica's queue is its own, like its refusals.
-	r.window.answered(c, a.Congested && l.endpoint.route.State() <= r.policy.Best(), now)
+	r.windows.Of(c.kind()).Answered(&c.turn, a.Congested && r.amongBest(l), r.policy.Calm(c.kind()), r.clock.read(now))
+	r.fillWindow(c.kind(), now)
 	defer signal(c.wake)
 	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice
 	switch {
@@ -271,9 +274,9 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 		r.noteResult(c)
 	}
 	r.pool.hearIndex(l, a.Index, now)
-	r.retries.succeeded(now)
+	r.retries.succeeded(r.clock.read(now))
 	if c.route.Copies() == 0 {
-		r.floors[min(c.class, write)].observe(now.Sub(c.sentAt))
+		r.floors[c.kind()].observe(now.Sub(c.sentAt))
 	}
 }
 
@@ -296,11 +299,14 @@ func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
 func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
 	c.TurnedDown(a.Outcome == api.Outcome_OUTCOME_REFUSED)
 	c.failures++
-	c.failedOn, c.notUntil = l, now.Add(jitter(backoff(firstRetryDelay, maxRetryDelay, c.failures)))
-	if refusedForLoad(a) && c.class != renewal {
-		c.paid = c.route.Copies() == 0 // The throttle paces it, and keeps it ahead of younger calls.
+	c.failedOn, c.notUntil = l, now.Add(r.policy.RetryPause(c.failures))
+	if c.refusedForLoad = refusedForLoad(a) && c.class != renewal; c.refusedForLoad {
+		c.paid, c.budgeted = c.route.Copies() == 0, false // The window paces it, and keeps it ahead of younger calls.
 	} else {
-		r.retries.failed(c, a, now)
+		r.retries.failed(c, a, r.clock.read(now))
+	}
+	if c.refusedForLoad && c.paid && r.amongBest(l) {
+		r.windows.Of(c.kind()).Refused(&c.turn, r.clock.read(now))
 	}
 
 	pause := time.Duration(a.RetryAfterMs) * time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// Writes are held back from a connection that its replica is slow to read. The rules are in package routing.
+// Calls are held back from a connection that its replica is slow to read. The rules are in package routing.
 
 func (l *link) probe(token []byte) {
 	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: routing.ProbeID, Command: &api.Command{Credential: token}})

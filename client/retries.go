@@ -9,20 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // retries keeps the calls that have no copy out, and must wait for a budget before they get another. Each is nudged when it may.
 type retries struct {
 	scheduler *scheduler
 	lanes     [heldBackLane + 1]lane
-}
-
-func newRetries(m *scheduler) retries {
-	q := retries{scheduler: m}
-	for i := range q.lanes {
-		q.lanes[i].budget.burst = retryBurst
-	}
-	return q
 }
 
 // Renewals have a lane of their own, so that other commands cannot use up their retries.
@@ -39,7 +32,7 @@ const heldBackLane = laneCount
 // A lane is a retry budget and the calls that wait for it, oldest first. Each of those is a
 // blocked caller, which is what bounds the queue.
 type lane struct {
-	budget  retryBudget
+	budget  routing.RetryBudget
 	waiting []*call
 }
 
@@ -65,8 +58,8 @@ func (q *retries) laneOf(c *call) *lane {
 }
 
 // release lets as many calls retry as the budget allows.
-func (q *retries) release(l *lane, now time.Time) {
-	for len(l.waiting) > 0 && l.budget.allow(now) {
+func (q *retries) release(l *lane, now time.Duration) {
+	for len(l.waiting) > 0 && l.budget.Allow(now) {
 		c := l.waiting[0]
 		l.leave(c)
 		c.paid = true
@@ -75,38 +68,39 @@ func (q *retries) release(l *lane, now time.Time) {
 }
 
 // succeeded is told that the cluster has given a command's outcome.
-func (q *retries) succeeded(now time.Time) {
+func (q *retries) succeeded(now time.Duration) {
 	for i := range q.lanes {
-		q.lanes[i].budget.succeeded(now)
+		q.lanes[i].budget.Succeeded(now)
 		q.release(&q.lanes[i], now)
 	}
 }
 
-// releaseAll returns when the next probe is due, or zero.
-func (q *retries) releaseAll(now time.Time) (next time.Time) {
+// releaseAll returns when the next probe is due, or routing.Never.
+func (q *retries) releaseAll(now time.Duration) time.Duration {
+	next := routing.Never
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		if q.release(l, now); len(l.waiting) > 0 {
-			next = earlier(next, l.budget.nextProbe())
+			next = min(next, l.budget.NextProbe())
 		}
 	}
 	return next
 }
 
 // began is told of each new call, which earns part of a retry.
-func (q *retries) began(c *call, now time.Time) {
+func (q *retries) began(c *call, now time.Duration) {
 	l := q.laneOf(c)
-	l.budget.earn(1)
+	l.budget.Began()
 	q.release(l, now)
 	if c.class == write {
 		l = &q.lanes[heldBackLane]
-		l.budget.earn(1)
+		l.budget.Began()
 		q.release(l, now)
 	}
 }
 
 // join has c paid for, now or later. It reports whether a probe must be scheduled.
-func (q *retries) join(c *call, now time.Time) (first bool) {
+func (q *retries) join(c *call, now time.Duration) (first bool) {
 	if c.queued {
 		return false
 	}
@@ -119,13 +113,13 @@ func (q *retries) join(c *call, now time.Time) (first bool) {
 func (q *retries) leave(c *call) { q.laneOf(c).leave(c) }
 
 // failed is told of an answer for which c needs a retry.
-func (q *retries) failed(c *call, a *api.Answer, now time.Time) {
+func (q *retries) failed(c *call, a *api.Answer, now time.Duration) {
 	heldBack := a.Failure.GetCode() == uint32(codes.ResourceExhausted) && (c.heldBack || mayAdd(&c.command))
 	if heldBack != c.heldBack {
 		q.leave(c)
 		c.heldBack = heldBack
 	}
-	q.laneOf(c).budget.failed(now)
+	q.laneOf(c).budget.Failed(now)
 }
 
 // mayAdd reports whether a command can add to the state.

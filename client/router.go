@@ -42,14 +42,14 @@ type router struct {
 	calls    callTable
 	sessions openSessions
 	watches  map[uint64]*watch
-	revision int64           // the highest in any result of this history
-	floors   [2]latencyFloor // of reads, and of the rest
+	revision int64                        // the highest in any result of this history
+	floors   [routing.Costly]latencyFloor // by kind
 
 	// Where a call may wait, in the order in which it meets them.
 	pacer     pacer
-	window    writeWindow
+	windows   routing.Windows[*call]
+	fillDue   deadline // of those
 	retries   retries
-	admission admission
 	scheduler scheduler
 }
 
@@ -71,11 +71,10 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		Connections: leastConnections,
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	r.scheduler.due.run, r.rerouteDue.run = r.mind, r.rerouteOnTime
+	r.scheduler.clock = r.clock
+	r.scheduler.due.run, r.rerouteDue.run, r.fillDue.run = r.mind, r.rerouteOnTime, r.fillWindowsOnTime
 	r.calls = callTable{scheduler: &r.scheduler, byID: map[uint64]*call{}}
-	r.window = writeWindow{scheduler: &r.scheduler, clock: r.clock}
-	r.retries = newRetries(&r.scheduler)
-	r.admission = admission{scheduler: &r.scheduler, calls: &r.calls, policy: r.policy}
+	r.retries.scheduler = &r.scheduler
 	r.pool = pool{
 		cli: cli, config: &r.config, policy: r.policy, clock: r.clock, latestToken: r.account.token,
 		owner: poolOwner{dial: r.newLink, bornRefreshed: r.calls.nudgeAll, historyChanged: r.historyChanged},
@@ -122,6 +121,7 @@ func (r *router) close() {
 	r.closed = true
 	r.cancel()
 	r.rerouteDue.cancel()
+	r.fillDue.cancel()
 	r.pool.resetAll()
 	r.calls.nudgeAll()
 	b := r.bypass

@@ -44,7 +44,7 @@ func (r *router) reroute(now time.Time) {
 	for _, e := range plan.Probe {
 		e.Value.link.probe(r.account.token)
 	}
-	next := earlier(pollAt, earlier(r.pool.trackLeader(now), r.retries.releaseAll(now)))
+	next := earlier(pollAt, earlier(r.pool.trackLeader(now), r.clock.timeOf(r.retries.releaseAll(r.clock.read(now)))))
 	changed := r.pool.takeChanged()
 	if plan.RouteCalls || changed {
 		r.calls.nudgeAll()

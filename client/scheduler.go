@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 )
 
 // lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
@@ -19,14 +21,15 @@ const (
 // until its call has ended. With a timer for each call, a stall woke every caller again and
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type scheduler struct {
+	clock     clock
 	due       deadline
-	paced     *time.Timer // for the calls that the pacer holds; nil until it has held one
-	pacedAt   time.Time   // when that fires, or zero
-	restUntil time.Time   // no appointment is kept before this
-	agenda    agenda
-	nudged    []*call // to be looked at now; some may have ended
-	byReader  bool    // whoever nudges the first will look at them all; see router.answered
-	spare     []*call // the other list, for reuse
+	paced     *time.Timer           // for the calls that the pacer holds; nil until it has held one
+	pacedAt   time.Time             // when that fires, or zero
+	restUntil time.Time             // no appointment is kept before this
+	agenda    queue.Schedule[*call] // the calls that are to be looked at by some time
+	nudged    []*call               // to be looked at now; some may have ended
+	byReader  bool                  // whoever nudges the first will look at them all; see router.answered
+	spare     []*call               // the other list, for reuse
 }
 
 // nudge has c looked at soon.
@@ -42,10 +45,10 @@ func (m *scheduler) nudge(c *call) {
 
 // keepAgenda sets the timer for the first appointment, but not before soonest.
 func (m *scheduler) keepAgenda(soonest, now time.Time) {
-	if len(m.agenda) == 0 {
+	if m.agenda.Len() == 0 {
 		return
 	}
-	if first := m.agenda[0].at; first.After(soonest) {
+	if first := m.clock.timeOf(m.agenda.Due()); first.After(soonest) {
 		soonest = first
 	}
 	if m.restUntil.After(soonest) {
@@ -71,8 +74,8 @@ func (r *router) mind() {
 		m.restIfBehind(r.pool.links, r.clock.read(now), now)
 	}
 	for m.hasDue(now) {
-		c := m.agenda[0].call
-		m.agenda.book(c, time.Time{})
+		c := m.agenda.First()
+		m.agenda.Delete(&c.slot)
 		if !c.nudged {
 			m.nudged = append(m.nudged, c)
 		}
@@ -99,7 +102,7 @@ func (r *router) lookAtNudged(now time.Time) {
 }
 
 func (m *scheduler) hasDue(now time.Time) bool {
-	return len(m.agenda) > 0 && !m.agenda[0].at.After(now) && !now.Before(m.restUntil)
+	return m.agenda.Due() <= m.clock.read(now) && !now.Before(m.restUntil)
 }
 
 // restIfBehind puts off the appointments if it is this process that is late. When it is short of CPU, it runs its
@@ -119,7 +122,7 @@ func (m *scheduler) restIfBehind(links []*link, clock time.Duration, now time.Ti
 
 // start sends c's first copy, now or with the pacer's next packet. A lone call has nothing to wait for.
 func (r *router) start(c *call, now time.Time) {
-	until := r.pacer.add(c.id, r.floors[min(c.class, write)].value, now)
+	until := r.pacer.add(c.id, r.floors[c.kind()].value, now)
 	if now.Before(until) && len(r.calls.byID) > 1 && !r.closed {
 		r.sendPacedAt(until, now)
 		return
@@ -157,7 +160,7 @@ func (r *router) sendPacedOnTime() {
 		if !m.pacedAt.IsZero() {
 			r.sendPaced(now)
 		}
-		if len(m.nudged) == 0 && len(m.agenda) > 0 && m.agenda[0].at.After(m.due.at) {
+		if len(m.nudged) == 0 && m.clock.timeOf(m.agenda.Due()).After(m.due.at) {
 			m.due.cancel() // Its call has ended, and a new timer costs less than waking for nothing.
 		}
 		m.keepAgenda(now, now)
@@ -191,18 +194,13 @@ func (r *router) look(c *call, now time.Time) {
 	if c.done || c.stopped != nil {
 		return
 	}
-	giveUpAt := r.admission.giveUpAt(c)
-	if c.stopped = r.reasonToStop(c); c.stopped == nil && !giveUpAt.IsZero() && now.After(giveUpAt) {
-		r.admission.giveUp(c, now)
-	}
-	if c.stopped != nil {
+	if c.stopped = r.reasonToStop(c); c.stopped != nil {
 		signal(c.wake)
 		return
 	}
-	next := earlier(r.advance(c, now), r.bypassIfLate(c, now))
-	giveUpAt = r.admission.giveUpAt(c) // It may just have been kept out.
-	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
-		next = giveUpAt.Add(time.Millisecond)
+	if next := earlier(r.advance(c, now), r.bypassIfLate(c, now)); next.IsZero() {
+		r.scheduler.agenda.Delete(&c.slot)
+	} else {
+		r.scheduler.agenda.Set(&c.slot, c, r.clock.read(next))
 	}
-	r.scheduler.agenda.book(c, next)
 }

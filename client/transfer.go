@@ -211,7 +211,7 @@ func (r *router) answeredAside(l *link, a *api.Answer, frames *api.FrameReader) 
 	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.pool.history) {
 		return
 	}
-	if routing.OutcomeOf(a) == routing.Final && !refusesToken(a.Failure.Err()) {
+	if routing.OutcomeOf(a).Ends() && !refusesToken(a.Failure.Err()) {
 		r.finish(c, l, a, frames, time.Now())
 	}
 }

@@ -53,7 +53,7 @@ var layers = []string{
 
 // onlyImports narrows that for those who must see a replica from the outside.
 var onlyImports = map[string]string{
-	"client":  "api routing",
+	"client":  "api routing queue",
 	"checker": "",
 	"poll":    "api queue rawtcp epoll arrival egress linkowner",
 	"lab":     "api client checker secure chart heap",

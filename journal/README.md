@@ -77,6 +77,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
 - [fewer-guesses](fewer-guesses.md): logins are passed on, and a bounce is also a refusal, so that steering guesses less about a client.
 - [admission](admission.md): one window, steered by the round trip; refusals only for a growing queue; expiry waits for late renewals.
+- [backlogs](backlogs.md): an overload ends with its cause: one window for reads, writes and refusals, fresh calls first, and a paced backlog.
 - [congestion](congestion.md): a long queue in a replica lowers goodput, so marked answers keep an overload in the clients.
 - [background](background.md): one budget for copies and huge reads; a checkpoint adds 0.3 ms to the median.
 - [overload](overload.md): the first rules for overload, since replaced.
@@ -286,7 +287,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B54](bugs/b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](bugs/b55-receipts.md): Through a relay, waits and watches died with their token.
 - [B56](bugs/b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (partly open).
-- [B57](bugs/b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
+- [B57](bugs/b57-starved-overload.md): an overload of starved replicas costs leases.
 - [B58](bugs/b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](bugs/b59-idle-watchers.md): idle watchers slowed every write.
 - [B60](bugs/b60-relay-windows.md): One client held a relay's window.
@@ -769,5 +770,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1541](bugs/b1541-damage-found-too-late.md): a damaged checkpoint was found only by the restart that needed it.
 - [B1800](bugs/b1800-small-disks-under-load.md): on small disks, bases failed commands.
 - [B1830](bugs/b1830-flood-changes-the-leader.md): a flood of puts changed the leader.
+- [B1820](bugs/b1820-window-runs-away.md): full disks opened the frontends' windows without end.
+- [B1821](bugs/b1821-full-disks-draw-verdicts.md): equally full disks drew verdicts, and a change of leader.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

@@ -575,3 +575,14 @@ Now what was waiting leaves when the path mends, as on a real link. The seeds, f
 - The bad input of two founders is now eight. `TestEverySizeWorksAndSurvivesAMinority` also has two and four, and kills the same numbers as before in the other sizes.
 - `TestRetentionIsReadAsByEtcd` expects the new lag in each policy.
 | `wire.TestAFilteredBatchLosesOnlyWhatIsRefused` | `EncodedBatch.Refused` is gone, since the leader now decodes into reused commands. `TestABatchLosesOnlyWhatIsLeftOut` and `TestADecoderReusesItsCommandsAndKeepsNothingOfThem` make the same three checks, with the same bound on allocations. |
+
+## The client's waiting room
+
+These changed with [the rules that they tested](backlogs.md), and have yet to be reviewed.
+
+| Test | Change | Why |
+|---|---|---|
+| `client.TestCongestionKeepsTheExcessAtTheClient` | The log must be 99% busy while the overload lasts, and no longer also while its backlog drains. | A backlog is now paced on purpose. `routing.TestABacklogThatSpareCapacityCanDrainFailsNoCall` holds that pace to failing no call. |
+| `routing.TestAWindowHalvesAndDoublesInARoundTrip`, `TestAWindowLapsesOnlyOnceAnswersArePrompt` | Rewritten for the new methods, with the same figures. | The window now holds the calls. |
+| `client.TestAnAgendaGivesTheEarliestAppointmentThatStands` | Deleted with its type. | The client uses `queue.Schedule`, which has its own test. |
+| `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` | It requires what it expected to fail, on three seeds. | B57 is fixed. |

@@ -51,6 +51,8 @@ type Call[T any] struct {
 	delay       time.Duration
 	bulky       bool
 	follows     bool          // see Follow
+	earned      bool          // see shareOf
+	queued      bool          // see Queued
 	undelivered bool          // see NoteUpload
 	copies      []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
 	refusedBy   *Endpoint[T]
@@ -71,6 +73,9 @@ func (c *Call[T]) Copies() int { return len(c.copies) }
 
 // Follow has c's next copy go where the last of any call went, if that is as good, so that they can share a packet.
 func (c *Call[T]) Follow() { c.follows = true }
+
+// Queued records that c has had to wait in a Window, and so is being sent into an overload.
+func (c *Call[T]) Queued() { c.queued = true }
 
 // A Guess describes a hedge whose only ground is that its call is late. The replica that receives it may know
 // better, and decline it.
@@ -125,16 +130,14 @@ func (r *Router[T]) Begin(c *Call[T], id uint64, kind Kind, requestBytes int) {
 	c.delay = r.hedgeDelay(min(kind, Write)) + time.Duration(requestBytes)*delayPerByte
 	c.bulky = requestBytes >= bulkyBytes
 	r.begun++
-	if r.overloaded(c.kind) {
-		r.earn(overloadShare)
-	} else {
-		r.earn(hedgeShare)
-	}
 }
 
 func (h *hedging) hedgeDelay(kind Kind) time.Duration {
 	return min(max(scale(h.latency[kind].value, lateFactor), minHedgeDelay), maxHedgeDelay)
 }
+
+// Calm returns the longest that a call of a kind takes when the cluster has capacity to spare.
+func (r *Router[T]) Calm(kind Kind) time.Duration { return r.latency[kind].calmLimit() }
 
 func (h *hedging) overloaded(kind Kind) bool { return h.latency[min(kind, Write)].overloaded() }
 
@@ -172,7 +175,19 @@ func (r *Router[T]) Route(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	if to == nil {
 		return nil, Never
 	}
+	if !c.earned {
+		c.earned = true
+		r.earn(r.shareOf(c))
+	}
 	return to, r.send(c, sentCopy[T]{to: to, at: now})
+}
+
+// shareOf returns the part of a hedge that c earns. It does so once it is sent, or a backlog would pay for hedges.
+func (r *Router[T]) shareOf(c *Call[T]) float64 {
+	if c.queued || r.overloaded(c.kind) {
+		return overloadShare
+	}
+	return hedgeShare
 }
 
 // NeedsCopy reports whether c has no copy on any of the best endpoints. Its next copy is then not a hedge, and
@@ -228,7 +243,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	}
 
 	to := r.pick(c, max(r.Best(), Slow), allowed)
-	overloaded := r.overloaded(c.kind)
+	overloaded := c.queued || r.overloaded(c.kind)
 	switch {
 	case to == nil || len(c.copies) >= maxCopies:
 	case !overloaded && !slices.ContainsFunc(c.copies, r.mayBeAnswered):
@@ -309,6 +324,8 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 		return b.suspect
 	case c.follows && (a == r.lastUsed || b == r.lastUsed):
 		return a == r.lastUsed
+	case c.queued && a.outstanding != b.outstanding:
+		return a.outstanding < b.outstanding
 	case r.load(a) != r.load(b):
 		return r.load(a) < r.load(b)
 	}
@@ -330,6 +347,9 @@ func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.generation = s.to.generation
 	if s.to.outstanding == 0 {
 		s.to.reading.busySince = s.at
+	}
+	if len(c.copies) > 0 {
+		s.to.ask(s.at)
 	}
 	s.to.outstanding++
 	r.lastUsed, s.to.usedAt = s.to, s.at
@@ -355,14 +375,23 @@ const (
 	Retry
 	// Declined says that a Guess was not run. The call may hedge again once it has waited twice as long.
 	Declined
+	// Congested ends the call, and says that it had to queue.
+	Congested
 )
+
+// Ends reports whether the call has its result.
+func (o Outcome) Ends() bool { return o == Final || o == Congested }
 
 // Answered records an answer on e's present connection. Every answer must be reported, since the one that loses
 // a race is the evidence; c is nil if the call has ended.
 func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outcome, now time.Duration) {
-	e.heardAt = now
+	congested := outcome == Congested
+	if congested {
+		outcome = Final
+	}
+	r.Heard(e, now)
 	e.outstanding = max(e.outstanding-1, 0)
-	r.noteAnswer(e)
+	r.release(&e.reading)
 	if e.surplus && e.outstanding == 0 {
 		r.due = 0
 	}
@@ -390,9 +419,13 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	if c.kind == Costly {
 		return
 	}
-	r.latency[c.kind].observe(now-answered.at, now)
-	r.surveyIfLate(e, c.kind, now-answered.at, now)
-	if now-answered.at < c.delay {
+	r.latency[c.kind].observe(now-answered.at, c.queued, now)
+	if !congested && !c.queued {
+		r.surveyIfLate(e, c.kind, now-answered.at, now)
+	}
+	if congested && e.state <= r.Best() {
+		r.backoff.begin(now-answered.at, now)
+	} else if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
 		r.backoff.end()
 		r.refundDeclined()
@@ -403,5 +436,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}
 	}
-	r.startRaces(c, answered, now)
+	if !congested { // Or else the loser is only in another queue.
+		r.startRaces(c, answered, now)
+	}
 }

@@ -75,6 +75,8 @@ func OutcomeOf(a *api.Answer) Outcome {
 		return Declined
 	case a.Outcome != api.Outcome_OUTCOME_FINAL, a.Failure != nil && api.Inconclusive(a.Failure.Err()):
 		return Retry
+	case a.Congested:
+		return Congested
 	}
 	return Final
 }

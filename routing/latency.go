@@ -20,7 +20,7 @@ const (
 	overloadRun = 16
 )
 
-func (m *median) observe(latency, now time.Duration) {
+func (m *median) observe(latency time.Duration, queued bool, now time.Duration) {
 	elapsed := float64(now - m.sampledAt)
 	step := 1 + min(elapsed/float64(medianTime), maxMedianStep)
 	m.sampledAt = now
@@ -32,7 +32,10 @@ func (m *median) observe(latency, now time.Duration) {
 	default:
 		m.value = max(scale(m.value, 1/step), latency)
 	}
-	m.calm = min(scale(m.calm, 1+elapsed/float64(calmTime)), m.value)
+	if !queued { // An overload does not become usual, however long it lasts.
+		m.calm = scale(m.calm, 1+elapsed/float64(calmTime))
+	}
+	m.calm = min(m.calm, m.value)
 	m.lateRun++
 	if latency <= m.calmLimit() {
 		m.lateRun = 0

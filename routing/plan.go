@@ -186,6 +186,7 @@ func (r *Router[T]) retry(plan *Plan[T], now time.Duration) {
 func (r *Router[T]) ping(e *Endpoint[T], now time.Duration) {
 	if e.heardAt >= e.pingedAt {
 		e.pingDue, e.pingedAt, r.due = true, now, 0
+		e.ask(now)
 	}
 }
 
@@ -323,6 +324,11 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		}
 		further := open >= r.config.Connections+int(r.rate/callsPerConnection)
 		if further && r.pending(r.affordableAt(urgent), now) {
+			return
+		}
+		// If the last dial has led to no prompt answer, the cause is an overload or this client, and another would not help.
+		inVain := r.promptSentAt < r.paidAt && healthy > 0 && len(r.verdicts) == 0
+		if further && inVain && r.pending(r.paidAt+strandedDialEvery, now) {
 			return
 		}
 		if e := r.candidate(toBeat, now); e != nil {

@@ -20,12 +20,13 @@ const ProbeID = math.MaxUint64
 
 // A reading follows how far a replica has read one connection.
 //
-// A connection is read in order, so a renewal waits for all that was sent before it. While a replica is behind, writes therefore wait
+// A connection is read in order, so a renewal waits for all that was sent before it. While a replica is behind, other calls therefore wait
 // in the client, where renewals can pass them. That costs them little, since they would have waited in the socket.
 // Late answers do not show this, for they may be waiting for a disk. A probe does, which is echoed as soon as it is read.
 type reading struct {
 	busySince time.Duration // it has had unanswered calls since then
 	trustedTo time.Duration // it has been seen to keep up, which is believed until then
+	askedAt   time.Duration // see ask
 	doubtedTo time.Duration // likewise for an echo that came late
 
 	probeDue, probing bool
@@ -37,22 +38,39 @@ type reading struct {
 	survey survey
 }
 
-// Behind reports whether writes other than renewals should not be sent to e. A plan says when that may have changed.
-// While no connection is seen to be read, one late probe counts against all, or the backlog would only be thrown at the next.
+// Behind reports whether calls other than renewals should not be sent to e. A plan says when that may have changed.
+// While no connection is seen to be read, doubt of one counts against all, or the backlog would only be thrown at the next.
 // It is only for an owner that sends the plans' probes.
 func (r *Router[T]) Behind(e *Endpoint[T], now time.Duration) bool {
 	g := &e.reading
-	if e.outstanding < backlogCalls || now < g.trustedTo {
+	if e.outstanding == 0 {
 		return false
 	}
-	isDoubted := func(e *Endpoint[T]) bool { return now < e.reading.doubtedTo || r.probeIsLate(&e.reading, now) }
-	noneIsRead := now >= r.trustedTo+probeAfter
-	behind := isDoubted(e) || (noneIsRead && slices.ContainsFunc(r.connected, isDoubted))
-	if behind || now >= g.busySince+probeAfter {
-		r.probe(g, now)
+	behind := r.ignores(e, now)
+	if !behind && now >= g.trustedTo {
+		isDoubted := func(e *Endpoint[T]) bool { return now < e.reading.doubtedTo || r.probeIsLate(&e.reading, now) }
+		isInDoubt := func(e *Endpoint[T]) bool { return isDoubted(e) || r.ignores(e, now) }
+		noneIsRead := now >= r.trustedTo+probeAfter
+		behind = e.outstanding >= backlogCalls && isDoubted(e) || noneIsRead && slices.ContainsFunc(r.connected, isInDoubt)
+		if behind || e.outstanding >= backlogCalls && now >= g.busySince+probeAfter {
+			r.probe(g, now)
+		}
 	}
 	g.holdsBack = g.holdsBack || behind
 	return behind
+}
+
+// ask records that e has been sent a ping or a hedge, to which a replica responds as soon as it has read it.
+func (e *Endpoint[T]) ask(now time.Duration) {
+	if e.heardAt >= e.reading.askedAt {
+		e.reading.askedAt = now
+	}
+}
+
+// ignores reports whether nothing at all has come from e since it was asked, although something should have.
+// That needs no probe, and so shows a flood in its first moments.
+func (r *Router[T]) ignores(e *Endpoint[T], now time.Duration) bool {
+	return e.heardAt < e.reading.askedAt && now >= e.reading.askedAt+minHedgeDelay+r.distance
 }
 
 // probe has the next plan send one, unless one is out.
@@ -68,13 +86,6 @@ func (r *Router[T]) probeIsLate(g *reading, now time.Duration) bool {
 	return g.probing && now >= g.probedAt+probeAfter+2*r.distance
 }
 
-// noteAnswer is told of any answer from e, once that has been counted.
-func (r *Router[T]) noteAnswer(e *Endpoint[T]) {
-	if e.outstanding < backlogCalls {
-		r.release(&e.reading)
-	}
-}
-
 // noteRead is told of a copy that has had an answer.
 func (r *Router[T]) noteRead(g *reading, sentAt, now time.Duration) {
 	if took := max(now-sentAt, 1); r.distance == 0 || took < r.distance {
@@ -88,7 +99,7 @@ func (r *Router[T]) noteRead(g *reading, sentAt, now time.Duration) {
 // Echoed records the answer to a probe.
 func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
 	g := &e.reading
-	e.heardAt = now
+	r.Heard(e, now)
 	if r.probeIsLate(g, now) {
 		g.doubtedTo = now + windowLasts
 	} else {

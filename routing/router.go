@@ -202,7 +202,12 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 }
 
 // Heard records that bytes came from e at some time. Notices and answers need not be reported here too.
-func (r *Router[T]) Heard(e *Endpoint[T], at time.Duration) { e.heardAt = max(e.heardAt, at) }
+func (r *Router[T]) Heard(e *Endpoint[T], at time.Duration) {
+	if at > e.heardAt {
+		e.heardAt = at
+		r.release(&e.reading)
+	}
+}
 
 // Lost records that e's dial or connection has failed.
 func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
@@ -214,6 +219,7 @@ func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
 	}
 	if e.phase == dialing && e.paid {
 		r.earnDial(now) // a replica that is down has lost nothing by it
+		r.paidAt = 0
 	}
 	e.failures++
 	e.lateDials = 0

@@ -3,78 +3,231 @@ package routing
 import "time"
 
 const (
-	// windowLasts is how long a window outlives the last sign of congestion. It bounds the harm of a wrong one.
+	// windowLasts is how long a window outlives the last sign of congestion. It bounds the harm of a wrong sign.
 	windowLasts = 1500 * time.Millisecond
-	// It lasts up to unprovenLasts while no write has since been answered promptly. A replica that is too busy to read
-	// marks nothing, and more writes would bury the renewals that share their connections.
+	// It lasts up to unprovenLasts while no call has since been answered promptly. A replica that is too busy to read
+	// marks nothing, and more calls would bury the renewals that share their connections.
 	unprovenLasts = 5 * windowLasts
 	// A window loses this much for each congested answer, so it halves in a round trip in which all are.
 	narrowing = 0.5
-	// With room for only one write, a client's writes would queue behind each other well below the cluster's capacity.
+	// With room for only one call, a client's calls would queue behind each other well below the cluster's capacity.
 	leastWindow = 2
+	// After a refusal, or while its queue is stale, a window widens by one call only after so many answers. That bounds
+	// the share of calls that are refused, and keeps a fleet from doubling its load before the next marks can come.
+	answersAWidening = 8
 )
 
-// A Window limits one client's unanswered writes while the cluster has more than it can carry, as TCP does
-// with explicit congestion notification. A replica marks the answer to a write that had to queue for the log.
-// Marked answers narrow the window and others widen it, so the excess waits in the clients.
+// A Window limits one client's unanswered calls of one kind while the cluster has more than it can carry, as TCP does
+// with explicit congestion notification. A replica marks the answer to a call that had to queue. Marked answers and
+// refusals narrow the window, and other answers widen it, so the excess waits in the client: see waitingRoom.
 //
 // There it costs the cluster nothing. In a replica a long queue lowers the goodput: results are kept for longer,
 // calls time out or must be refused, and each of those is retried.
 //
-// It counts writes and not their copies, so it never delays a hedge. The zero value is open.
-type Window struct {
+// The owner calls Enter before a call's first copy, and Leave when the call ends. After any method, and at WakeAt, it
+// sends the calls that Next returns. A window counts calls and not their copies, so it never delays a hedge.
+// Renewals do not pass through one. T is the owner's call. The zero value is open, and must not be copied once used.
+type Window[T any] struct {
 	size     float64
 	inFlight int
 	markedAt time.Duration
 	lasts    time.Duration // from then
-	pending  int           // other writes that were in flight then
+	pending  int           // other calls that were in flight then
+
+	cause cause // the gravest since the window was last open
+
+	room waitingRoom[T]
 }
 
-// Limits reports whether there has been congestion lately. If not, any number of writes may go.
-func (w *Window) Limits(now time.Duration) bool { return now < w.markedAt+w.lasts }
+// Windows are one client's. Reads and writes each have a Window, since full disks hold up only writes.
+type Windows[T any] struct{ byKind [Costly]Window[T] }
 
-// WidensAt returns when there will be more room even without an answer, unless there is more congestion.
-func (w *Window) WidensAt(now time.Duration) time.Duration {
-	return now + windowLasts - (now-w.markedAt)%windowLasts
+// Of returns the Window for Read or Write. Both kinds use the same processors and links, so while calls of either are
+// running out of time, the other's queue counts as hopeless too.
+func (ws *Windows[T]) Of(kind Kind) *Window[T] {
+	w := &ws.byKind[kind]
+	w.room.hopelessUntil = max(ws.byKind[Read].room.hopelessUntil, ws.byKind[Write].room.hopelessUntil)
+	return w
 }
 
-// Room returns how many more writes may be sent, up to most.
-func (w *Window) Room(most int, now time.Duration) int {
+// A cause is why a window has narrowed.
+type cause uint8
+
+const (
+	marked cause = iota
+	unread
+	refused
+)
+
+// A Turn is one call's standing with a Window. Its owner keeps it with the call. The zero value has not asked.
+type Turn[T any] struct {
+	call            T
+	state           turnState
+	began, deadline time.Duration
+	enteredAt       time.Duration
+	previous, next  *Turn[T] // while it waits
+}
+
+type turnState uint8
+
+const (
+	outside turnState = iota
+	waiting
+	passedOver // it has too little time left to be worth sending
+	inside
+)
+
+// Inside reports whether the call may be sent.
+func (t *Turn[T]) Inside() bool { return t.state == inside }
+
+// KeptOut reports whether the call has asked to be sent, and may not be.
+func (t *Turn[T]) KeptOut() bool { return t.state == waiting || t.state == passedOver }
+
+// Limits reports whether there has been congestion lately. If not, any number of new calls may go. After a refusal
+// or a backlog, the limit stays until no call waits, or they would all be thrown at the replicas again.
+func (w *Window[T]) Limits(now time.Duration) bool {
+	return now < w.markedAt+w.lasts || (w.cause != marked || w.room.setAside) && w.room.calls > 0
+}
+
+// hasRoom lets one more call through for each windowLasts without a mark, since those in flight may be slow for
+// reasons of their own.
+func (w *Window[T]) hasRoom(now time.Duration) bool {
 	if !w.Limits(now) {
-		return most
+		w.cause = marked
+		return true
 	}
 	size := int(w.size)
-	if probes := int((now - w.markedAt) / windowLasts); probes > 0 { // Those in flight may be slow for reasons of their own.
+	if probes := int((now - w.markedAt) / windowLasts); probes > 0 {
 		size = max(size, w.pending) + probes
 	}
-	return min(most, max(size-w.inFlight, 0))
+	return w.inFlight < size
 }
 
-// Enter counts a write until Leave.
-func (w *Window) Enter() { w.inFlight++ }
+// Enter reports whether a call may be sent. If not, it waits until Next returns it, or until Leave.
+// A call without a deadline has Never. Enter may be called again for the same call.
+func (w *Window[T]) Enter(t *Turn[T], call T, deadline, now time.Duration) bool {
+	if t.state != outside {
+		return t.Inside()
+	}
+	*t = Turn[T]{call: call, began: now, deadline: deadline}
+	if w.room.calls == 0 && w.hasRoom(now) {
+		w.admit(t, now)
+	} else {
+		w.room.join(&w.room.fresh, t)
+	}
+	return t.Inside()
+}
 
-// Leave is told that a write has ended, with a result or without.
-func (w *Window) Leave() { w.inFlight-- }
+func (w *Window[T]) admit(t *Turn[T], now time.Duration) {
+	t.state, t.enteredAt = inside, now
+	w.inFlight++
+}
 
-// Answered is told of a write's result, before Leave.
-func (w *Window) Answered(congested bool, now time.Duration) {
-	if !congested {
-		w.size++
+// Next returns a waiting call that may now be sent, if there is one.
+func (w *Window[T]) Next(now time.Duration) (call T, ok bool) {
+	if w.room.calls == 0 || !w.hasRoom(now) {
+		return call, false
+	}
+	t := w.room.take(w.inFlight, now)
+	if t == nil {
+		return call, false
+	}
+	w.admit(t, now)
+	return t.call, true
+}
+
+// WakeAt returns when Next may have a call even if nothing else happens, or Never.
+func (w *Window[T]) WakeAt(now time.Duration) time.Duration {
+	switch {
+	case w.room.calls == 0:
+		return Never
+	case !w.hasRoom(now):
+		return now + windowLasts - (now-w.markedAt)%windowLasts
+	case w.room.backlog.first() != nil:
+		return w.room.pace.dueAt()
+	}
+	return now
+}
+
+// Leave is told that a call has ended, with a result or without. It may be called many times.
+func (w *Window[T]) Leave(t *Turn[T], now time.Duration) {
+	switch t.state {
+	case inside:
+		w.inFlight--
+	case waiting:
+		w.room.leave(t, now)
+	case outside, passedOver:
+	}
+	t.state = outside
+}
+
+// Answered is told of a call's result, and whether that was marked. The call leaves. An answer that took longer than
+// calm, which is from Router.Calm, shows that the cluster has nothing to spare.
+func (w *Window[T]) Answered(t *Turn[T], congested bool, calm, now time.Duration) {
+	if !t.Inside() {
 		return
 	}
-	used := float64(w.inFlight)
-	if w.Limits(now) {
-		// The window may be larger than its use. But the last answer's room may not have been taken yet, and
-		// counting that as unused would close the window by a whole write for each mark.
-		used = min(used+1, w.size)
-	}
-	w.size = max(used-narrowing, leastWindow)
-	w.markedAt, w.lasts, w.pending = now, unprovenLasts, w.inFlight-1
-}
-
-// Took is told how long a write's result took to come, before Answered.
-func (w *Window) Took(d time.Duration) {
-	if d < windowLasts {
+	took := now - t.enteredAt
+	if took < windowLasts {
 		w.lasts = min(w.lasts, windowLasts)
 	}
+	if w.room.calls > 0 {
+		w.room.answered(took, congested, took > calm, now)
+	}
+	switch {
+	case congested:
+		if w.cause == unread {
+			w.cause = marked
+		}
+		w.narrow(max(w.used(now)-narrowing, min(w.used(now), leastWindow)), now)
+	case w.size > 2*float64(w.inFlight+leastWindow): // It is not being used.
+	case (w.cause == refused || w.room.isStale(now)) && now < w.markedAt+windowLasts:
+		w.size += 1.0 / answersAWidening
+	default:
+		w.size++
+	}
+	w.Leave(t, now)
+}
+
+// Refused is told that a replica had no room for a call's only copy. The window narrows to the calls that were taken,
+// and this call waits ahead of those that have never been sent.
+func (w *Window[T]) Refused(t *Turn[T], now time.Duration) {
+	if t.Inside() {
+		w.takeBack(t, refused, now)
+		w.room.marked(now)
+	}
+}
+
+// Unread is like Refused, for a call that has no copy out and can get none, since Router.Behind holds for every
+// connection. The last call inside stays there, so that one is ready when they are read again.
+func (w *Window[T]) Unread(t *Turn[T], now time.Duration) {
+	if t.Inside() && w.inFlight > 1 {
+		w.takeBack(t, unread, now)
+	}
+}
+
+func (w *Window[T]) takeBack(t *Turn[T], why cause, now time.Duration) {
+	w.narrow(float64(max(w.inFlight-1, 1)), now)
+	w.cause = max(w.cause, why)
+	w.Leave(t, now)
+	w.room.join(&w.room.again, t)
+}
+
+// used returns how much of the window is in use. The last answer's room may not have been taken yet, and counting
+// that as unused would close the window by a whole call for each mark.
+func (w *Window[T]) used(now time.Duration) float64 {
+	if !w.Limits(now) {
+		return max(float64(w.inFlight), leastWindow)
+	}
+	return min(float64(w.inFlight+1), w.size)
+}
+
+func (w *Window[T]) narrow(size float64, now time.Duration) {
+	w.size, w.markedAt, w.lasts, w.pending = size, now, unprovenLasts, w.inFlight-1
+}
+
+// Overloaded reports whether a call that is being kept out is so for want of capacity. A brief stall closes the
+// window too, and is no overload.
+func (w *Window[T]) Overloaded(t *Turn[T], now time.Duration) bool {
+	return t.KeptOut() && (w.cause == refused || w.cause == marked && t.isStale(now))
 }

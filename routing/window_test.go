@@ -1,55 +1,200 @@
 package routing
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
-// roundTrip answers all that is in flight, for a client that always has more to send, and returns what is then.
-func roundTrip(w *Window, congested bool) int {
-	for range w.inFlight {
-		w.Answered(congested, 1)
-		w.Leave()
-		for range w.Room(1000, 1) {
-			w.Enter()
+// A queued is a call of a test's.
+type queued struct {
+	turn     Turn[*queued]
+	began    time.Duration
+	answerAt time.Duration
+	marked   bool
+}
+
+// enterAll returns those of n new calls that may go.
+func enterAll(w *Window[*queued], n int, now time.Duration) (inside []*queued) {
+	for range n {
+		if c := new(queued); w.Enter(&c.turn, c, Never, now) {
+			inside = append(inside, c)
 		}
 	}
-	return w.inFlight
+	return inside
+}
+
+func takeAll(w *Window[*queued], now time.Duration) (inside []*queued) {
+	for c, ok := w.Next(now); ok; c, ok = w.Next(now) {
+		inside = append(inside, c)
+	}
+	return inside
+}
+
+// roundTrip answers all that is in flight, for a client that always has more to send, and returns what is then.
+func roundTrip(w *Window[*queued], inFlight []*queued, congested bool) (next []*queued) {
+	for _, c := range inFlight {
+		w.Answered(&c.turn, congested, Never, 1)
+		next = slices.Concat(next, enterAll(w, 2, 1), takeAll(w, 1))
+	}
+	return next
 }
 
 func TestAWindowHalvesAndDoublesInARoundTrip(t *testing.T) {
-	var w Window
-	for range 64 {
-		w.Enter()
-	}
+	var w Window[*queued]
+	inFlight := enterAll(&w, 64, 1)
 	for _, want := range []int{32, 16, 8, 4, 2, 2} {
-		if got := roundTrip(&w, true); got != want {
-			t.Fatalf("%d in flight after a round trip of marks, not %d", got, want)
+		if inFlight = roundTrip(&w, inFlight, true); len(inFlight) != want {
+			t.Fatalf("%d in flight after a round trip of marks, not %d", len(inFlight), want)
 		}
 	}
 	for _, want := range []int{4, 8, 16} {
-		if got := roundTrip(&w, false); got != want {
-			t.Fatalf("%d in flight after a round trip without, not %d", got, want)
+		if inFlight = roundTrip(&w, inFlight, false); len(inFlight) != want {
+			t.Fatalf("%d in flight after a round trip without, not %d", len(inFlight), want)
 		}
 	}
 }
 
 func TestAWindowLapsesOnlyOnceAnswersArePrompt(t *testing.T) {
-	var w Window
-	for range 10 {
-		w.Enter()
-	}
-	w.Answered(true, 0)
-	w.Leave()
+	var w Window[*queued]
+	inFlight := enterAll(&w, 10, 0)
+	w.Answered(&inFlight[0].turn, true, Never, 0)
+	enterAll(&w, 100, 0)
+	var probes []*queued
 	for i := range 4 {
-		if room := w.Room(1000, windowLasts*time.Duration(i)); room != i {
-			t.Errorf("after %d spells of silence there is room for %d", i, room)
+		if probes = append(probes, takeAll(&w, windowLasts*time.Duration(i))...); len(probes) != i {
+			t.Fatalf("after %d spells of silence %d more have gone", i, len(probes))
 		}
 	}
-	if w.Took(windowLasts); !w.Limits(windowLasts) || w.Limits(unprovenLasts) {
+	now := 3 * windowLasts
+	if w.Answered(&inFlight[1].turn, false, Never, now); !w.Limits(now) || w.Limits(unprovenLasts) {
 		t.Error("a late answer opened the window, or it never lapses")
 	}
-	if w.Took(time.Millisecond); w.Limits(windowLasts) || !w.Limits(windowLasts-1) {
+	if w.Answered(&probes[2].turn, false, Never, now+ms); w.Limits(windowLasts) || !w.Limits(windowLasts-1) {
 		t.Error("after a prompt answer it does not lapse at the usual time")
+	}
+}
+
+func TestARefusedCallGoesFirstIntoTheRoomThatWasTaken(t *testing.T) {
+	var w Window[*queued]
+	inFlight := enterAll(&w, 4, 0)
+	w.Refused(&inFlight[3].turn, 0)
+	if extra := slices.Concat(enterAll(&w, 5, 0), takeAll(&w, 0)); len(extra) > 0 {
+		t.Fatalf("%d more went, beside the three that were taken", len(extra))
+	}
+	w.Answered(&inFlight[0].turn, false, Never, ms)
+	if next := takeAll(&w, ms); !slices.Equal(next, inFlight[3:]) {
+		t.Errorf("%d went, and the refused call is inside: %v", len(next), inFlight[3].turn.Inside())
+	}
+}
+
+// A bottleneck is one client and a server that answers a thousand calls a second, in order. It runs in steps of 1 ms.
+type bottleneck struct {
+	window   Window[*queued]
+	now      time.Duration
+	freeAt   time.Duration
+	inFlight []*queued
+	begun    []*queued // whose deadlines have not come
+
+	failed int
+	took   map[time.Duration]time.Duration // the longest wait for an answer, by the second in which the call began
+}
+
+const bottleneckTimeout = 5 * time.Second
+
+func (b *bottleneck) begin() {
+	c := &queued{began: b.now}
+	b.begun = append(b.begun, c)
+	if b.window.Enter(&c.turn, c, b.now+bottleneckTimeout, b.now) {
+		b.send(c)
+	}
+}
+
+func (b *bottleneck) send(c *queued) {
+	b.freeAt = max(b.freeAt, b.now) + ms
+	c.answerAt, c.marked = b.freeAt+2*ms, b.freeAt-b.now > 50*ms
+	b.inFlight = append(b.inFlight, c)
+}
+
+// run lets time pass, with calls at random. Ended is called as each ends.
+func (b *bottleneck) run(lasts time.Duration, rate float64, ended func()) {
+	if b.took == nil {
+		b.took = map[time.Duration]time.Duration{}
+	}
+	rng := rand.New(rand.NewPCG(1, uint64(b.now)))
+	end := func(c *queued) {
+		second := c.began.Truncate(time.Second)
+		b.took[second] = max(b.took[second], b.now-c.began)
+		ended()
+	}
+	for until := b.now + lasts; b.now < until; b.now += ms {
+		for range 4 {
+			if rng.Float64() < rate/4000 {
+				b.begin()
+			}
+		}
+		for len(b.inFlight) > 0 && b.inFlight[0].answerAt <= b.now {
+			c := b.inFlight[0]
+			if b.inFlight = b.inFlight[1:]; c.turn.Inside() {
+				b.window.Answered(&c.turn, c.marked, 12*ms, b.now)
+				end(c)
+			}
+		}
+		for len(b.begun) > 0 && b.begun[0].began+bottleneckTimeout <= b.now {
+			c := b.begun[0]
+			if b.begun = b.begun[1:]; c.turn.Inside() || c.turn.KeptOut() {
+				b.window.Leave(&c.turn, b.now)
+				b.failed++
+				end(c)
+			}
+		}
+		for _, c := range takeAll(&b.window, b.now) {
+			b.send(c)
+		}
+	}
+}
+
+func TestFreshCallsDoNotWaitForWhatAnOverloadHasLeft(t *testing.T) {
+	for _, overload := range []struct {
+		rate  float64
+		lasts time.Duration
+	}{{1500, 5 * time.Second}, {3000, 2 * time.Second}, {3000, 20 * time.Second}, {1200, 30 * time.Second}} {
+		var b bottleneck
+		b.run(overload.lasts, overload.rate, func() {})
+		b.run(10*time.Second, 600, func() {})
+		for second := overload.lasts + 2*time.Second; second < b.now-time.Second; second += time.Second {
+			if b.took[second] > 50*ms {
+				t.Errorf("%v: a call that began %v afterwards took %v", overload, second-overload.lasts, b.took[second])
+			}
+		}
+		if excess := (overload.rate - 1000) * overload.lasts.Seconds(); float64(b.failed) > excess {
+			t.Errorf("%v: %d failed, of an excess of %.0f", overload, b.failed, excess)
+		}
+	}
+}
+
+func TestABacklogThatSpareCapacityCanDrainFailsNoCall(t *testing.T) {
+	for _, load := range []struct{ burst, usual float64 }{{2000, 300}, {2000, 0}, {1400, 600}, {1400, 950}} {
+		var b bottleneck
+		b.run(2*time.Second, load.burst, func() {})
+		if b.run(30*time.Second, load.usual, func() {}); b.failed > 0 {
+			t.Errorf("%v: %d failed", load, b.failed)
+		}
+	}
+}
+
+// Each caller waits for its answer, so there is never capacity to spare, and the queue never drains.
+func TestAFixedNumberOfCallersAllTakeTurns(t *testing.T) {
+	var b bottleneck
+	b.run(2*time.Second, 1250, b.begin) // Each arrival adds a caller.
+	leaving := 300
+	b.run(30*time.Second, 0, func() {
+		if leaving--; leaving < 0 {
+			b.begin()
+		}
+	})
+	if b.failed > 0 {
+		t.Errorf("%d calls failed", b.failed)
 	}
 }

@@ -372,7 +372,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	// A refused credential says nothing of a write's other copies, which are about to be answered too.
 	premature := c != nil && c.route.Copies() > 1 && !c.changesNothing() && saysNotApplied(answer)
 	outcome := routing.OutcomeOf(a)
-	if outcome == routing.Final && premature {
+	if outcome.Ends() && premature {
 		outcome = routing.Retry
 	}
 	if c == nil || !c.route.Awaits(l.voter.route) {
@@ -390,7 +390,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		if r.policy.NeedsCopy(&c.route) {
 			r.forward(c)
 		}
-	case outcome == routing.Final:
+	case outcome.Ends():
 		c.MayRun = c.MayRun || c.route.Copies() > 0 && !c.isRead
 		r.learn(c.Call, answer)
 		r.earnPasses(c, answer)

@@ -1,4 +1,4 @@
-# B57: an overload of starved replicas costs leases (partly open)
+# B57: an overload of starved replicas costs leases
 
 **Found by** an independent test of the admitted limits.
 
@@ -168,3 +168,22 @@ Two more changes to the client were tried on that test, and left all 1,490: no s
 [B1260](b1260-late-answers-end-keepalive.md) may have added to the losses of this module's client on real replicas. Those runs were not repeated.
 
 One design is left that needs no second connection. The way *to* a client is free in a flood, so a replica could tell it unasked that no lease will end before some time. The leader would have to commit itself to that in the log. It was not built, and could not help etcd's clients.
+
+## Fifth fix: the client stops at the first silence
+
+The tries above looked for a quicker probe. None is needed: a late call is hedged after 8 ms and its first replica is pinged, and a replica responds to either as soon as it has read it.
+So a connection that has ignored one for 8 ms more now gets only renewals, until anything at all comes from it. A slow disk is not mistaken for that, since its replica responds.
+The calls that are held back wait in the client's [window](../backlogs.md), and are no longer all sent at the first answer.
+
+| Change, added to those above it | Calls sent in the first second | Dials | Leases that `KeepAlive` would give up, of 1,500 |
+|---|--:|--:|--:|
+| None | 82,000 | about 9,000 | 1,490 |
+| Silence holds calls back | 30,000 | 8,300 | 20 |
+| No further spare while the first has led to no prompt answer | 30,000 | 7,700 | 10 |
+| The same for any further dial, and no evidence from a marked answer | 30,000 | 3,700 | 0 |
+
+Every connection is sent a notice each second, which these replicas could hardly afford, so the dials mattered for longer than their own cost. Hedges were then still half of what was sent, because waiting calls earned them. Now only calls that are sent do.
+
+This closes the bug for this module's client. etcd's clients cannot hold back, and lose their leases in such a flood as they do with etcd. They were not run again.
+
+**Test.** `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` now requires that no lease goes a TTL unanswered, on three seeds.

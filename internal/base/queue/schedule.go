@@ -30,8 +30,8 @@ func (s *Schedule[T]) First() T { return s.entries[0].item }
 // Set adds an item, or changes its time.
 func (s *Schedule[T]) Set(slot *Slot, item T, at time.Duration) {
 	if slot.position == 0 {
-		heap.Push(&s.entries, entry[T]{at, slot, item})
-		return
+		s.entries = append(s.entries, entry[T]{slot: slot, item: item})
+		slot.position = len(s.entries)
 	}
 	s.entries[slot.position-1].at = at
 	heap.Fix(&s.entries, slot.position-1)
@@ -39,9 +39,15 @@ func (s *Schedule[T]) Set(slot *Slot, item T, at time.Duration) {
 
 // Delete removes an item, if it is there.
 func (s *Schedule[T]) Delete(slot *Slot) {
-	if slot.position != 0 {
-		heap.Remove(&s.entries, slot.position-1)
-		slot.position = 0
+	i, last := slot.position-1, len(s.entries)-1
+	if i < 0 {
+		return
+	}
+	s.entries.Swap(i, last)
+	s.entries[last] = entry[T]{}
+	s.entries, slot.position = s.entries[:last], 0
+	if i < last {
+		heap.Fix(&s.entries, i)
 	}
 }
 
@@ -63,14 +69,6 @@ func (e entries[T]) Swap(i, j int) {
 	e[j].slot.position = j + 1
 }
 
-func (e *entries[T]) Push(x any) {
-	*e = append(*e, x.(entry[T]))
-	x.(entry[T]).slot.position = len(*e)
-}
-
-func (e *entries[T]) Pop() any {
-	last := len(*e) - 1
-	(*e)[last] = entry[T]{}
-	*e = (*e)[:last]
-	return nil
-}
+// Push and Pop are not used, since they would allocate.
+func (entries[T]) Push(any) { panic("unused") }
+func (entries[T]) Pop() any { panic("unused") }

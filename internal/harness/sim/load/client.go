@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,25 +18,23 @@ import (
 const (
 	leastConnections = 2
 	dialTimeout      = 2 * time.Second
-	firstRetryDelay  = 5 * time.Millisecond
-	maxRetryDelay    = 250 * time.Millisecond
 )
 
-// A client stands for the Go client. Package routing decides where its calls go and which connections
-// it holds, as it does there. What it does after a refusal is a model: see throttle and retryBudget.
+// A client stands for the Go client. Package routing decides when its calls go, where they go and which
+// connections it holds, as it does there.
 type client struct {
 	load   *Load
 	id     uint64
 	router *routing.Router[*endpoint]
 	planAt time.Duration // for which a timer is set, or routing.Never
 
-	lastCall, sequence, born uint64
-	calls                    []*call // oldest first
-	retries                  [2]retryBudget
-	throttle                 throttle
-	window                   routing.Window
-	shedding                 bool          // calls are being given up
-	shedAt                   time.Duration // when the latest was
+	lastCall, born uint64
+	sequence       routing.Sequence
+	calls          map[uint64]*call // that have not ended, by ID
+	unpaid         []*call          // that may be waiting for a retry budget
+	retries        [2]routing.RetryBudget
+	windows        routing.Windows[*call]
+	fillAt         time.Duration // likewise, for the windows
 }
 
 type route = routing.Endpoint[*endpoint]
@@ -43,26 +42,26 @@ type route = routing.Endpoint[*endpoint]
 type endpoint struct {
 	index     int
 	conn      *sim.Connection // nil if there is none
-	inFlight  int
-	awayUntil time.Duration // at the replica's request
+	awayUntil time.Duration   // at the replica's request
 }
 
 type call struct {
-	id      uint64
-	command api.Command
-	route   routing.Call[*endpoint]
-	began   time.Duration
-	done    func(*service.Answer) // nil once it has ended
+	id              uint64
+	command         api.Command
+	route           routing.Call[*endpoint]
+	began, deadline time.Duration
+	done            func(*service.Answer) // nil once it has ended
 
-	sent, unpaid, held bool // a copy has gone; the next needs the retry budget; a throttle has stopped it
-	outside, inWindow  bool // it is a write that waits for room in the window; one that has had it
-	failures           int
-	notUntil           time.Duration
-	lookAt             time.Duration // for which a timer is set, or routing.Never
+	kind         routing.Kind
+	turn         routing.Turn[*call]
+	sent, unpaid bool // a copy has gone; the next needs the retry budget
+	failures     int
+	notUntil     time.Duration
+	lookAt       time.Duration // for which a timer is set, or routing.Never
 }
 
 func newClient(l *Load, id uint64) *client {
-	c := &client{load: l, id: id, planAt: routing.Never}
+	c := &client{load: l, id: id, planAt: routing.Never, fillAt: routing.Never, calls: map[uint64]*call{}}
 	c.router = routing.New[*endpoint](routing.Config{Connections: leastConnections, DialTimeout: dialTimeout}, l.rand)
 	machines := l.cluster.Machines
 	leader := slices.Index(machines, l.cluster.Leader())
@@ -127,7 +126,7 @@ func (c *client) plan() {
 }
 
 func (c *client) dial(e *route) {
-	e.Value.inFlight, e.Value.awayUntil = 0, 0
+	e.Value.awayUntil = 0
 	e.Value.conn = c.load.cluster.Machines[e.Value.index].Dial(func(n routing.Notice) {
 		c.born = max(c.born, n.Applied)
 		c.router.Noticed(e, n, c.now())
@@ -135,25 +134,23 @@ func (c *client) dial(e *route) {
 	})
 }
 
-func (c *client) begin(op api.Op, body []byte, done func(*service.Answer)) {
+func (c *client) begin(op api.Op, body []byte, deadline time.Duration, done func(*service.Answer)) {
 	c.lastCall++
-	k := &call{id: c.lastCall, began: c.now(), done: done, lookAt: routing.Never}
+	k := &call{id: c.lastCall, began: c.now(), deadline: deadline, done: done, lookAt: routing.Never}
 	k.command.Op, k.command.Body = op, body
-	kind := routing.Read
 	if op != api.Op_OP_RANGE {
-		kind = routing.Write
-		c.sequence++
-		k.command.Session, k.command.Sequence, k.command.Born = c.id, c.sequence, c.born
+		k.kind = routing.Write
 	}
-	c.calls = append(c.calls, k)
-	c.retriesOf(k).earn(1)
-	c.router.Begin(&k.route, k.id, kind, len(body))
+	c.calls[k.id] = k
+	c.retriesOf(k).Began()
+	c.router.Begin(&k.route, k.id, k.kind, len(body))
 	c.look(k)
+	c.fillWindows()
 }
 
 func (k *call) isRenewal() bool { return k.command.Op == api.Op_OP_LEASE_RENEW }
 
-func (c *client) retriesOf(k *call) *retryBudget {
+func (c *client) retriesOf(k *call) *routing.RetryBudget {
 	if k.isRenewal() {
 		return &c.retries[1]
 	}
@@ -165,89 +162,62 @@ func (c *client) look(k *call) {
 	if k.done == nil {
 		return
 	}
-	now, giveUpAt := c.now(), k.began+Timeout
+	if c.now() >= k.deadline {
+		c.end(k, nil)
+		return
+	}
 	k.route.Prune()
-	c.enterWindow(k)
-	keptOut := k.outside || k.route.Copies() == 0 && !k.isRenewal() && c.throttle.on()
-	if keptOut {
-		giveUpAt = k.began + patience(c.shedding)
-	}
-	if now < giveUpAt {
-		c.advance(&k.lookAt, min(c.dispatch(k), giveUpAt), func() { c.look(k) })
-		c.schedulePlan()
-		return
-	}
-	c.end(k, nil)
-	if !keptOut {
-		return
-	}
-	c.shedAt = now
-	if !c.shedding {
-		c.shedding = true
-		c.lookAtAll()
-	}
+	c.advance(&k.lookAt, min(c.dispatch(k), k.deadline), func() { c.look(k) })
+	c.schedulePlan()
 }
 
-// enterWindow lets a write in if there is room, and no older one waits.
-func (c *client) enterWindow(k *call) {
-	if k.inWindow || k.command.Session == 0 || k.isRenewal() {
-		return
-	}
-	k.outside = c.window.Room(1, c.now()) == 0
-	if !k.outside && c.window.Limits(c.now()) {
-		first := c.firstOutside()
-		k.outside = first != nil && first.id < k.id
-	}
-	if !k.outside {
-		k.inWindow = true
-		c.window.Enter()
-	}
-}
-
-func (c *client) firstOutside() *call {
-	if i := slices.IndexFunc(c.calls, func(k *call) bool { return k.outside }); i >= 0 {
-		return c.calls[i]
-	}
-	return nil
-}
-
-// fillWindow sends the oldest writes that there is room for.
-func (c *client) fillWindow() {
-	for k := c.firstOutside(); k != nil && c.window.Room(1, c.now()) > 0; k = c.firstOutside() {
-		c.look(k)
+// fillWindows sends the waiting calls whose turn has come.
+func (c *client) fillWindows() {
+	for kind := range routing.Costly {
+		w := c.windows.Of(kind)
+		for k, ok := w.Next(c.now()); ok; k, ok = w.Next(c.now()) {
+			k.route.Queued()
+			c.look(k)
+		}
+		c.advance(&c.fillAt, w.WakeAt(c.now()), c.fillWindows)
 	}
 }
 
 func (c *client) lookAtAll() {
-	for _, k := range slices.Clone(c.calls) {
-		c.look(k)
+	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
+		if k := c.calls[id]; k != nil && !k.turn.KeptOut() {
+			c.look(k)
+		}
 	}
 }
 
 // dispatch sends a copy if one is due, and returns when to try again.
 func (c *client) dispatch(k *call) time.Duration {
 	now, opensAt := c.now(), routing.Never
-	if k.outside {
-		return c.window.WidensAt(now)
+	if !k.isRenewal() && !c.windows.Of(k.kind).Enter(&k.turn, k, k.deadline, now) {
+		return routing.Never
 	}
 	if now < k.notUntil {
 		return k.notUntil
 	}
-	if k.unpaid && k.route.Copies() == 0 && !c.retriesOf(k).allow(now) {
-		return c.retriesOf(k).nextProbe()
+	if k.unpaid && k.route.Copies() == 0 && !c.retriesOf(k).Allow(now) {
+		return c.retriesOf(k).NextProbe()
 	}
 	k.unpaid = false
+	unread := false
 	to, next := c.router.Route(&k.route, now, func(e *route) bool {
 		if now < e.Value.awayUntil && !k.isRenewal() {
 			opensAt = min(opensAt, e.Value.awayUntil)
 			return false
 		}
-		if k.inWindow && c.router.Behind(e, now) {
-			return false
-		}
-		return k.isRenewal() || c.throttle.allows(e.Value.inFlight)
+		behind := !k.isRenewal() && c.router.Behind(e, now)
+		unread = unread || behind
+		return !behind
 	})
-	k.held = to == nil && c.router.NeedsCopy(&k.route)
+	if to == nil && unread && k.route.Copies() == 0 {
+		c.windows.Of(k.kind).Unread(&k.turn, now)
+		c.advance(&c.fillAt, c.windows.Of(k.kind).WakeAt(now), c.fillWindows)
+	}
 	if to == nil {
 		return min(next, opensAt)
 	}
@@ -257,28 +227,28 @@ func (c *client) dispatch(k *call) time.Duration {
 
 func (c *client) send(k *call, to *route) {
 	from, conn := &k.command, to.Value.conn
+	if k.kind == routing.Write && from.Session == 0 {
+		from.Session, from.Sequence, from.Born = c.id, c.sequence.Begin(), c.born
+	}
 	command := &api.Command{
 		Op: from.Op, Body: from.Body, Session: from.Session, Sequence: from.Sequence, Born: from.Born,
 	}
 	if command.Session != 0 {
-		oldest := slices.IndexFunc(c.calls, func(other *call) bool { return other.command.Session != 0 })
-		command.LowestUnanswered = c.calls[oldest].command.Sequence
+		command.LowestUnanswered = c.sequence.Lowest()
 	}
 	var hedge *sim.Hedge
 	if k.route.Copies() > 1 {
 		hedge = &sim.Hedge{Guess: k.route.Guess(), Declined: func() { c.declined(k, to) }}
 	}
 	conn.Call(service.Call{
-		Command: command, Client: c.id, Repeat: k.sent, Timeout: max(k.began+Timeout-c.now(), time.Millisecond),
+		Command: command, Client: c.id, Repeat: k.sent, Timeout: max(k.deadline-c.now(), time.Millisecond),
 		Done: func(a service.Answer) { c.answered(k, to, a) },
 	}, hedge)
 	k.sent = true
-	to.Value.inFlight++
 	c.load.copies[to.Value.index] += c.load.scale
 }
 
 func (c *client) declined(k *call, by *route) {
-	by.Value.inFlight--
 	var waiting *routing.Call[*endpoint]
 	if k.done != nil && k.route.Awaits(by) {
 		waiting = &k.route
@@ -291,50 +261,46 @@ func (c *client) declined(k *call, by *route) {
 func (c *client) answered(k *call, from *route, a service.Answer) {
 	now, e := c.now(), from.Value
 	c.born = max(c.born, a.Index)
-	e.inFlight--
 	forLoad := errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests)
 	if forLoad {
 		e.awayUntil = max(e.awayUntil, now+c.between(a.RetryAfter, a.RetryAfter*3/2))
-		if from.State() <= c.router.Best() {
-			c.throttle.refused(e.inFlight, now)
-		}
-	} else {
-		c.throttle.answered(slices.ContainsFunc(c.calls, func(other *call) bool { return other.held }), now)
-	}
-	if !c.throttle.on() && now-c.shedAt >= throttleLasts {
-		c.shedding = false
 	}
 	outcome := routing.Retry
 	if a.Outcome == service.Final {
 		outcome = routing.Final
+	}
+	if outcome == routing.Final && a.Congested {
+		outcome = routing.Congested
 	}
 	var waiting *routing.Call[*endpoint]
 	if k.done != nil && k.route.Awaits(from) {
 		waiting = &k.route
 	}
 	c.router.Answered(from, k.id, waiting, outcome, now)
+	amongBest := from.State() <= c.router.Best()
 	switch {
 	case waiting == nil:
-	case outcome == routing.Final:
-		c.retries[0].succeeded(now)
-		c.retries[1].succeeded(now)
-		if k.inWindow {
-			c.window.Took(now - k.began)
-			c.window.Answered(a.Congested && from.State() <= c.router.Best(), now)
-		}
+	case outcome.Ends():
+		c.retries[0].Succeeded(now)
+		c.retries[1].Succeeded(now)
+		c.windows.Of(k.kind).Answered(&k.turn, a.Congested && amongBest, c.router.Calm(k.kind), now)
 		c.end(k, &a)
 	default:
 		k.failures++
-		delay := min(firstRetryDelay<<min(k.failures-1, 16), maxRetryDelay)
-		k.notUntil, k.unpaid = now+c.between(delay/2, delay), !forLoad || k.isRenewal()
+		k.notUntil, k.unpaid = now+c.router.RetryPause(k.failures), !forLoad || k.isRenewal()
 		if k.unpaid {
-			c.retriesOf(k).failedAt = now
+			c.retriesOf(k).Failed(now)
+			c.unpaid = append(c.unpaid, k)
+		} else if amongBest && k.route.Copies() == 0 {
+			c.windows.Of(k.kind).Refused(&k.turn, now)
 		}
 		c.look(k)
+		c.fillWindows()
 	}
-	// The answer may have made room for a call that is held back, or paid for a retry.
-	for _, other := range slices.Clone(c.calls) {
-		if other.held && c.throttle.allows(e.inFlight) || other.unpaid && c.retriesOf(other).ready() {
+	// The answer may have paid for a retry.
+	c.unpaid = slices.DeleteFunc(c.unpaid, func(other *call) bool { return other.done == nil || !other.unpaid })
+	for _, other := range c.unpaid {
+		if c.retriesOf(other).Ready() {
 			c.look(other)
 		}
 	}
@@ -344,11 +310,9 @@ func (c *client) answered(k *call, from *route, a service.Answer) {
 func (c *client) end(k *call, a *service.Answer) {
 	done := k.done
 	k.done = nil
-	i := slices.Index(c.calls, k)
-	c.calls = slices.Delete(c.calls, i, i+1)
+	delete(c.calls, k.id)
+	c.sequence.Settle(k.command.Sequence)
+	c.windows.Of(k.kind).Leave(&k.turn, c.now())
 	done(a)
-	if k.inWindow {
-		c.window.Leave()
-		c.fillWindow()
-	}
+	c.fillWindows()
 }

@@ -45,6 +45,8 @@ type Config struct {
 	// Pinned, if not zero, gives each client one endpoint, among so many from the leader on. Like etcd's
 	// clients, it then has no way round a replica that is late.
 	Pinned int
+	// Retries has a caller whose call fails make it again at once, for as long as any of its Timeout is left.
+	Retries bool
 }
 
 // A Burst multiplies the rate for a time, by a factor that moves steadily from From to To.
@@ -209,10 +211,17 @@ func hasExpired(a *service.Answer) bool {
 // submit has any client make a call. Done gets its final answer, or nil if it failed.
 func (l *Load) submit(op api.Op, body []byte, done func(*service.Answer)) {
 	l.open++
-	l.clients[l.rand.IntN(len(l.clients))].begin(op, body, func(a *service.Answer) {
+	c, deadline := l.clients[l.rand.IntN(len(l.clients))], l.cluster.Now()+Timeout
+	var ended func(*service.Answer)
+	ended = func(a *service.Answer) {
+		if a == nil && l.cfg.Retries && l.cluster.Now() < deadline {
+			l.cluster.After(time.Millisecond, func() { c.begin(op, body, deadline, ended) })
+			return
+		}
 		l.open--
 		done(a)
-	})
+	}
+	c.begin(op, body, deadline, ended)
 }
 
 // LeasesLost counts the real leases that expired, although their holders never stopped renewing them.

@@ -62,6 +62,8 @@ type Machines struct {
 	DiskBytes int64
 	// Quota, if not zero, is in cores.
 	Quota float64
+	// Slowdown, if not zero, multiplies the time that all work takes.
+	Slowdown float64
 	// Pauses stop each replica on its own, and SharedPauses all at once. Steal stops single threads.
 	Pauses, SharedPauses, Steal Noise
 	// LinkMbit is what the replicas are told that their links can send, if anything.
@@ -165,7 +167,7 @@ func (r *run) addNoise() {
 		shared = append(shared, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
 	}
 	for _, m := range c.Machines {
-		m.Cores.Quota = machines.Quota
+		m.Cores.Quota, m.Cores.Slowdown = machines.Quota, max(machines.Slowdown, 1)
 		m.DiskBytesASecond = machines.DiskBytesASecond
 		m.Disk.SetCapacity(machines.DiskBytes / int64(r.Scale))
 		m.Cores.Pauses = slices.Clone(shared)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
@@ -49,18 +47,13 @@ func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
 	})
 }
 
-// What is sent in the first second, before any client can know, takes longer to read than a TTL and 5 s.
+// B57: what was sent in the first second, before any client could know, took longer to read than a TTL.
 func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
-	play(t, allStarved(150_000), func(t *testing.T, r *Result) {
-		if r.LeasesLost > 0 {
-			t.Fatalf("%d leases were lost", r.LeasesLost)
+	eachSeed(t, 3, func(uint64) Scenario { return allStarved(150_000) }, func(t *testing.T, r *Result) {
+		if r.LeasesLost > 0 || r.LeasesNeglected > 0 {
+			t.Errorf("%d leases were lost, and KeepAlive would have given up %d", r.LeasesLost, r.LeasesNeglected)
 		}
-		var err error
-		if r.LeasesNeglected > 0 {
-			err = fmt.Errorf("KeepAlive would have given up %d leases", r.LeasesNeglected)
-		}
-		knownbug.Expect(t, "B57", "KeepAlive would have given up", err)
 	})
 }
 
