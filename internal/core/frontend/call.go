@@ -64,7 +64,7 @@ func (f *Frontend) answer(c *call, a service.Answer) {
 func (f *Frontend) answerCopy(c *call, a service.Answer) {
 	a.Index = f.view.Applied
 	// A long read takes long by nature, and says nothing of the queues.
-	a.Congested = (c.write || c.cost == 0) && f.admission.Congested(c.Tracing.Socket+c.Queued+f.view.Now-c.takenAt)
+	a.Congested = (c.write || c.cost == 0) && f.admission.Mark(c.Tracing.Socket+c.Queued+f.view.Now-c.takenAt)
 	if c.Tracing.WantsTiming(c.Queued+f.view.Now-c.takenAt, len(a.Body)) {
 		a.Timing = new(f.explain(c, a.Outcome))
 	}

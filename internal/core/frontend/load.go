@@ -76,6 +76,11 @@ func (f *Frontend) SetConditions(syncTime, answerWait time.Duration, saturated b
 // Overloaded is admission.Controller's.
 func (f *Frontend) Overloaded(now time.Duration) bool { return f.admission.Overloaded(now) }
 
+// HasTooMuch reports whether calls are being refused for load, or their clients told to hold back.
+func (f *Frontend) HasTooMuch(now time.Duration) bool {
+	return f.Overloaded(now) || f.CPUOverloaded(now) || f.admission.HoldsClientsBack(now)
+}
+
 // Swamp is admission.Controller's.
 func (f *Frontend) Swamp(now time.Duration) { f.admission.Swamp(now) }
 

@@ -55,7 +55,7 @@ func (r *Replica) report() *wire.Report {
 // overloaded reports whether the frontend has more calls than it can serve, where that could hold back a swap.
 func (r *Replica) overloaded() bool {
 	hasStandbys := slices.ContainsFunc(r.group.Roster().Members, (*wire.Member).GetStandby)
-	return hasStandbys && (r.frontend.Overloaded(r.now) || r.frontend.CPUOverloaded(r.now))
+	return hasStandbys && r.frontend.HasTooMuch(r.now)
 }
 
 // delays calls the disk backlogged at three quarters of the leader's window. The rest of

@@ -77,6 +77,9 @@ type Controller struct {
 
 	answerWait, answerWaitBefore time.Duration // now, and at the start of the interval
 
+	marks, unmarked int           // answers in this interval
+	markingUntil    time.Duration // see HoldsClientsBack
+
 	limit      int64 // what may be held under overload
 	pressure   int   // from 0 to patience
 	overloaded bool
@@ -157,6 +160,24 @@ func (c *Controller) Overloaded(now time.Duration) bool {
 	return c.overloaded
 }
 
+// Mark is Congested, for an answer that is being given.
+func (c *Controller) Mark(took time.Duration) bool {
+	congested := c.Congested(took)
+	if congested {
+		c.marks++
+	} else {
+		c.unmarked++
+	}
+	return congested
+}
+
+// HoldsClientsBack reports whether over one answer in nine has lately been marked. Steadyhand's clients then keep an
+// overload's excess to themselves, so that no queue grows here and Overloaded stays false.
+func (c *Controller) HoldsClientsBack(now time.Duration) bool {
+	c.advance(now)
+	return now < c.markingUntil
+}
+
 // Swamp is told that renewals are late for want of processors. That looks like a stall, since next to nothing is
 // answered, but only refusals will end it. Nor would equal shares help, with more clients than answers.
 // It takes such a crowd to begin that state, and refusals to prolong it. A door that has just answered more calls
@@ -200,6 +221,10 @@ func (c *Controller) advance(now time.Duration) {
 		c.pressure = max(c.pressure-1, 0)
 	}
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
+	if c.marks > c.unmarked/(2*growthPart) {
+		c.markingUntil = c.endsAt + patience*interval
+	}
+	c.marks, c.unmarked = 0, 0
 	c.answers >>= 1 + (now-c.endsAt)/interval
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0
 	c.progressed, c.refused, c.lightBytes, c.answerWaitBefore = false, false, 0, c.answerWait

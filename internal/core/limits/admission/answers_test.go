@@ -37,3 +37,20 @@ func TestWhatCannotBeAnsweredInTimeIsNotTaken(t *testing.T) {
 		t.Error("a write is not judged by what it has waited, and the time that it has left")
 	}
 }
+
+func TestAFewMarksAreNoOverload(t *testing.T) {
+	for every, want := range map[time.Duration]bool{3 * ms: true, 50 * ms: false} {
+		c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+		for now := time.Duration(0); now < time.Second; now += ms {
+			took := ms
+			if now%every == 0 {
+				took = time.Second
+			}
+			c.advance(now)
+			c.Mark(took)
+		}
+		if got := c.HoldsClientsBack(time.Second); got != want || c.HoldsClientsBack(3*time.Second) {
+			t.Errorf("with a mark every %v, clients are held back: %v", every, got)
+		}
+	}
+}
