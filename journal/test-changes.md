@@ -584,5 +584,6 @@ These changed with [the rules that they tested](backlogs.md), and have yet to be
 |---|---|---|
 | `client.TestCongestionKeepsTheExcessAtTheClient` | The log must be 99% busy while the overload lasts, and no longer also while its backlog drains. | A backlog is now paced on purpose. `routing.TestABacklogThatSpareCapacityCanDrainFailsNoCall` holds that pace to failing no call. |
 | `routing.TestAWindowHalvesAndDoublesInARoundTrip`, `TestAWindowLapsesOnlyOnceAnswersArePrompt` | Rewritten for the new methods, with the same figures. | The window now holds the calls. |
+| `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | **Looser:** one command in a thousand may fail, where none might. It failed with 130 and 190, of about 440,000. | None failed only because a backlog always went in order. That cannot also meet the 2 s which `TestASurgeEndsWithItsCause` now requires of the same links: [both were tried](backlogs.md#two-seconds-or-no-failure). |
 | `client.TestAnAgendaGivesTheEarliestAppointmentThatStands` | Deleted with its type. | The client uses `queue.Schedule`, which has its own test. |
 | `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` | It requires what it expected to fail, on three seeds. | B57 is fixed. |

@@ -20,7 +20,10 @@ func TestFullLinksDrawNoVerdictAndChangeNoLeader(t *testing.T) {
 	t.Parallel()
 	for _, s := range []Scenario{surgeOnNarrowLinks("surge-zones", Zones()), surgeOnNarrowLinks("surge-rack", Quiet())} {
 		play(t, s, func(t *testing.T, r *Result) {
-			clean(t, r)
+			// The end of a backlog may fail, so that p99 is normal in 2 s: see TestASurgeEndsWithItsCause.
+			if failed := float64(r.Failed()); failed > r.Goodput(0, r.Lasts)*r.Lasts.Seconds()/1000 || r.LeasesLost > 0 {
+				t.Errorf("%.0f commands failed, and %d leases were lost", failed, r.LeasesLost)
+			}
 			atMostUnprovoked(t, r, 0)
 			for at, counts := range r.Seconds { // A verdict lasts longer than a second.
 				if counts.Verdicts > 0 {
