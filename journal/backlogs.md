@@ -54,6 +54,19 @@ The way back is that a backlog which gets under one turn in nine is put in order
 
 The pace needs no new field. We meant to add a second, milder mark that says "nothing to spare". But a rationed disk or a quota shows no delay until its ration is gone, whereas a client knows how fast it was answered in the overload.
 
+## On real processes
+
+These ran on a 32-core virtual machine, once each unless two are given, before the last changes to the pace. Five replicas had namespaces of their own, and no answer was wrong and no lease lost.
+
+| Scarce | Load | Goodput | Failed | p99 in the third and fourth seconds after, ms | New leaders |
+|---|---|--:|--:|--:|--:|
+| Links of 200 Mbit/s, 2 ms apart | 66,000 for 5 s | 40,000 to 47,000 | 44,002; 36,907 | 71 and 28; 52 and 26 | 0 |
+| The same, with no delay | the same | 41,000 to 52,000 | 33,351 | failures, and 146 | 0 |
+| Disks of 30 MB/s | 78,000 for 20 s | 23,000 to 30,000 | 970,898 | 14 and 26 | **1** |
+| One core each | 210,000 for 20 s | **102,000, falling to 60,000** | 2,650,506 | 115 and 43 | 0 |
+
+So real replicas come back in 2 to 4 s, where they did not in 21 s, but **they do not yet meet every aim.** Without delay, p99 was over 400 ms before the surge too. The change of leader and the falling goodput were not traced.
+
 ## Two seconds, or no failure
 
 [A quicker pace](data/backlog-drains-sooner.patch), which also sends a backlog's calls ahead once they have used half their time, was built too. These are surges of 1.5 times the capacity for 5 s.
@@ -76,5 +89,6 @@ The first column is from a few commits earlier, with the links' capacity taken a
 - A caller that retries with a new deadline, without end, is a cause that never ends.
 - The first second of a sudden overload is the worst, since the replicas must read all that was sent before the first marks. Goodput was 57% then, with processors scarce.
 - The disks answer 23,000 writes a second, but only 19,800 from about 35 s into the overload, when a checkpoint is due. That began with the disk's owner, and was not traced. The test first asked for 90% of 23,000, and now asks for 90% of 21,500.
+- With 50 busy clients and scarce disks, p99 was normal 2.1 s after a surge of 5 s in the last run, and within 2 s in earlier ones. That case is not among the tests.
 - The scenarios' disks are stated to the replicas. Unstated, at 25 MB/s, scrubbing took so much of them that p99 stayed at 79 ms with no overload.
 - etcd's clients get no marks. They are refused once a queue has grown for a second, and no scenario has them.

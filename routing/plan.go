@@ -60,6 +60,7 @@ type pool struct {
 	rebalanceAt     time.Duration
 	dialsEarnedAt   time.Duration // when it will again have saved maxSavedDials
 	paidAt          time.Duration
+	dialWasQuick    bool // the last that was paid for has failed, or brought a notice within maxRedialDelay
 }
 
 // affordableAt returns when the client can pay for a dial.
@@ -77,6 +78,7 @@ func (r *Router[T]) affordableAt(urgent bool) time.Duration {
 }
 
 func (p *pool) payForDial(now time.Duration) {
+	p.dialWasQuick = false
 	p.paidAt, p.dialsEarnedAt = now, min(max(p.dialsEarnedAt, now)+earnDialEvery, now+maxSavedDials*earnDialEvery)
 }
 
@@ -326,8 +328,8 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		if further && r.pending(r.affordableAt(urgent), now) {
 			return
 		}
-		// If the last dial has led to no prompt answer, the cause is an overload or this client, and another would not help.
-		inVain := r.promptSentAt < r.paidAt && healthy > 0 && len(r.verdicts) == 0
+		// If the last dial is slow too, and no answer has since been prompt, the cause is an overload or this client. Another would not help.
+		inVain := r.promptSentAt < r.paidAt && !r.dialWasQuick && healthy > 0 && len(r.verdicts) == 0
 		if further && inVain && r.pending(r.paidAt+strandedDialEvery, now) {
 			return
 		}

@@ -192,6 +192,7 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	}
 	if e.phase == dialing { // A replica that was far gets no calls until a probe has shown that it has healed.
 		e.way.until = now + wayLasts
+		r.dialWasQuick = r.dialWasQuick || e.paid && now < e.dialedAt+maxRedialDelay
 	}
 	if n.Serving || e.phase == dialing {
 		e.servedAt = now
@@ -219,7 +220,7 @@ func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
 	}
 	if e.phase == dialing && e.paid {
 		r.earnDial(now) // a replica that is down has lost nothing by it
-		r.paidAt = 0
+		r.dialWasQuick = true
 	}
 	e.failures++
 	e.lateDials = 0

@@ -184,6 +184,8 @@ The calls that are held back wait in the client's [window](../backlogs.md), and 
 
 Every connection is sent a notice each second, which these replicas could hardly afford, so the dials mattered for longer than their own cost. Hedges were then still half of what was sent, because waiting calls earned them. Now only calls that are sent do.
 
+That last rule first also followed a dial that had connected at once. Clients with three late replicas then kept them for 5 s, and `TestAFaultOnSomeLinksIsLeftBehind` failed one case on 3 seeds of 10. It now needs a dial that took over a second.
+
 This closes the bug for this module's client. etcd's clients cannot hold back, and lose their leases in such a flood as they do with etcd. They were not run again.
 
 **Test.** `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` now requires that no lease goes a TTL unanswered, on three seeds.

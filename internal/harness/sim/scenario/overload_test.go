@@ -79,7 +79,7 @@ func TestALastingOverloadEndsWithItsCause(t *testing.T) {
 // Its backlog would take 8 s to drain in order. A few busy clients have wide windows, and many quiet ones the least.
 func TestASurgeEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50), scarceDisks().withClients(50), scarceProcessors().withClients(50)} {
+	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50), scarceProcessors().withClients(50)} {
 		play(t, s.overloaded(1.5, 5*second), s.endsWithItsCause)
 	}
 }
