@@ -71,7 +71,7 @@ func (f *Frontend) StepReadRounds(v View) {
 		return
 	case len(q.waiting) > 0:
 		// A round goes with a batch if there is one, to share its system call.
-		if f.sentAt != f.view.Now && !f.due(f.spacing.nextRoundAt()) {
+		if f.sentAt != f.view.Now && !f.due(f.spacing.roundAt) {
 			return
 		}
 	case !slices.ContainsFunc(q.rounds, unconfirmed):
@@ -117,9 +117,6 @@ func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64, how ti
 			round.index, round.confirmation = index, new(how)
 			round.clockCeiling = clockCeiling
 		}
-	}
-	if number == f.reads.number {
-		f.spacing.answeredRound()
 	}
 	f.again()
 }

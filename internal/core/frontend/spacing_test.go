@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -30,26 +29,15 @@ func TestCrowdedReadsAloneKeepTheLeastSpacing(t *testing.T) {
 	}
 }
 
-func TestARoundWaitsOnlyForAnUnansweredRoundOrACrowdedBatch(t *testing.T) {
-	r, rounds := newRig(), uint64(0)
-	r.cfg.Effects.AskIndex = func(number uint64, _ bool) { rounds = number }
-	read := func(want uint64, when string) {
-		t.Helper()
-		if r.step(1, 5, store.Read); rounds != want {
-			t.Fatalf("%s there are %d rounds, want %d", when, rounds, want)
+func TestOnlyACrowdedBatchDelaysARound(t *testing.T) {
+	for writes, want := range map[int]int{1: 1, 5: 0} {
+		r, rounds := newRig(), 0
+		r.cfg.Effects.AskIndex = func(uint64, bool) { rounds++ }
+		r.step(rigSpacing, writes, store.Write)
+		if r.step(1, 1, store.Read); rounds != want {
+			t.Errorf("after %d writes there are %d rounds, want %d", writes, rounds, want)
 		}
 	}
-	answer := func() { r.ConfirmReads(rounds, 1, 0, timing.Confirmation{}) }
-	r.step(rigSpacing, 1, store.Write)
-	read(1, "after a lone write")
-	read(1, "while the first is unanswered")
-	if answer(); r.GathersUntil() > r.view.Now {
-		t.Error("the loop would sleep through the next read")
-	}
-	read(2, "after its answer")
-	answer()
-	r.step(rigSpacing, 5, store.Write)
-	read(2, "after a crowded batch")
 }
 
 func TestACostlyWritesTurnDelaysNoOtherCall(t *testing.T) {

@@ -31,14 +31,6 @@ type leaderState struct {
 	readAt     time.Duration // when the latest started
 }
 
-// nextRoundAt spaces out rounds of reads only if one is under way, or there will soon be an entry to go with.
-func (o *leaderState) nextRoundAt(spacing time.Duration) time.Duration {
-	if o.readRounds.InProgress() == 0 && !o.proposer.Waiting() {
-		return o.readAt
-	}
-	return o.readAt + spacing
-}
-
 func (r *Replica) resetLeaderState() {
 	r.clock.NewTerm(r.now)
 	r.disks.NewTerm(r.now)
@@ -113,7 +105,7 @@ func (r *Replica) stepLeader() {
 	// A round of reads goes with an entry if there is one, to share its system calls.
 	proposing := o.proposer.Waiting() && r.due(r.nextEntryAt())
 	canRead := o.readRounds.CanStart() && r.view().CommittedInTerm()
-	if canRead && (proposing || r.due(o.nextRoundAt(r.limits.BatchSpacing))) {
+	if canRead && (proposing || r.due(o.readAt+r.limits.BatchSpacing)) {
 		o.readAt = r.now
 		r.raft.ReadIndex(o.readRounds.Start())
 	}
