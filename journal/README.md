@@ -40,7 +40,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
 - [replica-parts](replica-parts.md): the replica's 394 methods become a loop and parts that own their state, with the same simulated runs.
 - [version-4](version-4.md): the next cluster version, and the protobuf numbers of each topic.
-- [seconded-reads](seconded-reads.md): among three voters a follower's read takes one round trip, and no round waits for a timer while none is under way.
+- [seconded-reads](seconded-reads.md): among three voters a follower's read takes one round trip.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.

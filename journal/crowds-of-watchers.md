@@ -52,6 +52,7 @@ Larger responses fill a sink sooner, and its other watchers then lag. Encoding f
 A sink of 2 MiB, in place of 512 KiB, was tried only in runs too noisy to tell, and was left out.
 
 **Cost.** A range that 20 to 400 or more clients watch at one replica, and that changes more often than every 1 to 20 ms, has its events delayed by up to that long.
-A lone change, and every smaller group, waits for nothing.
+With 1,000 watchers and about 160 puts a second, the median event took 12 to 13 ms, where it took 4 to 6, and the client used under half as much processor time.
+Lagging watchers seldom have the same events, so with large values each still encodes its own. A lone change, and every smaller group, waits for nothing.
 
 **Tests.** `watch.TestWatchersGetEveryEventOrACancellation` now also draws crowds of one and two. `watch/crowds_test.go` has the bounds on waiting, and every test of `feeds` runs over repeated events.

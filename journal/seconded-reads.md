@@ -26,14 +26,29 @@ Three scripts cover a learner, five voters and an old disk. The simulator's chec
 
 Among five, the leader needs one more voter, which saves no hop. A follower could poll the others, as a far one does, at eight messages a round. That was not tried.
 
-## A round starts when the last is answered
+Its own gain, in one pair of runs side by side on a noisy machine: a follower's lone get went from 1.07 to 0.74 ms, 64 callers from 23,800 to 30,500 a second, and a lock from 154 to 175 hand-offs.
 
-Rounds were 0.4 ms apart, at the frontend and again at the leader. But an idle Go process sleeps in whole milliseconds, and callers who all wait for one round can add nothing to the next.
-Now the spacing holds only while a round is under way, or while batches are crowded or an entry is about to go, whose packets a round shares.
+## Prompt rounds: built, and dropped
+
+Rounds are 0.4 ms apart, at the frontend and again at the leader. An idle Go process sleeps in whole milliseconds, and callers who all wait for one round can add nothing to the next.
+So commit `ab54f915` began a round as soon as the last was answered. On a busy machine that seemed to gain. On a quiet one it did not:
+
+| Three runs each | Spaced | Prompt |
+|---|---|---|
+| Gets from 64 callers, thousands | 55.9; 53.4; 57.4 | 55.7; 54.8; 56.7 |
+| The servers' µs for each | 63; 69; 60 | 67; 70; 65 |
+| Hand-offs of a lock | 239; 247; 251 | 247; 254; 261 |
+| Gets of 100 KB, thousands | 19.3; 19.7; 19.8 | 18.7; 19.2; 17.8 |
+
+One part stays, and both columns have it: a lone write no longer delays the next round.
 
 ## Reads overlap their cache misses
 
 The checks of [cost-of-right-answers](cost-of-right-answers.md) cost reads 4 to 9%. A profile showed that most of a check's time was the wait for a cold value, after those for the command, the bucket, the entry and the record.
 The state loop now asks for those for 32 reads at a time, as it does for writes. `state.BenchmarkScatteredGets`, on shared cores, went from 4,985, 5,761 and 5,107 ns to 2,921, 3,401 and 2,818.
 
-[width.md](width.md) has the timings of the whole.
+**That did not win the flood back.** Five replicas, offered 2.5 million gets a second on 1,000 native connections, answered 1.32, 1.31 and 1.41 million, and `dd9a6d4a` 1.47, 1.76 and 1.93, in alternating runs on a quiet machine.
+That is 25% less, where it had been 4 to 9%. The build had prompt rounds, and also new quotas, checks of invariants and an owner of the link. Runs to tell those apart, on a busy machine, varied by half and showed nothing.
+So the cause is not known, and the flood has not been timed on a quiet machine without prompt rounds.
+
+[width.md](width.md#rates-through-etcds-client) has the timings of the whole.

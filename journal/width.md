@@ -53,6 +53,41 @@ The machine's load average was about 100, so runs differ by up to a factor of tw
 
 One earlier run, at about half that load, gave these ratios for gets of 1 and 100 KB, pages, and puts of 1 and 100 KB. Over gRPC: 1.9, 1.4, 3.0, 2.1 and 1.6. With JSON: 1.8, 1.8, 2.7, 1.8 and 2.3.
 
+## Rates, through etcd's client
+
+A later series counted calls a second, on a quiet machine of 32 cores. Three replicas had two cores each and a sync of 1 ms, a relay two, and the generator six. Each test ran for 0.4 to 1.2 s, with keys drawn evenly.
+The builds alternated, and all three runs are given. The cores waited for their host for under 1 s in each run of a minute, but for 7.6 s in the new build's second. Events were checked for order and gaps, and other answers were not.
+*New* has [crowds](crowds-of-watchers.md) and [seconded reads](seconded-reads.md), and still had the prompt rounds that the latter entry drops. Ratios are of medians. The last column is with mutual TLS and a user, on both sides.
+
+| | `dd9a6d4a` | New | etcd 3.7.4 | Ratio | Secure |
+|---|---|---|---|--:|--:|
+| Events, thousands: 1,000 watchers, 12 connections | 2,068; 2,049; 2,648 | 3,501; 3,267; 3,565 | 1,412; 1,313; 1,265 | 2.7 | 3.0 |
+| The same through a relay, or etcd's proxy | 1,362; 1,507; 1,696 | 3,012; 2,670; 3,076 | 1,139; 1,172; 1,057 | 2.6 | |
+| The same on 1,000 connections | 603; 585; 601 | 2,119; 2,179; 2,340 | 284; 275; 289 | 7.7 | |
+| 200 watchers, values of 2 KB (not tuned to) | 677; 843; 847 | 933; 857; 1,028 | 427; 427; 426 | 2.2 | 2.6 |
+| Hand-offs of a lock, 64 contenders | 219; 222; 233 | 249; 245; 249 | 172; 164; 182 | **1.4** | **1.7** |
+| Gets, thousands: 64 callers | 40; 43; 43 | 62; 56; 59 | 29; 24; 28 | 2.1 | 2.8 |
+| Gets, thousands: 1,000 connections | 62; 70; 77 | 75; 66; 72 | 26; 21; 29 | 2.8 | 3.8 |
+| Puts, thousands: 64 callers | 15.3; 15.8; 16.1 | 16.4; 15.5; 15.7 | 8.2; 7.5; 8.0 | **1.96** | 2.4 |
+| Gets of 100 KB, thousands | 16.4; 17.7; 16.9 | 18.7; 18.8; 19.2 | 11.4; 12.8; 11.7 | **1.6** | 2.4 |
+| Puts of 100 KB | 1,239; 3,477; 3,546 | 2,915; 3,366; 3,578 | 1,631; 1,801; 1,742 | **1.9** | **1.95** |
+| A lone get at a follower, ms | 0.67; 0.90; 0.89 | 0.59; 0.65; 0.55 | 0.87; 0.94; 0.81 | **1.5** | **1.4** |
+| A lone put at a follower, ms | 2.23; 2.38; 2.48 | 2.37; 2.35; 2.27 | 2.33; 2.42; 2.16 | **1.0** | **0.95** |
+
+On 1,000 connections the generator was full, so those gets did not change. They took the servers 64 to 72 µs each, and etcd's 135 to 181.
+
+**A lone call is at its floor.** A server that only replicates, syncs and answers took 2.51, 2.59 and 2.37 ms for a put at its leader, and Steadyhand 2.62, 2.59 and 2.36, from the same paced generator.
+A linearizable get is two round trips, and takes 0.59 ms, where a serializable get's one takes 0.36.
+
+**A lock cannot reach twice etcd's rate here.** etcd's mutex hands over by a delete and two linearizable gets, one after another. Twice its rate allows 2.9 ms, and a lone put with two *serializable* gets takes 3.1.
+With linearizable ones the limit is 284 a second, and we reach 0.88 of that.
+
+**Large values are not limited by copying,** which was the guess. In a profile of gets of 100 KB, the kernel's sending was 35%, the rounds of reads and the consensus loop about 29%, scheduling 13%, the record's check 5%, and our two copies 4%, with 3% to clear their buffer.
+So we did not build a path without copies. Having the flusher make the second write itself gave 19.7, 18.5 and 19.9 thousand, against 18.7, 19.2 and 17.8, which is within the noise, and was left out.
+Twice etcd's rate would take all six of the servers' cores, at today's 250 µs, and five of the client's. That is close, but no physical limit. Of a large put, 39% was the first touch of memory, for the history and the log.
+
+Sixty-four writers wait 4 ms each, since a put first waits for the sync that is under way. Only overlapping syncs would change that much.
+
 ## Changes
 
 JSON of 100 KB had the worst ratio, 1.3. Each gain is from one run or one profile.
@@ -68,4 +103,6 @@ JSON of 100 KB had the worst ratio, 1.3. Each gain is from one run or one profil
 ## What is left
 
 Profiles are now flat. With a few dozen callers, waking threads is 25 to 35% of a get, and the round's messages 10%. Copying a value of 100 KB is only 8%.
-A gRPC response of over 64 KiB wakes a goroutine for its second write, which the flusher could do itself; that is untried. In runs this short, a sixth of a large put is the first allocation of the log's segments.
+In runs this short, a sixth of a large put is the first allocation of the log's segments.
+
+The reader of plain JSON requests was to be deleted, as worth only 9%. But its fallback now also looks for rounded numbers, and takes 4.1 to 4.5 ms for a put of 100 KB, where the reader takes 0.2. For 1 KB it is 52 µs against 4. So it stays.
