@@ -64,6 +64,9 @@ No answer was wrong, and no lease was lost. There are fewer than three runs of e
 | With this, and before the link had an owner | 27 | 86 | 0 | 0; 7,900; never | 22; 80; 61 |
 | The same again | 29 | 71 | 0 | 0; 600; never | 22; 48; 103 |
 
+**So no command failed, but the target of 5 s was missed in both runs.** The late spans coincided with full links, busy processors, collections and busy disks, and their causes were not separated.
+Three later runs, two of them with both owners, were cut off at 215 s with no result, while the host withheld 3 to 7 cores. In the simulator, the same zones, links and disks with both owners recover within 200 ms, and each victim is level 1 to 6 s after its fault.
+
 The bases, of 2.2 GB, took 32 to 44 s. **The first ones after the bulk load still ran together,** probably because a base is planned by the log's rate during the last file, which was the load's, so none could afford to wait.
 
 ## Bytes written, and the time of a start
