@@ -772,5 +772,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1830](bugs/b1830-flood-changes-the-leader.md): a flood of puts changed the leader.
 - [B1820](bugs/b1820-window-runs-away.md): full disks opened the frontends' windows without end.
 - [B1821](bugs/b1821-full-disks-draw-verdicts.md): equally full disks drew verdicts, and a change of leader.
+- [B1890](bugs/b1890-late-word-from-a-standby.md): a standby's late report let former voters elect a leader, and lose a write.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

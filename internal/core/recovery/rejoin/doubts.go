@@ -68,21 +68,34 @@ func (p *Process) named(v group.View) members.Named {
 }
 
 // doubtOfSwaps is Doubt's part for standbys. Former voters keep running as standbys, and any number of those may lose their disks.
-// So all the voters of this roster may be here, with none that knows of a later one. If the standbys that cannot deny that
-// are enough to be the intact majority of the present voters, the election waits. model/swaps.pml checks this.
+// So all the voters of this roster may be here, with none that knows of a later one. The election waits for the standby of a
+// swap that is under way, and while the standbys that cannot deny a later roster are enough to be the intact majority of its
+// voters. model/swaps.pml checks this.
+//
+// A report may have been held up for any time, and is known only to be later than the start of the process that takes it. So every
+// voter asks for itself, by the same roster. The one that started last then has word from after the last disk was lost.
 func doubtOfSwaps(v group.View) string {
-	if v.Leader != raft.None || len(v.Voters()) <= group.FewVoters {
+	switch {
+	case len(v.Voters()) <= group.FewVoters:
 		return ""
-	} else if v.Self().GetStandby() && !v.RosterIsRecent() {
+	case v.Self().GetStandby() && !v.RosterIsRecent(): // Its leader may be gone already.
 		return "the log has changes of the voters that it has yet to apply"
+	case v.Leader != raft.None || !v.Votes() || members.Standbys(v.Roster()) == nil:
+		return ""
 	}
 	var unheard []string
 	for _, peer := range v.Peers() {
-		if peer.Standby && !vouches(v, peer) {
+		switch {
+		case peer.PresentVoter(v.Now) && peer.Report.RosterVersion < v.Roster().Version:
+			return peer.Name + " has yet to hear of the present members"
+		case !peer.Standby || vouches(v, peer):
+		case peer.ID == members.UnderWay(v.Roster()).GetTo():
+			return "the standby " + peer.Name + " was being given a vote, and cannot be reached"
+		default:
 			unheard = append(unheard, peer.Name)
 		}
 	}
-	if !v.Votes() || 2*len(unheard) < len(v.Voters()) {
+	if 2*len(unheard) < len(v.Voters()) {
 		return ""
 	}
 	return "the standbys " + strings.Join(unheard, ", ") + " cannot be reached, and may be most of the voters by now"
