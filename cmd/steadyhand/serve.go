@@ -85,10 +85,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	budgetFlags(f, &wishes)
 	retentionFlags(f, &retentionMode, &retention)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
-	f.DurationVar(&cfg.ScrubEvery, "corrupt-check-time", 0, "the longest time between two checks of the files in --data-dir, which replace any that is damaged (default 1h)")
-	f.StringVar(&cfg.RuntimeDir, "runtime-dir", runrecord.DefaultDir,
-		"a folder in memory that outlasts the process, for the record that tells a restart from an old disk; empty for none")
-	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
+	diskTrustFlags(f, &cfg)
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
 	gatewayFlags(f, &cfg)
@@ -100,6 +97,14 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd
+}
+
+// diskTrustFlags say how a replica tells whether its data folder is sound and current.
+func diskTrustFlags(f *pflag.FlagSet, cfg *node.Config) {
+	f.DurationVar(&cfg.ScrubEvery, "corrupt-check-time", 0, "the longest time between two checks of the files in --data-dir, which replace any that is damaged (default 1h)")
+	f.StringVar(&cfg.RuntimeDir, "runtime-dir", runrecord.DefaultDir,
+		"a folder in memory that outlasts the process, for the record that tells a restart from an old disk; empty for none")
+	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 }
 
 // memberFlags say who a replica is, and where.
