@@ -187,6 +187,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
 - [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
+- [check-of-reuse](check-of-reuse.md): an attempt to break reused memory, shared watch responses, and rolls to and from the last release.
 - [admitted-faults](admitted-faults.md): the fate of each fault that was admitted outside the known issues.
 - [fleet-check](fleet-check.md): an attempt to break pooled watches, a fleet's leases, large answers, forwarding and tokens in use.
 - [storage-and-history-check](storage-and-history-check.md): an attempt to break lean checkpoints, long histories, past pages, catching up from a disk and starts, and a review of five changed checks.
@@ -774,4 +775,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1821](bugs/b1821-full-disks-draw-verdicts.md): equally full disks drew verdicts, and a change of leader.
 - [B1890](bugs/b1890-late-word-from-a-standby.md): a standby's late report let former voters elect a leader, and lose a write.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
+- [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

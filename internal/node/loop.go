@@ -52,7 +52,7 @@ func (n *node) loop(ctx context.Context) error {
 		n.makeWay()
 		events = n.inbox.Take(events)
 		now := n.now()
-		moreResults := n.stateRunner.passResults(n.replica, now)
+		moreResults := n.stateRunner.passResults(n.replica.TakeResults, now)
 		n.stateLoopFull = !n.replica.HasRoomForTasks()
 		for i := range events {
 			if e := &events[i]; e.message != nil {

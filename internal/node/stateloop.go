@@ -58,18 +58,19 @@ func (s *stateRunner) run(loop *state.Loop, culprit *poisonTracker, restartIfDam
 //
 // It takes entries for one slice of time. At the ceiling a loop that has waited for a core finds thousands of writes to answer, and
 // would be silent for as long as they all took. Reads are bounded by state.MaxResultBytes, and slicing them only makes their rounds smaller.
-func (s *stateRunner) passResults(to *replica.Replica, now time.Duration) (more bool) {
-	if s.passed == len(s.taken) {
+func (s *stateRunner) passResults(take func(state.Results, time.Duration), now time.Duration) (more bool) {
+	resumed := s.passed < len(s.taken)
+	if !resumed {
 		s.taken, s.passed = s.results.Take(s.taken), 0
 	}
 	for s.passed < len(s.taken) {
 		batch := s.taken[s.passed]
 		s.passed++
-		if to.TakeResults(batch, now); len(batch.Applied) > 0 && s.clock()-now >= clientSlice {
+		if take(batch, now); len(batch.Applied) > 0 && s.clock()-now >= clientSlice {
 			return true
 		}
 	}
-	return false
+	return resumed // Then the queue has not been looked at, and its signal may have been used up.
 }
 
 // stop ends run, and passes on all that is on its way, as Replica.Close requires.
