@@ -184,6 +184,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
+- [check-of-standbys](check-of-standbys.md): an attempt to break swaps, the reads of standbys, and seconded reads.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
 - [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
@@ -774,6 +775,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1820](bugs/b1820-window-runs-away.md): full disks opened the frontends' windows without end.
 - [B1821](bugs/b1821-full-disks-draw-verdicts.md): equally full disks drew verdicts, and a change of leader.
 - [B1890](bugs/b1890-late-word-from-a-standby.md): a standby's late report let former voters elect a leader, and lose a write.
+- [B1891](bugs/b1891-late-word-from-a-learner.md): a learner's late report lets an old disk go on against the evidence. Open.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

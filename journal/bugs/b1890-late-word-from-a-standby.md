@@ -5,6 +5,7 @@
 **How it showed.** D takes the vote of B, among A, B and C. C logs the promotion and hears no more, and its link from D stalls. The swap ends,
 and A and D acknowledge a write. A and B return with old disks, cut off from D, which the guarantees allow. C rightly waits for D.
 Then the stalled link delivers reports from before the swap. C takes them for D's word that nothing has happened, is elected, and commits over the write.
+On real processes, clients then saw two different writes at one revision: see [the check](../check-of-standbys.md).
 
 **Cause.** In the model a standby that is heard says what it knows at the election. In the code it said what it had known when the report left,
 and a report counted for 300 ms from its *arrival*. All that is sure of a report is that it is later than the start of the process that takes it.
