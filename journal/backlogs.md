@@ -67,6 +67,9 @@ These ran on a 32-core virtual machine, once each unless two are given, before t
 
 So real replicas come back in 2 to 4 s, where they did not in 21 s, but **they do not yet meet every aim.** Without delay, p99 was over 400 ms before the surge too. The change of leader and the falling goodput were not traced.
 
+The committed code then ran once on the first row's links. It failed only 7,374, but **p99 was normal only 5 s after the surge.** The median stayed at 27 to 57 ms meanwhile.
+The likely cause, not yet shown, is a rule that came between the two: while no answer is prompt, a backlog's calls go ahead as they near their deadlines. That can keep the answers late by itself.
+
 ## Two seconds, or no failure
 
 [A quicker pace](data/backlog-drains-sooner.patch), which also sends a backlog's calls ahead once they have used half their time, was built too. These are surges of 1.5 times the capacity for 5 s.
