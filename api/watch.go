@@ -58,3 +58,19 @@ func IsLinearizable(r *pb.WatchCreateRequest) bool {
 func IsResumed(r *pb.WatchCreateRequest) bool {
 	return bytes.Equal(r.ProtoReflect().GetUnknown(), resumedMark)
 }
+
+// clientField is a field that etcd's WatchRequest does not have.
+const clientField = 270
+
+// SetWatchClient says whom a relay creates a watch for, as Request.RelayedFor does for a call.
+func SetWatchClient(r *pb.WatchRequest, client []byte) {
+	if len(client) > 0 {
+		r.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, clientField, protowire.BytesType), client))
+	}
+}
+
+// WatchClientOf returns what SetWatchClient has given a request. It is its sender's word, and proves nothing.
+func WatchClientOf(r *pb.WatchRequest) []byte {
+	client, _ := bytesField(r.ProtoReflect().GetUnknown(), clientField)
+	return client
+}

@@ -27,7 +27,7 @@ var layers = []string{
 	"console metrics ports heap logqueue cpuquota runrecord forward",
 	"explain",
 	"spans",
-	"top activity",
+	"top activity audit",
 	"survey salvage etcdexport",
 	"relay client checker budget",
 	"feeds renewals",

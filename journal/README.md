@@ -158,6 +158,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
 - [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.
 - [robustness](robustness.md): etcd's robustness validators all run, on the committed requests exported from our own log.
+- [audit-log](audit-log.md): the replica that runs a call logs it when it answers, through three bounded queues, and records its gaps.
 - [quotas](quotas.md): a prefix is counted in slices, a full store keeps a reserve, and every replica keeps a user's whole schedule.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [access-that-lasts](access-that-lasts.md): why a cut-off replica, a token in use and an open connection outlast a revocation or an expiry.

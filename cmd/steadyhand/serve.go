@@ -95,6 +95,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
 	explainingFlags(f, &cfg.Explaining)
 	securityFlags(f, &cfg)
+	auditFlags(f, &cfg.Audit)
 	logging.register(f)
 	return cmd
 }

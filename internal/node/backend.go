@@ -96,6 +96,7 @@ func (n *node) wakeStatusWaiters() {
 
 func (n *node) Submit(call *service.Call) {
 	n.received.Add(1)
+	n.auditor.Track(call)
 	n.logins.Submit(call)
 }
 
@@ -121,7 +122,8 @@ func (n *node) Pass(call *service.Call) {
 	}
 }
 
-func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte, exactBump int64) error {
+func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte, exactBump int64) (err error) {
+	defer n.auditor.Begin(ctx, "AcceptRisk", credential, nil)(&err)
 	if !n.looping.Load() {
 		return api.ErrNotServing
 	}
@@ -165,7 +167,7 @@ func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share
 	credential = bytes.Clone(credential) // It may be part of something much larger.
 	open := func(loop *state.Loop) {
 		if w.stream = loop.OpenWatch(sink); w.stream != nil {
-			w.stream.As(credential).For(holder)
+			w.stream.As(credential).OnDenial(n.auditor.WatchDenials(sink)).For(holder)
 		}
 	}
 	if err != nil || !n.status.Load().Serving || !n.backlog.offer(holder, n.stateTask(open, streamOverhead), streamOverhead) {

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/logqueue"
+	"github.com/quarrystone/steadyhand/internal/observe/audit"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
@@ -56,6 +57,7 @@ type Config struct {
 	EnablePprof      bool
 	ConsoleShowsKeys bool
 	Explaining       Explaining
+	Audit            audit.Config
 	Gateway          gateway.Config
 	Login            login.Config
 	Security         Security

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/observe/audit"
 )
 
 // This file makes a node a service.Maintainer.
@@ -43,7 +44,8 @@ var (
 	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
 )
 
-func (n *node) Snapshot(ctx context.Context, credential []byte, allowStale bool, w io.Writer) error {
+func (n *node) Snapshot(ctx context.Context, credential []byte, allowStale bool, w io.Writer) (err error) {
+	defer n.auditor.Begin(ctx, "Snapshot", credential, nil)(&err)
 	credential = n.resolved(credential)
 	permit := func() error { return n.replica.RequireRoot(credential) }
 	if err := n.admit(ctx, permit); err != nil {
@@ -199,7 +201,8 @@ func (n *node) await(ctx context.Context, do func(now time.Duration), result <-c
 	}
 }
 
-func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) error {
+func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) (err error) {
+	defer n.auditor.Begin(ctx, "MoveLeader", credential, audit.Details{"to": audit.ID(to)})(&err)
 	credential = n.resolved(credential)
 	permit := func() error { return n.replica.RequireRoot(credential) }
 	if err := n.admit(ctx, permit); err != nil {

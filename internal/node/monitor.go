@@ -230,6 +230,7 @@ func (n *node) Figures() *service.Figures {
 	f.Calls, f.CostlyCalls, f.Stages = n.recorder.Calls(n.auth.Load(), n.now()), n.recorder.CostlyCalls(), n.observer.Figures()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
+	n.auditor.AddFigures(&f)
 	if o := n.cfg.LogOutput; o != nil {
 		f.Queues = append(f.Queues, service.Bytes("log_lines", o.Bytes(), logqueue.MaxBytes))
 	}

@@ -30,9 +30,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/node/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/node/forward"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
+	"github.com/quarrystone/steadyhand/internal/observe/audit"
 	"github.com/quarrystone/steadyhand/internal/observe/explain"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
@@ -53,6 +55,7 @@ type setup struct {
 	named   []*wire.Member // see namedMembers
 	founds  bool           // see mayFound
 	trusted bool           // the next run follows a confirmed one, and the data folder has been held since
+	audit   *audit.Log     // nil if there is none
 }
 
 type node struct {
@@ -93,6 +96,7 @@ type node struct {
 	monitor *monitor
 
 	recorder  activity.Recorder
+	auditor   *audit.Auditor // nil if there is no audit log
 	observer  *explain.Observer
 	reporting *semaphore.Weighted // see Activity
 
@@ -162,6 +166,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer folder.Close()
+	if s.audit, err = audit.Open(cfg.Audit, cfg.Name, cfg.Log); err != nil {
+		return err
+	}
+	defer s.audit.Close()
 	return s.serve(ctx, folder)
 }
 
@@ -174,6 +182,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
+	n.auditor = s.audit.Auditor(audited{n}, request.Limits(cfg.Budget.Requests))
 	n.reporting = semaphore.NewWeighted(1)
 	n.tokenUses = n.newTokenUses()
 	n.readiness = newReadiness(n.log)

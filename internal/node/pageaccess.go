@@ -24,7 +24,9 @@ func (n *node) isFromUser(r *http.Request) bool {
 	}
 	address := share.Address(from.Addr)
 	if name, password, given := r.BasicAuth(); given {
-		return n.logins.CheckPassword(r.Context(), address, name, password) == nil
+		err := n.logins.CheckPassword(r.Context(), address, name, password)
+		n.auditor.PageLogin(service.SenderAt(from.Addr, nil), name, err)
+		return err == nil
 	}
 	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	return n.Tenant(service.CallerAt(from.Addr).Credential(n, []byte(token)), address) != share.Unauthenticated

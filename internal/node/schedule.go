@@ -203,6 +203,7 @@ func (n *node) attemptBackup(ctx context.Context) (saved bool) {
 var errUnconfirmedBackup = errors.New("no quorum confirms that this replica is up to date")
 
 func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err error) {
+	defer n.auditor.Begin(ctx, "ScheduledBackup", nil, nil)(&err)
 	if n.cfg.Backups.beforeUse != nil {
 		n.cfg.Backups.beforeUse()
 	}

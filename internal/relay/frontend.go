@@ -155,7 +155,7 @@ func (r *Relay) checkToken(c *call) {
 	began := time.Now()
 	r.Submit(&service.Call{
 		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: c.Command.Credential},
-		Tenant:  c.Tenant, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
+		Tenant:  c.Tenant, Client: c.Client, From: c.From, Timeout: c.Timeout, Repeat: c.Repeat,
 		Done: func(a service.Answer) {
 			accepted := a.Err == nil || errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied)
 			mayHaveReceipt := c.Scope != api.Scope{} && !service.IsBadToken(c.Command.Credential)

@@ -28,6 +28,17 @@ func SenderAt(remote net.Addr, relayedFor []byte) Sender {
 	return s
 }
 
+// For returns the same connection, relaying for another client.
+func (s *Sender) For(relayedFor []byte) Sender { return SenderAt(s.remote, relayedFor) }
+
+// SenderOf returns where a watch stream came from, which is zero unless its sink has a method Sender to say.
+func SenderOf(sink WatchSink) *Sender {
+	if s, ok := sink.(interface{ Sender() Sender }); ok {
+		return new(s.Sender())
+	}
+	return new(Sender)
+}
+
 // IsClient is false for the process itself.
 func (s *Sender) IsClient() bool { return s.remote != nil }
 

@@ -119,9 +119,11 @@ func RequireUser(ctx context.Context, b Backend, credential []byte) Answer {
 
 func authorize(ctx context.Context, b Backend, credential []byte, role string) Answer {
 	body, _ := proto.Marshal(&pb.AuthUserGetRequest{Name: role}) // The role is valid UTF-8.
+	from, name := ActionOf(ctx)
 	answer := make(chan Answer, 1)
 	b.Submit(&Call{
-		Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Body: body, Credential: credential},
+		Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Body: appendAction(body, name), Credential: credential},
+		From:    from,
 		Tenant:  b.Tenant(credential, 0),
 		Done:    func(a Answer) { answer <- a },
 	})

@@ -18,6 +18,8 @@ type Figures struct {
 	CostlyCalls uint64
 	Stages      *StageFigures
 
+	LostAuditLines uint64
+
 	Relays []*api.RelayReport // that report to it
 
 	// Age is the time since the loop took the snapshot. It grows if the loop is stuck.

@@ -16,6 +16,20 @@ func (st *Stream) As(credential []byte) *Stream {
 	return st
 }
 
+// OnDenial has report, unless it is nil, told of each watch that the users and roles do not allow. It must be brief.
+func (st *Stream) OnDenial(report func(credential []byte, r *pb.WatchRequest, err error)) *Stream {
+	st.onDenial = report
+	return st
+}
+
+func (st *Stream) reportDenial(r request, reason string) {
+	for _, err := range []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty} {
+		if st.onDenial != nil && reason == err.Error() {
+			st.onDenial(r.credential, r.WatchRequest, err)
+		}
+	}
+}
+
 // A request is a client's, with the credential by which it is judged.
 type request struct {
 	*pb.WatchRequest

@@ -57,7 +57,8 @@ type Stream struct {
 	latestStart       int64 // no watcher starts later; exact while that is in the future
 
 	credential []byte
-	checked    *auth.State // the last against which its watchers were
+	onDenial   func(credential []byte, r *pb.WatchRequest, err error) // may be nil
+	checked    *auth.State                                            // the last against which its watchers were
 	revoked    bool
 	shared     bool      // a watcher has had a credential of its own
 	doubted    []request // a creation that waits for the store to catch up, and all that came behind it
@@ -275,6 +276,7 @@ func (st *Stream) create(r request, current int64) (answered bool) {
 		if current == 0 && reason == st.accessRefusal(w) {
 			return false
 		}
+		st.reportDenial(r, reason)
 		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
 		return true
 	}

@@ -274,6 +274,9 @@ func (l *leg) Resumes() bool {
 	return ok && sink.Resumes()
 }
 
+// Sender is for service.SenderOf.
+func (l *leg) Sender() service.Sender { return *service.SenderOf(l.stream.sink) }
+
 // Leaving implements service.ResumingSink.
 func (l *leg) Leaving() bool {
 	sink, ok := l.stream.sink.(service.ResumingSink)

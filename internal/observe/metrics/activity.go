@@ -9,6 +9,7 @@ import (
 func (s scrape) activity() {
 	f := s.figures
 	s.counter("steadyhand_costly_requests_total", "Clients' calls with as much work as copying 256 KiB, or more.", f.CostlyCalls)
+	s.counter("steadyhand_audit_lines_lost_total", "Lines that the audit log had no room for.", f.LostAuditLines)
 	s.counter("steadyhand_leases_expired_total", "Leases that ended for want of a renewal.", f.Expired)
 
 	busiest := top.BusiestOf([]*api.Activity{f.Calls}, 1)

@@ -290,7 +290,7 @@ func (f *feed) create(t *topic) {
 	default:
 		api.MarkLinearizable(request.GetCreateRequest())
 	}
-	f.send(t.credential, request)
+	f.send(t.credential, t.watches[0].stream.nameClient(request))
 }
 
 // guard has the replica check w's permission from now on, unless its topic's is the same.
@@ -301,7 +301,7 @@ func (f *feed) guard(w *watch) {
 	}
 	w.guard = f.set.newID()
 	f.creating = append(f.creating, creation{guarded: w, guard: w.guard})
-	f.send(w.stream.credential, new(watching.Cursor).Request(w.topic.spec.guard().request(w.guard)))
+	f.send(w.stream.credential, w.stream.nameClient(new(watching.Cursor).Request(w.topic.spec.guard().request(w.guard))))
 }
 
 func (f *feed) cancel(id int64) {

@@ -104,6 +104,12 @@ func (s *stream) Request(from *pb.WatchRequest) {
 	set.host.Post(func() { s.request(q, holder) })
 }
 
+// nameClient lets a replica's audit log say who was denied a watch.
+func (s *stream) nameClient(creation *pb.WatchRequest) *pb.WatchRequest {
+	api.SetWatchClient(creation, service.SenderOf(s.sink).AppendClient(nil))
+	return creation
+}
+
 func (s *stream) refuse(err error) {
 	s.overrun.Store(true)
 	s.set.host.Post(func() { s.leave(err) })

@@ -209,6 +209,7 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 			return ctx, api.ErrDoubtedToken
 		}
 		if check := guard(desc.ServiceName, method); check != nil {
+			ctx = service.WithAction(ctx, senderOf(ctx), method)
 			a := check(ctx, s.backend, s.credentialOf(ctx))
 			if a.Err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
 				return ctx, errTryElsewhere

@@ -66,7 +66,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 func (g *generation) newWatches(ctx context.Context, stream duplex) *watches {
 	return &watches{
 		generation: g, stream: stream, ctx: ctx, release: func() {}, leaderLost: g.streamLeader.lostFor(ctx), began: g.callGate.now(),
-		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: stream},
+		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: stream, ctx: ctx},
 	}
 }
 

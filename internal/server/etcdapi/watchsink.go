@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
@@ -70,6 +72,7 @@ type watchSink struct {
 	holder   share.Holder
 	sender   interface{ Wake(poll.Urgency) }
 	resumes  bool
+	ctx      context.Context // the stream's
 	leaving  atomic.Bool
 
 	mu      sync.Mutex
@@ -79,6 +82,9 @@ type watchSink struct {
 	full    bool
 	end     error
 }
+
+// Sender is for service.SenderOf.
+func (s *watchSink) Sender() service.Sender { return senderOf(s.ctx) }
 
 func (s *watchSink) Resumes() bool { return s.resumes }
 func (s *watchSink) Leaving() bool { return s.leaving.Load() }

@@ -20,6 +20,11 @@ var errNoActivity = status.Error(codes.Unimplemented, "steadyhand: this is a rel
 
 var errMayBeRoot = status.Error(codes.Unavailable, "steadyhand: the caller is not root by this replica's users, which may be out of date")
 
+// contextFor returns the context for an operator's request that is no command.
+func (c *conn) contextFor(action string) context.Context {
+	return service.WithAction(c.server.ctx, service.SenderAt(c.socket.RemoteAddr(), nil), action)
+}
+
 // reportActivity blocks, and so does not run on the poller.
 func (c *conn) reportActivity(message []byte) error {
 	var request api.Request
@@ -35,7 +40,7 @@ func (c *conn) reportActivity(message []byte) error {
 		return err
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, activityWait)
-	ctx, cancel := context.WithTimeout(c.server.ctx, min(timeout, activityWait))
+	ctx, cancel := context.WithTimeout(c.contextFor("Activity"), min(timeout, activityWait))
 	defer cancel()
 	body, err := activityOf(ctx, c.server.backend, credential, &wanted)
 

@@ -582,7 +582,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		if request.TimeoutMs > 0 {
 			wait = min(wait, time.Duration(request.TimeoutMs)*time.Millisecond)
 		}
-		ctx, cancel := context.WithTimeout(c.server.ctx, wait)
+		ctx, cancel := context.WithTimeout(c.contextFor("AcceptRisk"), wait)
 		defer cancel()
 		// This only keeps strangers off the loop, which decides. A replica that cannot tell yet may say why.
 		answer.err = service.RequireRoot(ctx, c.server.backend, credential).Err

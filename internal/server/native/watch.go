@@ -151,6 +151,9 @@ func (c *conn) addStream(id uint64, holder share.Holder) (*stream, error) {
 	return s, nil
 }
 
+// Sender is for service.SenderOf.
+func (s *stream) Sender() service.Sender { return service.SenderAt(s.conn.socket.RemoteAddr(), nil) }
+
 // Send implements service.WatchSink.
 func (s *stream) Send(head, events []byte) (room bool) {
 	c := s.conn
