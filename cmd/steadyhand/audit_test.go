@@ -2,15 +2,19 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -128,7 +132,7 @@ func TestTheAuditLogHasWritesAndDenialsByEveryRoute(t *testing.T) {
 	file.await(t, "MemberRemove a denied relayed")
 
 	post := func(path, token, body string) string {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Endpoints()[2]+"/v3/"+path, strings.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Endpoints()[2]+"/v3/"+path, strings.NewReader(body))
 		must(t, err)
 		request.Header.Set("Authorization", token)
 		response, err := http.DefaultClient.Do(request)
@@ -156,9 +160,6 @@ func TestTheAuditLogHasWritesAndDenialsByEveryRoute(t *testing.T) {
 			t.Errorf("the log has %q:\n%s", unwanted, text)
 		}
 	}
-	if testing.Verbose() {
-		t.Log(string(text))
-	}
 }
 
 func TestTheAuditLogHasAdministrativeChanges(t *testing.T) {
@@ -168,7 +169,7 @@ func TestTheAuditLogHasAdministrativeChanges(t *testing.T) {
 	c.root("quota set /a/ --keys 10")
 	c.root("quota remove /a/")
 	c.root("snapshot save " + filepath.Join(t.TempDir(), "backup"))
-	c.root("upgrade finalize")
+	c.root("member swaps --pause")
 	put, err := root.Put(ctx, "k", "v")
 	must(t, err)
 	must(t, failure(root.Compact(ctx, put.Header.Revision)))
@@ -178,27 +179,87 @@ func TestTheAuditLogHasAdministrativeChanges(t *testing.T) {
 	must(t, failure(root.MemberRemove(ctx, added.Member.ID)))
 	says(t, "a missing role", failure(root.RoleDelete(ctx, "nobody")), "not found")
 
-	leader, err := c.Leader(ctx)
-	must(t, err)
-	next, err := root.Status(ctx, c.Endpoints()[(leader+1)%3])
-	must(t, err)
-	must(t, failure(c.login(clientv3.New, "root", c.Endpoints()[leader]).MoveLeader(ctx, next.Header.MemberId)))
+	var leader int
+	var next uint64
+	for i, endpoint := range c.Endpoints() {
+		status, err := root.Status(ctx, endpoint)
+		if must(t, err); status.Leader == status.Header.MemberId {
+			leader = i
+		} else {
+			next = status.Header.MemberId
+		}
+	}
+	must(t, failure(c.login(clientv3.New, "root", c.Endpoints()[leader]).MoveLeader(ctx, next)))
 	must(t, failure(root.UserChangePassword(ctx, "b", "SECRET")))
 	must(t, failure(root.AuthDisable(ctx)))
 
 	for _, want := range []string{
 		"UserAdd ok user=a", "RoleAdd ok role=a", "UserGrantRole ok role=a user=a", "AuthEnable ok", "AuthDisable root ok",
 		"RoleGrantPermission ok key=/a/ permission=READWRITE range_end=/a0 role=a", "UserChangePassword root ok user=b",
-		"QuotaSet root ok keys=10 prefix=/a/", "QuotaRemove root ok prefix=/a/", "Snapshot root ok", "RoleDelete root failed role=nobody",
+		"QuotaSet root ok keys=10 prefix=/a/", "QuotaRemove root ok prefix=/a/", "Snapshot root ok", "Swap root ok paused=true", "RoleDelete root failed role=nobody",
 		fmt.Sprint("Compact root ok to_revision=", put.Header.Revision), "Alarm root ok alarm=NOSPACE change=DEACTIVATE member=7",
 		"MemberAdd root ok learner=true peer_urls=http://127.0.0.1:1", fmt.Sprintf("MemberRemove root ok member=%x", added.Member.ID),
-		fmt.Sprintf("MoveLeader root ok to=%x", next.Header.MemberId),
+		fmt.Sprintf("MoveLeader root ok to=%x", next),
 	} {
 		file.await(t, want)
 	}
-	if testing.Verbose() {
-		summaries, _ := file.summaries(t)
-		t.Log(strings.Join(summaries, "\n"))
+}
+
+func TestTheAuditLogHasBackupsAndAnAcceptedRisk(t *testing.T) {
+	t.Parallel()
+	file := newAuditFile(t)
+	c := localtest.Start(t, 3, "--audit-log", string(file))
+	for i := range 3 {
+		c.PowerOff(i)
+	}
+	must(t, errors.Join(c.Restart(0), c.RestartWith(1, "--backup-dir", t.TempDir(), "--backup-interval", "1s")))
+	eventually(t, func() error { return client.AcceptRiskIn(patient(t), c.Endpoints()[0], c.DataDir(0), nil, "", "") })
+	if line := file.await(t, "AcceptRisk ok"); line.Client == "" {
+		t.Errorf("the line names no client: %+v", line)
+	}
+	file.await(t, "ScheduledBackup ok")
+}
+
+func TestTheAuditLogNamesTheClientOfAReplicaThatIsBehind(t *testing.T) {
+	var narrow [3]atomic.Bool
+	cfg, file := behindStraits(t, &narrow), newAuditFile(t)
+	cfg.Flags = append(cfg.Flags, "--audit-log", string(file), "--audit-prefix", "/in/")
+	c := localtest.StartWith(t, cfg)
+	leader, err := c.Leader(patient(t))
+	must(t, err)
+	behind := (leader + 1) % 3
+	narrow[behind].Store(true)
+	outrunTail(t, connect(t, c.Endpoints()[leader]))
+	awaitLogLine(t, c, behind, "is forwarding")
+	must(t, failure(pb.NewKVClient(connectGRPC(t, c.Endpoints()[behind])).Put(patient(t), &pb.PutRequest{Key: []byte("/in/k")})))
+	if line := file.await(t, "Put ok put /in/k relayed"); line.Member == c.Name(behind) {
+		t.Errorf("the line is %+v", line)
+	}
+}
+
+// BenchmarkWritesOutsideTheAuditedPrefixes floods three replicas. Run it with -count on a quiet machine.
+func BenchmarkWritesOutsideTheAuditedPrefixes(b *testing.B) {
+	on := []string{"--audit-log", filepath.Join(b.TempDir(), "audit.jsonl")}
+	for i := range 1000 {
+		on = append(on, fmt.Sprintf("--audit-prefix=/teams/%d/", i))
+	}
+	for name, flags := range map[string][]string{"off": nil, "on": on} {
+		b.Run(name, func(b *testing.B) {
+			cli, err := client.New(clientv3.Config{Endpoints: localtest.Start(b, 3, flags...).Endpoints(), Logger: zap.NewNop()})
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer cli.Close()
+			b.SetParallelism(256)
+			b.ResetTimer()
+			b.RunParallel(func(next *testing.PB) {
+				for next.Next() {
+					if _, err := cli.Put(b.Context(), fmt.Sprint("/teams/", rand.IntN(100_000)), "value"); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+		})
 	}
 }
 
