@@ -240,7 +240,7 @@ func TestTheAuditLogNamesTheClientOfAReplicaThatIsBehind(t *testing.T) {
 // BenchmarkWritesOutsideTheAuditedPrefixes floods three replicas. Run it with -count on a quiet machine.
 func BenchmarkWritesOutsideTheAuditedPrefixes(b *testing.B) {
 	on := []string{"--audit-log", filepath.Join(b.TempDir(), "audit.jsonl")}
-	for i := range 1000 {
+	for i := range 10 {
 		on = append(on, fmt.Sprintf("--audit-prefix=/teams/%d/", i))
 	}
 	for name, flags := range map[string][]string{"off": nil, "on": on} {

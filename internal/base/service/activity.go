@@ -70,6 +70,7 @@ type Expense struct {
 	ResponseBytes int
 	Cost          int64 // at the store, beyond what is in proportion to the request
 	Failed        bool  // the outcome is not Final
+	Err           error // the answer's
 }
 
 // A Recorder is told of each call just before its Done, on the replica's loop. It must be brief, and keep no part of the call.

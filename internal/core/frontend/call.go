@@ -102,6 +102,6 @@ func (f *Frontend) explain(c *call, outcome service.Outcome) service.Timing {
 
 func (f *Frontend) record(request *service.Call, a service.Answer, took time.Duration, cost int64) {
 	if f.cfg.Recorder != nil {
-		f.cfg.Recorder.Record(request, service.Expense{Took: took, ResponseBytes: len(a.Body), Cost: cost, Failed: a.Outcome != service.Final})
+		f.cfg.Recorder.Record(request, service.Expense{Took: took, ResponseBytes: len(a.Body), Cost: cost, Failed: a.Outcome != service.Final, Err: a.Err})
 	}
 }

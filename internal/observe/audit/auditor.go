@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -32,7 +31,6 @@ type Auditor struct {
 	log     *Log
 	replica Replica
 	limits  request.Limits
-	tracked sync.Pool // of *trackedCall, so that a call which gets no line allocates nothing
 }
 
 // Auditor returns one that writes to l, or nil if l is.
@@ -40,13 +38,7 @@ func (l *Log) Auditor(r Replica, limits request.Limits) *Auditor {
 	if l == nil {
 		return nil
 	}
-	a := &Auditor{log: l, replica: r, limits: limits}
-	a.tracked.New = func() any {
-		t := &trackedCall{auditor: a}
-		t.done = t.finish
-		return t
-	}
-	return a
+	return &Auditor{log: l, replica: r, limits: limits}
 }
 
 // AddFigures adds the count of lost lines, and the fullest class's queue.
@@ -75,16 +67,9 @@ func (a *Auditor) identify(resolved []byte) caller {
 	return caller{name: escape(user.Name()), known: true, root: user.Unlimited()}
 }
 
-// A trackedCall stands between a call and its Done.
-type trackedCall struct {
-	auditor *Auditor
-	done    func(service.Answer) // finish, bound once
-	pending
-}
-
+// A pending is a call that has yet to be answered.
 type pending struct {
 	call *service.Call
-	next func(service.Answer)
 
 	// The rest is unset for a call that is logged only if it is denied.
 	line    *Line
@@ -101,37 +86,69 @@ func (a *Auditor) Track(call *service.Call) {
 }
 
 func (a *Auditor) track(call *service.Call) {
-	t, c := a.tracked.Get().(*trackedCall), call.Command
-	t.call, t.next, call.Done = call, call.Done, t.done
+	c, p := call.Command, pending{call: call}
 	switch c.Op {
 	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN:
-		if t.changes = a.log.prefixes.changesOf(c, a.limits); t.changes != nil {
-			t.line, t.class = &Line{Action: actionOf(c.Op)}, writes
+		if p.changes = a.log.prefixes.changesOf(c, a.limits); p.changes != nil {
+			p.line, p.class = &Line{Action: actionOf(c.Op)}, writes
 		}
 	case api.Op_OP_LEASE_REVOKE: // Only the store knows the lease's keys, so any revoke may concern the prefixes.
 		if len(a.log.prefixes) > 0 {
-			t.line, t.class = describe(c), writes
+			p.line, p.class = describe(c), writes
 		}
 	default:
-		if isAdministrative(c) {
-			t.line, t.class = describe(c), administration
+		if !isEveryday(c) && isAdministrative(c) {
+			p.line, p.class = describe(c), administration
 		}
 	}
-	if t.line != nil {
-		t.caller = a.identify(a.replica.Resolve(c.Credential))
+	if p.line != nil {
+		p.caller = a.identify(a.replica.Resolve(c.Credential))
+	}
+	if p.line != nil || !isEveryday(c) {
+		a.await(p)
 	}
 }
 
-// finish usually runs on the replica's loop.
-func (t *trackedCall) finish(answer service.Answer) {
-	a, p := t.auditor, t.pending
-	t.pending = pending{}
-	a.tracked.Put(t)
-	p.call.Done = p.next // in case its server submits it again
-	if p.line != nil || answer.Err != nil {
-		a.answered(&p, answer)
+// isEveryday reports whether a command is one of the common ones that only the replica's loop can deny, which Record then hears of.
+// Standing between each of those and its Done would cost the loop a cache miss a call.
+func isEveryday(c *api.Command) bool {
+	switch c.Op {
+	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN, api.Op_OP_LEASE_GRANT, api.Op_OP_LEASE_RENEW, api.Op_OP_LEASE_REVOKE:
+		return !service.IsDoubtedToken(c.Credential) // The login desk refuses that.
 	}
-	p.next(answer)
+	return false
+}
+
+func (a *Auditor) await(p pending) {
+	done, recorded := p.call.Done, isEveryday(p.call.Command)
+	p.call.Done = func(answer service.Answer) {
+		p.call.Done = done // in case its server submits it again
+		if !recorded || !isDenial(answer.Err) {
+			a.answered(&p, answer)
+		}
+		done(answer)
+	}
+}
+
+// Recorder returns what the replica must be given in place of next, which is next itself if a is nil.
+func (a *Auditor) Recorder(next service.Recorder) service.Recorder {
+	if a == nil {
+		return next
+	}
+	return &recorder{a, next}
+}
+
+type recorder struct {
+	auditor *Auditor
+	next    service.Recorder
+}
+
+// Record implements service.Recorder.
+func (r *recorder) Record(call *service.Call, e service.Expense) {
+	if e.Err != nil && call.From.IsClient() && isEveryday(call.Command) {
+		r.auditor.answered(&pending{call: call}, service.Answer{Err: e.Err})
+	}
+	r.next.Record(call, e)
 }
 
 func (a *Auditor) answered(p *pending, answer service.Answer) {

@@ -24,8 +24,6 @@ func isAdministrative(c *api.Command) bool {
 		return true
 	case api.Op_OP_ALARM:
 		return decode[pb.AlarmRequest](c.Body).Action != pb.AlarmRequest_GET
-	case api.Op_OP_RANGE, api.Op_OP_LEASE_RENEW: // the most common, and spared the lookup below
-		return false
 	}
 	return auth.Handles(c.Op) && !auth.IsQuery(c.Op)
 }
