@@ -7,12 +7,12 @@ its disk would bring back the very stalls that the service exists to avoid, so t
 
 ## Where a line is made
 
-Only the first option was built. The others were judged by reading the code.
+The first two options were built. The others were judged by reading the code.
 
 | Option | Why it was or was not chosen |
 |---|---|
-| **Wrap each call's `Done` in `node.Submit`** | Chosen. Every protocol passes there, with the client's address, before the login desk and the checks that refuse a call early. |
-| `service.Recorder`, on the loop | It sees no failed login and no answer's body, so neither the revision nor a transaction's branch. |
+| **Wrap a call's `Done` in `node.Submit`** | Chosen for the calls that will get a line, and for rare ones. Every protocol passes there, with the client's address, before the login desk and the checks that refuse a call early. |
+| **`service.Recorder`, on the loop** | Chosen for denials of the common calls on keys and leases. It would not do alone: it sees no failed login and no answer's body, so neither the revision nor a transaction's branch. |
 | The store, as it applies the log | Every replica would have every change, and the keys of a revoked lease. But the log has no addresses and no early denials, a replay would repeat lines, and the state loop is the write path's bottleneck. |
 | Wrap the calls in front of `forward.Switch` too | A replica that is behind already passes the client's address on, as a relay does, so its peer logs the call. A second hook would log it twice. |
 
@@ -37,3 +37,18 @@ such read would have been logged as a denial. And lists of flags are trimmed of 
 
 ## The cost
 
+With the flag off a call pays one test for nil, and the replica has its usual recorder.
+
+With it on, one replica was flooded with puts outside the prefixes, from 1,024 goroutines of one client. The figures are the audit log's share of 15 s of the replica's CPU profile,
+without the work that it only passes on. Each is one run on a crowded machine, at 55,000 to 70,000 writes a second.
+
+| Design | Prefixes | As the call comes in | On the loop |
+|---|---|---|---|
+| Wrap every call's `Done`, with a pool | 1,000 | 3.8% | 2.5% |
+| Wrap only calls that get a line | 1,000 | 2.7% | 0.1% |
+| The same | 10 | 1.5% | 0.1% |
+
+The wrong guess was that a wrapper which allocates nothing costs nothing. It is written on a connection's core and read on the loop's, which is a cache miss for each call.
+What is left is finding the key and searching the prefixes. A transaction is parsed a second time, which was about three times a put's cost in `BenchmarkOutsideThePrefixes`.
+
+The write ceiling itself has not been compared on a quiet machine, with or without quotas. `BenchmarkWritesOutsideTheAuditedPrefixes` does that for three replicas.
