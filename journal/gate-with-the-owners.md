@@ -20,4 +20,4 @@ Allow the gate 160 s by itself.
 - Of 1,348 logged calls that took 25 to 200 ms, the largest stage was `client` in 1,010, `leader` in 108, `sync` in 74 and `quorum` in 54. That stage is the time before the request left its client.
   The generators were late for 5 s of the run, so this may be their cores. It may also be the new waiting room, which has not been told apart from them.
 - The healthy median was 15 to 17 ms in runs 2 and 3. That leaves little room under 25 ms for any p99, so the ordinary path across zones must get shorter too.
-- The two worst spans of run 2 began at 61 s and 73 s. `dd9a6d4a` had its two worst at about the same times, so those are probably the faults' own, and not the host's.
+- The two worst spans of run 2 began at 61 s, which is six seconds after a pair of faults ended, and at 73 s, when the leader began to lose packets. Run 3 had its two worst at the same times, so they are probably ours.
