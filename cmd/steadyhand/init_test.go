@@ -2,11 +2,15 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -132,4 +136,30 @@ func TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain(t *testing.T) 
 	}
 	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
 	eventually(t, func() error { return logged(c.Log(0), "would found a second cluster") })
+	eventually(t, func() error { // B1910
+		if c.Crashed() == nil {
+			return errors.New("it runs on, with flags that would found again")
+		}
+		return nil
+	})
+	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
+	must(t, c.WaitServing(patient(t)))
+}
+
+// B1910.
+func TestAnEmptiedMemberWithALoneContainersFlagsRejoins(t *testing.T) {
+	c := localtest.Start(t, 3)
+	putValue(t, c, 0, "v")
+	members, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
+	must(t, err)
+	own := members.Members[slices.IndexFunc(members.Members, func(m *pb.Member) bool { return m.Name == c.Name(0) })].PeerURLs[0]
+	must(t, c.Wipe(0))
+	must(t, c.RestartWith(0, onAllAddresses, "--initial-cluster", c.Name(0)+"="+own))
+	eventually(t, func() error {
+		again, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
+		if err == nil && len(again.Members) != 3 {
+			t.Fatalf("it has founded a cluster of %d", len(again.Members))
+		}
+		return err
+	})
 }

@@ -48,7 +48,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if clusterState != "new" && clusterState != "existing" {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
-			cfg.Existing = clusterState == "existing"
+			cfg.Existing, cfg.StateGiven = clusterState == "existing", cmd.Flags().Changed("initial-cluster-state")
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
@@ -110,7 +110,7 @@ func diskTrustFlags(f *pflag.FlagSet, cfg *node.Config) {
 
 // memberFlags say who a replica is, and where.
 func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
-	f.StringVar(&cfg.Name, "name", "default", "this replica's name in --initial-cluster")
+	f.StringVar(&cfg.Name, "name", node.DefaultName, "this replica's name in --initial-cluster")
 	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
 	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
 	f.StringSliceVar(&cfg.AdvertiseClientURLs, "advertise-client-urls", nil, "where clients can reach this replica (default: where it listens)")

@@ -24,7 +24,11 @@ import (
 // A sole member's first start, and its start after the loss of its disk, have the same flags and the same empty
 // folder. Only the first may found a cluster. So one that advertises an address for other machines founds only on a
 // folder that Init has marked, and the mark is lost with the disk. Several founders need no mark: each waits for all the others.
-// A lone container advertises none, but listens beyond loopback. It founds by itself, and so takes no member from another machine.
+// A lone container advertises none, but listens beyond loopback. It founds by itself unless it is called first. Since a cut can
+// keep that call away, it also takes no member from another machine, and does not serve beside one.
+
+// DefaultName is that of a replica which was given none.
+const DefaultName = "default"
 
 const uninitialized = "the data folder is empty, and a sole member that other machines can reach does not found a cluster by itself. " +
 	"For a new cluster, stop this replica, run `steadyhand init` once with the same flags, and start it again. " +
@@ -75,15 +79,15 @@ func (s *setup) mayFound(owner datadir.Identity) bool {
 
 // advertisesRealAddress reports whether a sole member's flags may be those of a member of a cluster on several machines.
 func (c *Config) advertisesRealAddress(flags *cluster) bool {
-	// A member may drop its initial-* flags. Only its address for clients then shows that it is no lone container.
+	// A member may drop its initial-* flags. Only its name, or its address for clients, then shows that it is no lone container.
 	unstated := c.InitialCluster == "" && len(c.InitialAdvertisePeerURLs) == 0
-	return slices.ContainsFunc(flags.member().PeerUrls, isRealAddress) ||
-		unstated && c.peersCanReach(flags) && slices.ContainsFunc(c.AdvertiseClientURLs, isRealAddress)
+	oneOfSeveral := c.Name != DefaultName && !c.StateGiven || slices.ContainsFunc(c.AdvertiseClientURLs, isRealAddress)
+	return slices.ContainsFunc(flags.member().PeerUrls, isRealAddress) || unstated && c.peersCanReach(flags) && oneOfSeveral
 }
 
 // isLoneContainer reports whether other machines can reach the replica, although it would found a cluster if it were emptied.
-func (n *node) isLoneContainer() bool {
-	return !n.cfg.Existing && len(n.flags.roster.Members) == 1 && n.cfg.peersCanReach(n.flags) && !n.cfg.advertisesRealAddress(n.flags)
+func (c *Config) isLoneContainer(flags *cluster) bool {
+	return !c.Existing && len(flags.roster.Members) == 1 && c.peersCanReach(flags) && !c.advertisesRealAddress(flags)
 }
 
 const wouldFoundAgain = "this replica advertises no address for other machines, so if it lost its disk it would found a second cluster: " +
@@ -103,20 +107,22 @@ func (n *node) refuseGrowth(c *api.Command) error {
 		}
 	default:
 	}
-	if slices.ContainsFunc(peerURLs, isRealAddress) && n.isLoneContainer() {
+	if slices.ContainsFunc(peerURLs, isRealAddress) && n.cfg.isLoneContainer(n.flags) {
 		return status.Error(codes.FailedPrecondition, "steadyhand: "+wouldFoundAgain+" before it takes a member on another machine")
 	}
 	return nil
 }
 
-// warnOfSecondFounding is for a lone container's flags on a member that already has others elsewhere.
-func (n *node) warnOfSecondFounding(members []service.Member) {
+// checkSecondFounding returns an error for a lone container's flags on a member that already has others elsewhere.
+// The operator must learn of that while the disk still shows it.
+func (n *node) checkSecondFounding(members []service.Member) error {
 	elsewhere := func(m service.Member) bool {
 		return m.ID != n.cluster.self && slices.ContainsFunc(m.PeerURLs, isRealAddress)
 	}
-	if slices.ContainsFunc(members, elsewhere) && n.isLoneContainer() {
-		n.log.Warn(wouldFoundAgain)
+	if slices.ContainsFunc(members, elsewhere) && n.cfg.isLoneContainer(n.flags) {
+		return errors.New(wouldFoundAgain)
 	}
+	return nil
 }
 
 // isRealAddress reports whether another machine could call a URL. To call 0.0.0.0 is to call oneself.

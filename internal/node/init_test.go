@@ -28,7 +28,7 @@ func TestWhichSoleMembersNeedInit(t *testing.T) {
 			}
 			return urls
 		}
-		cfg := Config{Name: "a", ListenPeerURLs: urls(c.listens), InitialAdvertisePeerURLs: urls(c.advertises), AdvertiseClientURLs: urls(c.forClients)}
+		cfg := Config{Name: DefaultName, ListenPeerURLs: urls(c.listens), InitialAdvertisePeerURLs: urls(c.advertises), AdvertiseClientURLs: urls(c.forClients)}
 		flags, err := cfg.parseCluster()
 		if err != nil {
 			t.Fatal(err)
@@ -36,6 +36,20 @@ func TestWhichSoleMembersNeedInit(t *testing.T) {
 		s := &setup{cfg: cfg, flags: flags}
 		if s.mayFound(datadir.Identity{}) == c.needsInit || !s.mayFound(datadir.Identity{Founder: true}) {
 			t.Errorf("%+v is judged otherwise", c)
+		}
+	}
+}
+
+// B1910.
+func TestAMemberThatHasDroppedItsInitialFlagsIsNoLoneContainer(t *testing.T) {
+	for _, stateGiven := range []bool{false, true} {
+		cfg := Config{Name: "a", StateGiven: stateGiven, ListenPeerURLs: []string{"http://0.0.0.0:2380"}, AdvertiseClientURLs: []string{"http://localhost:2379"}}
+		flags, err := cfg.parseCluster()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if founds := (&setup{cfg: cfg, flags: flags}).mayFound(datadir.Identity{}); founds != stateGiven {
+			t.Errorf("with --initial-cluster-state given %v, it founds: %v", stateGiven, founds)
 		}
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// listenTime lets every member that is up call this one a few times.
 	listenTime  = 200 * time.Millisecond
 	remindEvery = 10 * time.Second
+	// longListenTime does so even for a machine that has been down, which the members call rarely.
+	longListenTime = peer.CallsEvery + listenTime
 
 	uncalled = "waiting to be called by the cluster; if this lasts, check that `member list` has this replica"
 )
@@ -120,6 +122,12 @@ func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 	}
 	empty := owner.MemberID == 0
 	ofFounders := owner.ClusterID == s.flags.id && members.Find(s.flags.roster, owner.MemberID) != nil
+	if empty && s.cfg.isLoneContainer(s.flags) {
+		s.founds = false
+		if c, err := s.listen(ctx); c != nil || err != nil || ctx.Err() != nil {
+			return c, err
+		}
+	}
 	s.founds = (empty || ofFounders) && s.mayFound(owner)
 	switch {
 	case s.founds || ofFounders:
@@ -138,12 +146,12 @@ func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 func (n *node) listenFirst(found datadir.Recovered, record []byte) time.Duration {
 	rebooted := len(record) == 0 && found.State != wal.State{}
 	if rebooted && !n.cfg.TrustDisk && n.cfg.peersCanReach(n.flags) {
-		return peer.CallsEvery + listenTime
+		return longListenTime
 	}
 	return listenTime
 }
 
-// listen returns who the callers say that this replica is, or nil if ctx ends first.
+// listen returns what awaitCall does.
 func (s *setup) listen(ctx context.Context) (*cluster, error) {
 	n, closeAll, err := s.open(cluster{})
 	if err != nil {
@@ -175,8 +183,11 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 }
 
 func (n *node) whyUncalled() string {
-	if n.cfg.Existing {
+	switch {
+	case n.cfg.Existing:
 		return uncalled
+	case n.cfg.isLoneContainer(n.flags):
+		return "the data folder is empty: this replica founds a cluster in a few seconds, unless one calls it first"
 	}
 	return uninitialized
 }
@@ -205,8 +216,12 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 }
 
 // awaitCall returns who the callers say that this replica is, or nil if ctx ends first.
+// A lone container also gets nil if nobody calls at all. Even a call that it ignores shows that it may not be alone.
 func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster {
-	var decide <-chan time.Time
+	var decide, alone <-chan time.Time
+	if n.cfg.isLoneContainer(n.flags) {
+		alone = time.After(longListenTime)
+	}
 	remind, callers, why := time.After(0), map[uint64]*cluster{}, n.whyUncalled()
 	explain := func(reason string) {
 		if why == n.whyUncalled() {
@@ -218,11 +233,14 @@ func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-alone:
+			return nil
 		case <-remind:
 			remind = time.After(remindEvery)
 			n.log.Info(why, "peer_urls", n.flags.member().PeerUrls)
 			n.publishIdle("joining: " + why)
 		case hello := <-calls:
+			alone = nil
 			c := &cluster{id: hello.ClusterId, self: hello.To, roster: hello.Roster}
 			if err := n.checkCaller(c); err != nil {
 				explain(fmt.Sprintf("%s. It is ignoring a call from cluster %x: %v", n.whyUncalled(), c.id, err))

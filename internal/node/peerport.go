@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -83,11 +84,10 @@ func (n *node) checkPeerPortAtStart(st *store.Store, recovered datadir.Recovered
 func (n *node) publishStatus(changed bool) error {
 	current := n.replica.Status()
 	if current.Serving && !n.hasServed {
-		if err := n.checkPeerPort(n.RecentAuth().Enabled()); err != nil {
+		if err := errors.Join(n.checkPeerPort(n.RecentAuth().Enabled()), n.checkSecondFounding(current.Members)); err != nil {
 			return err
 		}
 		n.hasServed = true
-		n.warnOfSecondFounding(current.Members)
 	}
 	n.publish(current, changed)
 	return nil

@@ -12,7 +12,7 @@ A sole member needs `init` only if its flags *advertise* an address for other ma
 - etcd's guide lets a member drop its `initial-*` flags, which makes one of five look like a lone container. So without those flags, a real address for *clients* counts too.
 
 **What remains.** A member's flags can be exactly a lone container's, if they advertise no real address at all, and the cluster grew under other flags, under an older program, or through another member.
-Emptied, with its machine's record gone too, it cannot be told from a first start. It warns at each start while it has members on other machines, and the changelog has the upgrade step.
+Emptied, with its machine's record gone too, it cannot be told from a first start. At first it only warned of that, which [B1910](b1910-emptied-member-founds.md) mends.
 
 | Option | Why not |
 |---|---|
