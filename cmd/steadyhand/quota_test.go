@@ -13,6 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -196,4 +197,55 @@ func TestAUsersRateHoldsAcrossReplicasAndRelays(t *testing.T) {
 			t.Errorf("the put of %s was refused, and ran", kv.Key)
 		}
 	}
+}
+
+// spendRate limits the user a to one call a second, and makes calls until one is refused.
+func (c teams) spendRate(a *clientv3.Client) {
+	c.root("quota set --user a --rate 1")
+	eventually(c.t, func() error {
+		if err := failure(a.Get(patient(c.t), "/a/")); !strings.Contains(fmt.Sprint(err), "calls a second") {
+			return fmt.Errorf("a read got %v", err)
+		}
+		return nil
+	})
+}
+
+// B1912.
+func TestARateNeitherStrandsACandidateNorCostsItsPlace(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTeams(t), patient(t)
+	a, operator := c.login(clientv3.New, "a", c.Endpoints()[0]), c.login(client.New, "root", c.Endpoints()...)
+	awaitLine := func(want int64) {
+		t.Helper()
+		eventually(t, func() error {
+			line, err := operator.Get(ctx, "/a/line/", clientv3.WithPrefix())
+			if err == nil && line.Count != want {
+				err = fmt.Errorf("%d stand in line, want %d", line.Count, want)
+			}
+			return err
+		})
+	}
+	must(t, failure(operator.Put(ctx, "/a/line/leader", "")))
+	campaign := func(ctx context.Context, place int64) <-chan error {
+		lease, err := operator.Grant(ctx, 3600)
+		must(t, err)
+		ended := make(chan error, 1)
+		go func() {
+			request := &v3electionpb.CampaignRequest{Name: []byte("/a/line"), Lease: int64(lease.ID)}
+			ended <- failure(v3electionpb.NewElectionClient(a.ActiveConnection()).Campaign(ctx, request))
+		}()
+		awaitLine(place)
+		return ended
+	}
+	impatient, leave := context.WithCancel(ctx)
+	defer leave()
+	staying := campaign(ctx, 2)
+	campaign(impatient, 3)
+
+	c.spendRate(a)
+	leave()
+	awaitLine(2)
+	c.spendRate(a)
+	must(t, failure(operator.Delete(ctx, "/a/line/leader")))
+	must(t, <-staying)
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -103,6 +105,14 @@ var denials = []error{
 // IsDenial reports whether an error rests on the users and roles, so that newer ones might not give it.
 func IsDenial(err error) bool {
 	return err != nil && slices.ContainsFunc(denials, func(denial error) bool { return errors.Is(err, denial) })
+}
+
+// RateUnit ends the message of every refusal for a user's rate, and of no other error.
+const RateUnit = "calls a second"
+
+// IsOverRate reports whether an error says that a call went no further, since its user was over its rate. It may have come through a relay.
+func IsOverRate(err error) bool {
+	return status.Code(err) == codes.ResourceExhausted && strings.HasSuffix(err.Error(), RateUnit)
 }
 
 // RequireRoot answers with etcd's error unless authentication is off, or the credential is that of a

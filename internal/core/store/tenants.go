@@ -139,10 +139,24 @@ func (w *writer) admitTxn(t *request.Txn, growth int64) error {
 			return err
 		}
 	}
+	if w.s.reserve.HasKeys() {
+		growth += w.freedWithinReserve(t)
+	}
 	if w.s.hasRoomFor(growth) {
 		return nil
 	}
 	return w.drawOnReserve(t, growth)
+}
+
+// freedWithinReserve is what a transaction's puts take off keys that have drawn on the reserve. That room may not pay for
+// other keys: they would have no charge, and deleting the first would return its own.
+func (w *writer) freedWithinReserve(t *request.Txn) (bytes int64) {
+	eachChosen(t, request.OpPut, func(put *request.Operation) {
+		if w.s.reserve.HasKey(put.Key) {
+			bytes += max(-w.growthBy(put, w.find(put.Key)).Bytes, 0)
+		}
+	})
+	return bytes
 }
 
 // tryQuotas looks at what a transaction deletes only if its puts alone would be refused.

@@ -447,3 +447,28 @@ func BenchmarkPutsUnderQuotas(b *testing.B) {
 		})
 	}
 }
+
+// B1911.
+func TestRoomFromTheReserveCannotBePassedToAnotherKey(t *testing.T) {
+	const limit, piece = 1 << 20, 1000
+	s := withTeams(storeWithQuotas(t))
+	setLimits(s, 0, limit)
+	if err := errors.Join(runBy(s, "a", command(&pb.LeaseGrantRequest{ID: 1, TTL: 60})), runBy(s, "a", command(putOf([]byte("a"), limit-1)))); err != nil {
+		t.Fatal(err)
+	}
+	drawn, size := []byte("drawn"), s.QuotaFigures().ReserveBytes
+	for i := range 2 * size / piece {
+		if err := runBy(s, "a", command(&pb.PutRequest{Key: drawn, Value: make([]byte, piece), Lease: 1})); err != nil {
+			t.Fatal(err)
+		}
+		kept := putOf(fmt.Appendf(nil, "%09d", i), piece-9)
+		_ = runBy(s, "a", command(&pb.TxnRequest{Success: []*pb.RequestOp{asPut(&pb.PutRequest{Key: drawn}), asPut(kept)}}))
+		_ = runBy(s, "a", command(&pb.DeleteRangeRequest{Key: drawn}))
+	}
+	if s.Bytes() > limit {
+		t.Errorf("a store of %d bytes holds %d, with %d drawn from its reserve", limit, s.Bytes(), s.reserve.Used())
+	}
+	if err := runBy(s, "a", command(&pb.TxnRequest{Success: []*pb.RequestOp{asPut(putOf([]byte("a"), 0)), asPut(putOf([]byte("b"), piece))}})); err != nil {
+		t.Errorf("a key that never drew on the reserve could not pass its room on: %v", err)
+	}
+}

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A call that is refused here has gone no further, and is not charged.
-//   - No renewal is delayed or refused, nor is root's command about quotas, which could undo a mistake.
+//   - No renewal or barrier is delayed or refused, nor is root's command about quotas, which could undo a mistake.
 //   - The waiting calls have a limit in bytes, which is shared fairly among users.
 //   - No call waits for a peer. If reports are lost the user only gets more, up to its whole rate at each replica.
 //
@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
@@ -72,7 +73,7 @@ func New(roomBytes int) *Throttle {
 func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (kept bool, refusal *service.Answer) {
 	user := v.Auth.UserByID(c.Tenant.UserID())
 	q := v.Quotas[string(user.Name())]
-	if q.Rate == 0 || service.IsRenewal(c.Command) || quota.IsCommand(c.Command.Op) && user.Unlimited() {
+	if q.Rate == 0 || service.IsRenewal(c.Command) || isBarrier(c.Command) || quota.IsCommand(c.Command.Op) && user.Unlimited() {
 		return false, nil
 	}
 	next := t.after(q, 1, v.Now)
@@ -87,7 +88,7 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 		}
 	case tooLate || !t.keep(c, kind, bytes, next.paidAt, wait):
 		t.counts.Refused++
-		return false, &service.Answer{Err: q.Exceeded(q.Rate, "calls a second"), Outcome: service.Refused, RetryAfter: maxDelay / 2}
+		return false, &service.Answer{Err: q.Exceeded(q.Rate, service.RateUnit), Outcome: service.Refused, RetryAfter: maxDelay / 2}
 	default:
 		t.counts.Delayed++
 		kept = true
@@ -96,6 +97,10 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 	t.unreported[user.ID()]++
 	return kept, nil
 }
+
+// isBarrier reports whether a command is the read that a replica makes for itself, before it admits a watch or judges a user's rights.
+// Refused, it would leave the replica to go by an old state. A client's own command has the credential that named its user.
+func isBarrier(c *api.Command) bool { return c.Op == api.Op_OP_AUTH_STATUS && len(c.Credential) == 0 }
 
 // after returns what a user's schedule would be after more calls.
 func (t *Throttle) after(q quota.Quota, calls uint32, now time.Duration) schedule {

@@ -73,6 +73,7 @@ func TestWhatIsNeverThrottled(t *testing.T) {
 		exempt bool
 	}{
 		"a renewal":             {quota.Quota{User: "a", Rate: 1}, "a", api.Op_OP_LEASE_RENEW, true},
+		"a barrier (B1913)":     {quota.Quota{User: "a", Rate: 1}, "a", api.Op_OP_AUTH_STATUS, true},
 		"another user":          {quota.Quota{User: "a", Rate: 1}, "b", api.Op_OP_PUT, true},
 		"a warning":             {quota.Quota{User: "a", Rate: 1, WarnOnly: true}, "a", api.Op_OP_PUT, true},
 		"a limit on leases":     {quota.Quota{User: "a", Leases: 1}, "a", api.Op_OP_PUT, true},

@@ -42,6 +42,12 @@ func (r *Reserve) Hash() uint64 { return r.hash }
 // HasKeys reports whether ReturnKey could have anything to do.
 func (r *Reserve) HasKeys() bool { return r.keys.Len() > 0 }
 
+// HasKey reports whether a key has drawn on the reserve.
+func (r *Reserve) HasKey(key []byte) bool {
+	_, found := r.keys.Get(string(key))
+	return found
+}
+
 // Allows reports whether a user may draw so many bytes more, from a reserve of a size.
 func (r *Reserve) Allows(user uint32, bytes, size int64) bool {
 	own := r.byUser[user]

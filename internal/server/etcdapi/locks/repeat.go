@@ -28,7 +28,12 @@ func (s *Service) step(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRes
 
 // refused reports whether an error says that a step was not applied, and might be later.
 func refused(err error) bool {
-	return errors.Is(err, service.ErrTryElsewhere) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+	return errors.Is(err, service.ErrTryElsewhere) || refusedForLoad(err)
+}
+
+// refusedForLoad is for the load of the server, or of the caller's own user.
+func refusedForLoad(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || service.IsOverRate(err)
 }
 
 // repeat calls attempt until that wants no other, or the caller leaves. A server whose steps keep failing for any
@@ -37,7 +42,7 @@ func repeat(ctx context.Context, attempt func() (again bool, _ error)) error {
 	var failedAt time.Time
 	for {
 		again, err := attempt()
-		switch unwell := !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests); {
+		switch unwell := !refusedForLoad(err); {
 		case !again:
 			return err
 		case unwell && failedAt.IsZero():

@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -74,6 +72,9 @@ func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 	if service.IsDenial(err) {
 		return s.showTicket(ctx, p)
 	}
+	if service.IsOverRate(err) {
+		s.showTicket(ctx, p) // That counts against no user, so the line need not wait for this one's excess to end.
+	}
 	return !worthRepeating(err)
 }
 
@@ -86,5 +87,5 @@ func (s *Service) showTicket(ctx context.Context, p *place) (settled bool) {
 }
 
 func worthRepeating(err error) bool {
-	return unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+	return unsettled(err) || refusedForLoad(err)
 }
