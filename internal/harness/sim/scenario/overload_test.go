@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
 
@@ -54,6 +55,14 @@ func (s scarcity) withClients(clients int) scarcity {
 
 // endsWithItsCause holds an overload to the promise.
 func (s scarcity) endsWithItsCause(t *testing.T, r *Result) {
+	s.isBorne(t, r)
+	if err := lingers(r); err != nil {
+		t.Error(err)
+	}
+}
+
+// isBorne is the part of the promise that is about the overload itself.
+func (s scarcity) isBorne(t *testing.T, r *Result) {
 	const span = 5 * second
 	ends := overloadBegins + r.Load.Bursts[0].For
 	for at := overloadBegins; at < ends; at += span {
@@ -64,9 +73,14 @@ func (s scarcity) endsWithItsCause(t *testing.T, r *Result) {
 	if r.LeasesLost > 0 || r.LeasesNeglected > 0 || len(r.Changes) > 0 {
 		t.Errorf("%d leases were lost and %d neglected, and the leader changed %d times", r.LeasesLost, r.LeasesNeglected, len(r.Changes))
 	}
-	if took := r.Sheet.Recovery(2*r.Healthy(0.99), ends, r.Lasts); took > 2*second {
-		t.Errorf("p99 was within twice %v after %s", r.Healthy(0.99), text(took))
+}
+
+// lingers returns an error if p99 is not normal 2 s after an overload.
+func lingers(r *Result) error {
+	if took := r.Sheet.Recovery(2*r.Healthy(0.99), overloadBegins+r.Load.Bursts[0].For, r.Lasts); took > 2*second {
+		return fmt.Errorf("p99 was within twice %v after %s", r.Healthy(0.99), text(took))
 	}
+	return nil
 }
 
 func TestALastingOverloadEndsWithItsCause(t *testing.T) {
@@ -82,6 +96,15 @@ func TestASurgeEndsWithItsCause(t *testing.T) {
 	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50), scarceProcessors().withClients(50)} {
 		play(t, s.overloaded(1.5, 5*second), s.endsWithItsCause)
 	}
+}
+
+func TestASurgeOnFullDisksEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	s := scarceDisks().withClients(50)
+	play(t, s.overloaded(1.5, 5*second), func(t *testing.T, r *Result) {
+		s.isBorne(t, r)
+		knownbug.Expect(t, "B1915", `after 2\.\d+ s`, lingers(r))
+	})
 }
 
 // A fifth more than the stated capacity must build a backlog, or the tests above would ask too little.

@@ -1,9 +1,11 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
 
@@ -20,10 +22,15 @@ func TestFullLinksDrawNoVerdictAndChangeNoLeader(t *testing.T) {
 	t.Parallel()
 	for _, s := range []Scenario{surgeOnNarrowLinks("surge-zones", Zones()), surgeOnNarrowLinks("surge-rack", Quiet())} {
 		play(t, s, func(t *testing.T, r *Result) {
-			// The end of a backlog may fail, so that p99 is normal in 2 s: see TestASurgeEndsWithItsCause.
+			// None should fail. While some do, this keeps B1914 from getting worse.
 			if failed := float64(r.Failed()); failed > r.Goodput(0, r.Lasts)*r.Lasts.Seconds()/1000 || r.LeasesLost > 0 {
 				t.Errorf("%.0f commands failed, and %d leases were lost", failed, r.LeasesLost)
 			}
+			var miss error
+			if r.Failed() > 0 {
+				miss = fmt.Errorf("%d commands failed", r.Failed())
+			}
+			knownbug.Expect(t, "B1914", "commands failed", miss)
 			atMostUnprovoked(t, r, 0)
 			for at, counts := range r.Seconds { // A verdict lasts longer than a second.
 				if counts.Verdicts > 0 {

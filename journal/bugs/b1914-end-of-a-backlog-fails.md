@@ -1,0 +1,13 @@
+# B1914: the end of a backlog fails after a surge on full links
+
+**Open.** After a surge of 5 s, a few commands in ten thousand fail, where none did while a backlog went in order.
+That is in the test's 9 s, which end before the backlog's last deadlines. In the test's first form, with 12 s and the usual number of keys, 2,860 and 3,850 failed. Which of the two makes the difference was not tried.
+
+**Cause.** A client sends fresh calls first, so that p99 is normal within 2 s. [Both orders were built](../backlogs.md#two-seconds-or-no-failure), and neither meets both targets.
+
+**Test.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` required that none fail, and was then changed to allow one in a thousand. It now expects the first to be missed, and keeps the second as a guard.
+
+## Open: B1915
+
+With 50 busy clients and full disks, p99 is normal 2.1 s after a surge, and not within 2 s. The case had been taken out of `scenario.TestASurgeEndsWithItsCause`.
+`scenario.TestASurgeOnFullDisksEndsWithItsCause` has it again, with the same load and limits. The cause was not traced.
