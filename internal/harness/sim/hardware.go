@@ -63,8 +63,6 @@ type Hardware struct {
 	OldKernel bool
 	// StatedLink is the rate that the operator has given for each link, in bytes a second, or zero.
 	StatedLink int64
-	// Scrubbing has the replicas read their files back. That costs nothing here, unless their disks have a limit.
-	Scrubbing bool
 }
 
 // A rack is the part of Hardware that machines share.

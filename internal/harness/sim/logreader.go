@@ -28,9 +28,6 @@ func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
 
 // scrubber returns the replica's Config.Scrub. Damage must have a cause.
 func (p *process) scrubber() func(int, func(bool, string)) {
-	if p.c.rack != nil && !p.c.rack.Scrubbing {
-		return nil
-	}
 	files := p.files.NewScrubber()
 	return func(bytes int, done func(bool, string)) {
 		p.onDisk(max(p.Fsync+p.throttleDelay(int64(bytes)), p.readsHungUntil-p.c.now), &p.filesHungUntil, func() {

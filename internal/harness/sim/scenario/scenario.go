@@ -100,7 +100,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Spares: s.Standbys,
 		Limits: limits(s.Scale, s.Machines), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
-		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, Scrubbing: s.Machines.DiskBytesASecond > 0, OldKernel: s.Machines.OldKernel, StatedLink: s.Machines.LinkMbit * 1e6 / 8},
+		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel, StatedLink: s.Machines.LinkMbit * 1e6 / 8},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
 	})
 	defer c.Close()
