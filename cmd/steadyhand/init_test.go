@@ -3,14 +3,12 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -146,20 +144,17 @@ func TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain(t *testing.T) 
 	must(t, c.WaitServing(patient(t)))
 }
 
-// B1910.
-func TestAnEmptiedMemberWithALoneContainersFlagsRejoins(t *testing.T) {
+// B1910. Its flags do not fit the cluster that calls, so it may not join either.
+func TestAnEmptiedMemberWithALoneContainersFlagsFoundsNothingOnceCalled(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, 3)
-	putValue(t, c, 0, "v")
-	members, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
-	must(t, err)
-	own := members.Members[slices.IndexFunc(members.Members, func(m *pb.Member) bool { return m.Name == c.Name(0) })].PeerURLs[0]
 	must(t, c.Wipe(0))
-	must(t, c.RestartWith(0, onAllAddresses, "--initial-cluster", c.Name(0)+"="+own))
-	eventually(t, func() error {
-		again, err := connect(t, c.Endpoints()[0]).MemberList(patient(t))
-		if err == nil && len(again.Members) != 3 {
-			t.Fatalf("it has founded a cluster of %d", len(again.Members))
+	must(t, c.RestartWith(0, onAllAddresses, "--initial-cluster="))
+	eventually(t, func() error { // The second reminder comes long after it would have founded.
+		if reminders := strings.Count(c.Log(0), "It is ignoring a call"); reminders < 2 {
+			return fmt.Errorf("it has said %d times that it was called", reminders)
 		}
-		return err
+		return nil
 	})
+	awaitRefusal(t, c, 0, "It is ignoring a call")
 }

@@ -187,7 +187,7 @@ func (n *node) whyUncalled() string {
 	case n.cfg.Existing:
 		return uncalled
 	case n.cfg.isLoneContainer(n.flags):
-		return "the data folder is empty: this replica founds a cluster in a few seconds, unless one calls it first"
+		return "the data folder is empty: this replica founds a cluster only if none calls it within a few seconds"
 	}
 	return uninitialized
 }

@@ -22,4 +22,4 @@ The other two called it all the while. It refused them, since its flags gave ano
 or the first since its cluster grew through another member on its own machine. The same holds if such a start was called, but was killed before it had caught up.
 Only `init` for every lone container would close that, which is what B1534 gave up.
 
-**Tests.** `node.TestAMemberThatHasDroppedItsInitialFlagsIsNoLoneContainer`, `steadyhand.TestAnEmptiedMemberWithALoneContainersFlagsRejoins` and `steadyhand.TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain`.
+**Tests.** `node.TestAMemberThatHasDroppedItsInitialFlagsIsNoLoneContainer`, `steadyhand.TestAnEmptiedMemberWithALoneContainersFlagsFoundsNothingOnceCalled` and `steadyhand.TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain`.
