@@ -5,7 +5,7 @@ That is in the test's 9 s, which end before the backlog's last deadlines. In the
 
 **Cause.** A client sends fresh calls first, so that p99 is normal within 2 s. [Both orders were built](../backlogs.md#two-seconds-or-no-failure), and neither meets both targets.
 
-**Test.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` required that none fail, and was then changed to allow one in a thousand. It now expects the first to be missed, and keeps the second as a guard.
+**Test.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` required that none fail, and was then changed to allow one in a thousand. It now expects the first to be missed across zones, and keeps the second as a guard.
 
 ## Open: B1915
 
