@@ -587,3 +587,35 @@ These changed with [the rules that they tested](backlogs.md), and have yet to be
 | `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | **Looser:** one command in a thousand may fail, where none might. It failed with 130 and 190, of about 440,000. | None failed only because a backlog always went in order. That cannot also meet the 2 s which `TestASurgeEndsWithItsCause` now requires of the same links: [both were tried](backlogs.md#two-seconds-or-no-failure). |
 | `client.TestAnAgendaGivesTheEarliestAppointmentThatStands` | Deleted with its type. | The client uses `queue.Schedule`, which has its own test. |
 | `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` | It requires what it expected to fail, on three seeds. | B57 is fixed. |
+
+## An independent reading of the changes since ad269896
+
+These verdicts are model-labelled, and come from reading the diffs of the tests, their harnesses and the planted bugs. They cover the sections from "The leader's own batches" on.
+
+| Change | Verdict |
+|---|---|
+| The leader's own batches | The old test was wrong, and the new one is as strict. |
+| The narrow path that mends | The harness was wrong. Seeds, load and assertions are the same. |
+| The tests of founders, retention, the decoder, the window, the agenda, `outgrownFollower` and `background`; the four planted patches whose context moved | As strict. |
+| B57, B1152, B1324, B1766 and B1767 as ordinary tests | Stricter. |
+| `catchup/race_test.go` | Stricter on useless followers. **Weaker** in that nothing replaces the stories of a new leader that had failed as a follower, or of a long partition (B1344). |
+| The pacer's tests in `diskowner` | As strict on the log's wait. **Weaker** on the checkpoint's rate, by design: the least for a disk that is quick again fell from 120 MB/s to 80, and for one that stays slower from 100 to 20. |
+| `checkpointer`'s `tightReplica`, and the urgent base | Sound: the mechanisms that they modelled are gone. |
+| `client.TestCongestionKeepsTheExcessAtTheClient` | **Weaker,** by design: no test bounds how busy the log is while a backlog drains. |
+| `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | It was **eased**. The first target is back, as [B1914](bugs/b1914-end-of-a-backlog-fails.md). |
+
+These were not listed.
+
+| Change | Verdict |
+|---|---|
+| `steadyhand.TestAReplicaThatWaitsToBeCalledRefusesCallsAndDoesNotPanic` was lost when the standbys' tests took its file's name | **Restored.** Its replica now waits because of `existing`, since the old flags make a lone container. |
+| Scenarios scrubbed only if their disks had a limit | **Eased, and restored:** all scrub. |
+| The case of 50 clients on full disks left `scenario.TestASurgeEndsWithItsCause` | **Eased, and restored** as B1915. |
+| The surge on full links was cut from 12 s to 9 s, and given 500 keys | **Weaker:** see B1914 for what the first form shows. |
+| The scarce disks' capacity fell from 23,000 to 21,500, and their rate is stated to the replicas | **Weaker** than first written: it lowers the load and the goodput that is required, and hides what scrubbing costs [a slow disk of unknown rate](backlogs.md#costs-and-limits). |
+| `checker.History.ExpiryLag` | It is zero unless set, so no older test is weaker. `wholenode` allows 5 s for etcd's client, and for all outside mild seeds. That is promise 6's bound, but **wider than the promise**, which needs a slow commit or a silent relay. |
+| `checker.History.Jumps` | Likewise zero unless set. It excuses one revision for each jump, and no lost write. |
+| `wholenode`'s serializable read is of one key, and no longer of a range | **Weaker** in coverage than first written. |
+| `checkpoint.TestAFailedFlushAbandonsTheFile` no longer reads the count of unflushed bytes | Sound: what the test is named for is unchanged. |
+| `sim`'s seeds draw a modest disk's rate | Sound: it uses no random number, so the other draws are the same. |
+| The table of layers lets `client` import `queue` | Looser by a package that shows nothing of a replica. |
