@@ -30,8 +30,6 @@ const (
 	// listenTime lets every member that is up call this one a few times.
 	listenTime  = 200 * time.Millisecond
 	remindEvery = 10 * time.Second
-	// longListenTime does so even for a machine that has been down, which the members call rarely.
-	longListenTime = peer.CallsEvery + listenTime
 
 	uncalled = "waiting to be called by the cluster; if this lasts, check that `member list` has this replica"
 )
@@ -146,7 +144,7 @@ func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 func (n *node) listenFirst(found datadir.Recovered, record []byte) time.Duration {
 	rebooted := len(record) == 0 && found.State != wal.State{}
 	if rebooted && !n.cfg.TrustDisk && n.cfg.peersCanReach(n.flags) {
-		return longListenTime
+		return peer.CallsEvery + listenTime
 	}
 	return listenTime
 }
@@ -220,7 +218,7 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster {
 	var decide, alone <-chan time.Time
 	if n.cfg.isLoneContainer(n.flags) {
-		alone = time.After(longListenTime)
+		alone = time.After(peer.CallsEvery + listenTime) // Its machine may have been down: see listenFirst.
 	}
 	remind, callers, why := time.After(0), map[uint64]*cluster{}, n.whyUncalled()
 	explain := func(reason string) {
