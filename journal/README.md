@@ -748,7 +748,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.
 - [B1910](bugs/b1910-emptied-member-founds.md): an emptied member passed for a lone container, and founded a second cluster.
 - [B1911 to B1913](bugs/b1911-quotas-read-independently.md): the reserve had no bound, a rate stranded a key in a line, and a replica's own reads were throttled.
-- [B1914 and B1915](bugs/b1914-end-of-a-backlog-fails.md), open: the end of a backlog fails after a surge on full links, and one on full disks lingers.
+- [B1914 to B1916](bugs/b1914-end-of-a-backlog-fails.md), open: the end of a backlog fails after a surge on full links, and those on full disks or processors linger.
 - [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
 - [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
 - [B1537](bugs/b1537-helm-wait.md): `helm --wait` waited for nothing.

@@ -609,7 +609,7 @@ These were not listed.
 | Change | Verdict |
 |---|---|
 | `steadyhand.TestAReplicaThatWaitsToBeCalledRefusesCallsAndDoesNotPanic` was lost when the standbys' tests took its file's name | **Restored.** Its replica now waits because of `existing`, since the old flags make a lone container. |
-| Scenarios scrubbed only if their disks had a limit | **Eased, and restored:** all scrub. |
+| Scenarios scrubbed only if their disks had a limit | **Eased, and restored:** all scrub. One case of a surge then missed its 2 s, and is now expected to, as B1916. |
 | The case of 50 clients on full disks left `scenario.TestASurgeEndsWithItsCause` | **Eased, and restored** as B1915. |
 | The surge on full links was cut from 12 s to 9 s, and given 500 keys | **Weaker:** see B1914 for what the first form shows. |
 | The scarce disks' capacity fell from 23,000 to 21,500, and their rate is stated to the replicas | **Weaker** than first written: it lowers the load and the goodput that is required, and hides what scrubbing costs [a slow disk of unknown rate](backlogs.md#costs-and-limits). |

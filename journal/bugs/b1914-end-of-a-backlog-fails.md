@@ -11,3 +11,8 @@ That is in the test's 9 s, which end before the backlog's last deadlines. In the
 
 With 50 busy clients and full disks, p99 is normal 2.1 s after a surge, and not within 2 s. The case had been taken out of `scenario.TestASurgeEndsWithItsCause`.
 `scenario.TestASurgeOnFullDisksEndsWithItsCause` has it again, with the same load and limits. The cause was not traced.
+
+## Open: B1916
+
+Once the scenarios' replicas scrub, as real ones do, the same surge on scarce processors leaves p99 high for 3.7 s. Without scrubbing that seed is normal within 2 s.
+Whether scrubbing causes it, or only changes the seed's course, was not traced. `scenario.TestASurgeOnBusyProcessorsEndsWithItsCause` has the case, with the same load and limits.

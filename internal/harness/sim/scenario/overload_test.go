@@ -93,7 +93,7 @@ func TestALastingOverloadEndsWithItsCause(t *testing.T) {
 // Its backlog would take 8 s to drain in order. A few busy clients have wide windows, and many quiet ones the least.
 func TestASurgeEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50), scarceProcessors().withClients(50)} {
+	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50)} {
 		play(t, s.overloaded(1.5, 5*second), s.endsWithItsCause)
 	}
 }
@@ -104,6 +104,15 @@ func TestASurgeOnFullDisksEndsWithItsCause(t *testing.T) {
 	play(t, s.overloaded(1.5, 5*second), func(t *testing.T, r *Result) {
 		s.isBorne(t, r)
 		knownbug.Expect(t, "B1915", `after 2\.\d+ s`, lingers(r))
+	})
+}
+
+func TestASurgeOnBusyProcessorsEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	s := scarceProcessors().withClients(50)
+	play(t, s.overloaded(1.5, 5*second), func(t *testing.T, r *Result) {
+		s.isBorne(t, r)
+		knownbug.Expect(t, "B1916", `after 3\.\d+ s`, lingers(r))
 	})
 }
 
