@@ -783,4 +783,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1891](bugs/b1891-late-word-from-a-learner.md): a learner's late report lets an old disk go on against the evidence. Open.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
+- [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

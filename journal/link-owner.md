@@ -11,7 +11,7 @@ Giving the quorum's packets a higher `SO_PRIORITY` cut that to 12,000 to 43,000,
 Package `linkowner` has it, and [docs/overload.md](../docs/overload.md#the-link) the order and the floors.
 
 - **The scheduler keeps no queue** (`bandwidth`). Each class may add to a backlog of its own depth, so priority follows from arithmetic, and each flusher keeps the queue that it had.
-- **The rate is learnt from markers.** Asking the kernel about thousands of clients' sockets every 4 ms is too dear. But the device sends in order, so an acknowledgement from a peer proves that all that went to clients before it has left.
+- **The rate was at first learnt from markers,** and is now [the device's count](#measured-by-the-device). Asking the kernel about thousands of clients' sockets every 4 ms is too dear. But the device sends in order, so an acknowledgement from a peer proves that all that went to clients before it has left.
 - **Only the device's queue counts as a full link.** Data that waits in a socket may wait for loss, distance or a frozen peer. Holding answers back cannot cure those, and would harm clients that know no other replica.
   The cost is that a shaper outside the machine is not seen, and needs `--link-mbit`.
 - **The owner stands aside** after a second in which nothing waited, and paces again only after a new measure. A remembered rate would throttle a link that had mended while its clients were away. The detector does remember it.
@@ -59,11 +59,38 @@ With a leader's link cut from 2,000 Mbit/s to 100, and then a slow follower, the
   That cause was read from the queue's length, and reproduced in a unit test. A window now lasts until the bytes whose order is unknown are under half of it.
 - **That a class asks once for each piece.** The first scheduler forgave all but the last of several writes after one grant, which multiplied the floors.
 
+## Measured by the device
+
+Markers gave [two more false readings](bugs/b1920-link-measured-falsely.md), after the three above. All five came from inferring what the link had sent from what had been written or acknowledged.
+
+| Option | Outcome |
+|---|---|
+| The device's count of bytes, by `RTM_GETSTATS` | Chosen. It replaces the markers, their interpolation and the doubt about their order. |
+| Limit what clients' sockets hold | Not tried. The error would still grow with the number of sockets, and loss and the gateway would remain. |
+| The count in `/sys` or `/proc` | Not tried. The first may be of another network namespace, and the second lists every device at each look. |
+| The queueing discipline's backlog | Not tried. It would give the queue's length too, but a container's device often has none. |
+
+The count includes other processes' bytes, so it gives the link's rate and not this replica's share. Peers on the same machine give no measure. A driver that counts only once a second is measured that much later.
+
+These are the capacities that a leader reported, in Mbit/s. There were three real replicas in network namespaces, with links of 100, and etcd's Go clients. Each cell is one run of 8 s, and no answer was wrong.
+
+| Clients | By markers | By the device |
+|---|---|---|
+| 12 that ask for 1 MiB each, pause their reading and resume | 99, then 227 | 91 to 98 |
+| 128 calls at a time for 8 KB | 96 to 112 | 90 to 102 |
+| The same with TLS | 63 to 107 | 88 to 89 |
+
+The machine was several times oversubscribed during the second column, so latencies, verdicts and changes of leader cannot be compared.
+In the first, the calls for 8 KB got 57 Mbit/s without TLS, where 390 failed and the leader drew a passing verdict as they began, and 81 with TLS, where none failed. The leader stayed in both.
+
+A rate that is far too low is given up once the link has carried 1.5 times as much, whatever the true rate. In the model that took 0.6 to 0.8 s, from 0.6, 5 and 25 MB/s to 125.
+That needs clients who ask for more. Otherwise the detector keeps the old capacity, so a false measure must be prevented and cannot be left to heal.
+
 ## What it does not do
 
 - A queue outside the machine is not seen. Rising round trips would show it, but so would a host that pauses or a longer path, and holding answers back cures neither. It was not tried.
   So package `uplink`, the row of overloaded leaders, the shared limit and the donor's pace for slow replicas all remain, for those links.
   Package `background` remains too, since it guards the processors, which have no owner.
-- Bytes that wait in clients' sockets count as sent. If large answers leave later, the link measures too low. That is the likely cause of one verdict, at 44 Mbit/s of 100, while a client read every key back after a real run.
+- What clients' sockets already hold is not paced: [B1922](bugs/b1920-link-measured-falsely.md).
 - A link that is only just wide enough never has a queue for 20 ms, so [B435](bugs/b435-nearly-wide-enough.md) is as it was.
 - A leader that must send every write itself, because the operator stated a far higher rate than it has, answers fewer commands when overloaded: 345,000 failed in `narrow-creep-unspread`, against 238,000, though it is no longer replaced.

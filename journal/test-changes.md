@@ -619,3 +619,9 @@ These were not listed.
 | `checkpoint.TestAFailedFlushAbandonsTheFile` no longer reads the count of unflushed bytes | Sound: what the test is named for is unchanged. |
 | `sim`'s seeds draw a modest disk's rate | Sound: it uses no random number, so the other draws are the same. |
 | The table of layers lets `client` import `queue` | Looser by a package that shows nothing of a replica. |
+## The link is measured by its device (B1920)
+
+| Change | Judgement (not yet checked independently) |
+|---|---|
+| `linkowner.TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas` is `TestCountsInClumps...`, and `TestABurstOfAnswersBetweenTwoMarkers...` is `...BetweenTwoLooks...` | The loads and limits are the same. The first now holds up the device's count, since acknowledgements are no longer read. |
+| `linkowner.TestLimitsAgree` no longer checks `mostMarks` | That constant is gone. |

@@ -79,7 +79,7 @@ func readProgress(conn syscall.RawConn) (progress socketProgress, ok bool) {
 			acked:   info.Bytes_acked,
 			queued:  unsent + inDevice,
 			Progress: linkowner.Progress{
-				Sent: info.Bytes_acked + held - unsent, Packets: info.Segs_out, Acked: info.Bytes_acked, InDevice: inDevice,
+				Sent: info.Bytes_acked + held - unsent + info.Bytes_retrans, Packets: info.Data_segs_out, InDevice: inDevice,
 			},
 		}
 		ok = true

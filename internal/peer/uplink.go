@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -30,10 +31,11 @@ type uplinkWatch struct {
 }
 
 type watchedSocket struct {
-	link *link
-	peer uint64
-	lane wire.Lane
-	last socketProgress
+	link   *link
+	peer   uint64
+	lane   wire.Lane
+	last   socketProgress
+	device uint32 // that it leaves by, or zero
 	linkowner.Connection
 }
 
@@ -59,7 +61,10 @@ func (t *Transport) Uplink() uplink.Sample {
 // watch includes a connection in the samples, until the function that it returns is called.
 func (w *uplinkWatch) watch(l *link, peer uint64, lane wire.Lane) (stop func()) {
 	s := &watchedSocket{link: l, peer: peer, lane: lane}
-	s.Marks = lane == wire.Log
+	s.PacketOverhead = packetOverhead
+	if remote, ok := l.RemoteAddr().(*net.TCPAddr); ok {
+		s.device = deviceTowards(remote.AddrPort().Addr())
+	}
 	s.last, _ = s.progress() // it may have been watched before
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -76,6 +81,7 @@ func (w *uplinkWatch) run(ctx context.Context) {
 	var sockets []*watchedSocket
 	var connections []*linkowner.Connection
 	var delivered uint64
+	var devices deviceCounts
 	waiting := map[uint64]bool{} // by peer
 	for {
 		select {
@@ -86,7 +92,10 @@ func (w *uplinkWatch) run(ctx context.Context) {
 		sockets, connections = sockets[:0], connections[:0]
 		w.mu.Lock()
 		for s := range w.sockets {
-			sockets, connections = append(sockets, s), append(connections, &s.Connection)
+			sockets = append(sockets, s)
+			if s.lane == wire.Log {
+				connections = append(connections, &s.Connection)
+			}
 		}
 		w.mu.Unlock()
 
@@ -96,7 +105,7 @@ func (w *uplinkWatch) run(ctx context.Context) {
 				waiting[s.peer] = true
 			}
 		}
-		sample.Load = w.owner.Look(connections)
+		sample.Load = w.owner.Look(devices.left(sockets), connections)
 		sample.Waiting = len(waiting)
 		clear(waiting)
 		delivered = sample.Delivered
@@ -105,6 +114,27 @@ func (w *uplinkWatch) run(ctx context.Context) {
 		w.mu.Unlock()
 		time.Sleep(linkowner.LookEvery)
 	}
+}
+
+// deviceCounts has what each device had sent at the last look.
+type deviceCounts map[uint32]uint64
+
+// left returns what the devices that lead to peers have sent since the last look.
+func (d *deviceCounts) left(sockets []*watchedSocket) (bytes int64) {
+	before, now := *d, deviceCounts{}
+	for _, s := range sockets {
+		if _, read := now[s.device]; read || s.device == 0 {
+			continue
+		}
+		if sent, ok := deviceSent(s.device); ok {
+			now[s.device] = sent
+			if last, known := before[s.device]; known && sent > last {
+				bytes += int64(sent - last)
+			}
+		}
+	}
+	*d = now
+	return bytes
 }
 
 // progress is the kernel's account of the connection, or failing that its flow's.
@@ -127,10 +157,8 @@ func (s *watchedSocket) add(sample *uplink.Sample) (waits bool) {
 		// The kernel's figure for its queue includes overheads, so the acknowledgements must bear it out.
 		waits = waits || (now.written-s.last.written < now.queued && now.acked < s.last.written)
 	}
-	if now.Acked >= s.Progress.Acked {
-		now.Sent = max(now.Sent, s.Progress.Sent) // It is worked out from two looks at the socket.
-		s.Progress = now.Progress
-	}
+	now.Sent = max(now.Sent, s.Progress.Sent) // It is worked out from two looks at the socket.
+	s.Progress = now.Progress
 	s.last = now
 	return waits
 }

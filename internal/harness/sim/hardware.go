@@ -96,7 +96,7 @@ type threads struct {
 type peerLane struct {
 	conn           *nic.Conn
 	writer, reader *cpu.Thread
-	marker         *linkowner.Connection
+	watched        *linkowner.Connection
 }
 
 // metering is what a process needs on Hardware.
@@ -144,10 +144,10 @@ func (c *Cluster) installHardware() {
 					options.MinTimeout = clientTimeout
 				}
 				from.threads.peers[to.index][lane] = peerLane{
-					conn:   c.rack.network.Connect(from.Card, to.Card, options),
-					writer: from.Cores.NewThread(peerWakeWork),
-					marker: &linkowner.Connection{Marks: wire.Lane(lane) == wire.Log},
-					reader: to.Cores.NewThread(peerWakeWork),
+					conn:    c.rack.network.Connect(from.Card, to.Card, options),
+					writer:  from.Cores.NewThread(peerWakeWork),
+					watched: new(linkowner.Connection),
+					reader:  to.Cores.NewThread(peerWakeWork),
 				}
 			}
 		}

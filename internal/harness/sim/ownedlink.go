@@ -9,9 +9,10 @@ import (
 
 // An ownedLink does for a machine on Hardware what package egress, the flushers and the peers' senders do for a server.
 type ownedLink struct {
-	c         *Cluster
-	owner     *linkowner.Owner
-	toClients int // bytes, since the last look
+	c       *Cluster
+	owner   *linkowner.Owner
+	written int64 // bytes, since the last look
+	left    int64 // the card's count at that look
 
 	// There is one line for each class of clients' traffic, and one for each peer's bulk lane.
 	renewals, answers line
@@ -67,9 +68,9 @@ func (l *ownedLink) toClient(conn *Connection, class linkowner.Class, write func
 	})
 }
 
-// wrote records bytes that have gone to clients, with their headers.
+// wrote records bytes that have gone to the kernel, with their headers.
 func (l *ownedLink) wrote(class linkowner.Class, bytes int) {
-	l.toClients += bytes
+	l.written += int64(bytes)
 	l.owner.Spend(class, bytes, l.c.now)
 }
 
@@ -80,7 +81,7 @@ func (l *ownedLink) toPeer(way peerLane, lane wire.Lane, class linkowner.Class, 
 		if lane == wire.Bulk {
 			piece = min(piece, l.owner.Piece())
 		}
-		l.owner.Spend(class, linkowner.OnWire(piece), l.c.now)
+		l.wrote(class, linkowner.OnWire(piece))
 		if bytes -= piece; bytes > 0 {
 			way.conn.Send(piece, func() { way.reader.Do(0, func() { way.conn.Read(piece) }) })
 			return false
@@ -92,10 +93,10 @@ func (l *ownedLink) toPeer(way peerLane, lane wire.Lane, class linkowner.Class, 
 		send()
 		return
 	}
-	if l.bulk[way.marker] == nil {
-		l.bulk[way.marker] = new(line)
+	if l.bulk[way.watched] == nil {
+		l.bulk[way.watched] = new(line)
 	}
-	l.join(l.bulk[way.marker], class, send)
+	l.join(l.bulk[way.watched], class, send)
 }
 
 // look gives the owner what the kernel would say of m's connections to its peers.
@@ -105,17 +106,13 @@ func (l *ownedLink) look(m *Machine) linkowner.Load {
 		if peer == m.index {
 			continue
 		}
-		for _, lane := range lanes[wire.Log:] {
-			sent, inCard := lane.conn.Progress()
-			packets, _ := lane.conn.Packets()
-			lane.marker.Progress = linkowner.Progress{
-				Sent: sent, Packets: uint32(packets), Acked: lane.conn.Delivered(), InDevice: inCard,
-			}
-			connections = append(connections, lane.marker)
-		}
+		lane := lanes[wire.Log]
+		lane.watched.Progress.Sent, lane.watched.Progress.InDevice = lane.conn.Progress()
+		connections = append(connections, lane.watched)
 	}
-	load := l.owner.Look(l.toClients, connections, l.c.now)
-	l.toClients = 0
+	left := int64(m.Card.Left(l.c.now))
+	load := l.owner.Look(linkowner.Traffic{Written: l.written, Left: left - l.left}, connections, l.c.now)
+	l.written, l.left = 0, left
 	// The replica weighs these against its own commands, each of which stands for many.
 	load.Rate, load.Spare = load.Rate/int64(l.c.rack.Scale), load.Spare/int64(l.c.rack.Scale)
 	return load

@@ -5,10 +5,10 @@ import "time"
 // A gauge measures the link. A rate alone says only how much was asked of the link. It is the
 // link's capacity if the device had a queue all the while.
 type gauge struct {
-	// These count bytes on the wire: those that peers have acknowledged, those written to clients, and those of them that have left.
-	toPeers, toClients, leftForClients float64
-	inDevice                           float64 // for peers, at the latest look
-	lookedAt                           time.Duration
+	sent          float64 // all that has left the device
+	waiting       float64 // what has been written since the device's queue began, less what has left
+	writtenBefore float64 // at the latest look
+	lookedAt      time.Duration
 
 	capacity, carried float64 // as in Load
 	lately            float64 // the latest rate of either kind
@@ -30,39 +30,32 @@ func (p point) rateSince(from point) float64 {
 	return (p.bytes - from.bytes) / (p.at - from.at).Seconds()
 }
 
-// look is given the bytes that have gone to clients since the last look. It reports whether
-// the device has a queue, and whether that has just given a measure of the capacity.
-func (g *gauge) look(toClients float64, connections []*Connection, now time.Duration) (queued, measured bool) {
-	g.toClients += toClients
-	g.inDevice = 0
-	markers, waiting, anyArrived, leftAtMost := 0, 0, false, g.toClients
+// look reports whether the device has a queue, and whether that has just given a measure of the capacity.
+func (g *gauge) look(t Traffic, connections []*Connection, now time.Duration) (queued, measured bool) {
+	waiting := 0
 	for _, c := range connections {
-		g.toPeers += c.delivered()
-		g.inDevice += float64(c.inDevice())
-		waits := c.Marks && c.queued()
-		if left, arrived := c.advance(g.toClients); arrived {
-			g.leftForClients, anyArrived = max(g.leftForClients, left), true
-		}
-		if c.Marks {
-			markers++
-		}
-		if waits {
+		if c.look() {
 			waiting++
-			leftAtMost = min(leftAtMost, c.leftAtMost())
 		}
 	}
-	queued = 2*waiting > markers
+	queued = 2*waiting > len(connections)
+	g.sent += float64(t.Left)
+	g.waiting = max(g.waiting+float64(t.Written-t.Left), 0)
+	if !queued { // A queue takes up to two looks to show. Anything older is in a socket, whose reader is slow.
+		g.waiting = min(g.waiting, g.writtenBefore+float64(t.Written))
+	}
+	g.writtenBefore = float64(t.Written)
 	// A gap between looks may be a pause of this machine, in which the link stood idle.
 	if !queued || now-g.lookedAt > fullWindow {
 		g.fullFrom, g.suspect = point{}, 0
 	}
 	g.lookedAt = now
-	if !anyArrived {
+	if t.Left == 0 { // Some drivers bring their count up to date only once a second, and only then is it right.
 		return queued, false
 	}
-	sent := point{g.toPeers + g.leftForClients, now}
+	sent := point{g.sent, now}
 	g.noteCarried(sent)
-	return queued, queued && g.noteFull(sent, leftAtMost-g.leftForClients)
+	return queued, queued && g.noteFull(sent)
 }
 
 func (g *gauge) noteCarried(p point) {
@@ -79,9 +72,7 @@ func (g *gauge) noteCarried(p point) {
 	g.carriedFrom = [2]point{g.carriedFrom[1], p}
 }
 
-// noteFull is also told how much more the link may have sent, since nobody knows the order of what was written between two looks.
-// A window lasts until that doubt is small beside it.
-func (g *gauge) noteFull(p point, doubt float64) (measured bool) {
+func (g *gauge) noteFull(p point) (measured bool) {
 	if g.fullFrom == (point{}) {
 		g.fullFrom = p
 	}
@@ -89,11 +80,11 @@ func (g *gauge) noteFull(p point, doubt float64) (measured bool) {
 	switch {
 	case g.suspect == 0:
 	case g.capacity > 0 && p.at-g.measuredAt < lapseAfter:
-		window = carriedWindow // The owner is pacing, so there is no hurry, and late acknowledgements are the likelier cause.
+		window = carriedWindow // The owner is pacing, so there is no hurry, and a device that stopped for a moment is the likelier cause.
 	default:
 		window /= 2 // It only has to bear the last one out.
 	}
-	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < max(fullBytes, 2*doubt) {
+	if p.at-g.fullFrom.at < window || p.bytes-g.fullFrom.bytes < fullBytes {
 		return false
 	}
 	rate := max(p.rateSince(g.fullFrom), g.suspect)
@@ -114,5 +105,5 @@ func (g *gauge) noteFull(p point, doubt float64) (measured bool) {
 
 // queue is how long the device needs for what it holds, just after a measure.
 func (g *gauge) queue() time.Duration {
-	return time.Duration((g.toClients - g.leftForClients + g.inDevice) / g.capacity * float64(time.Second))
+	return time.Duration(g.waiting / g.capacity * float64(time.Second))
 }

@@ -20,9 +20,7 @@ const (
 	fullWindow = 20 * time.Millisecond
 	// On a slow link the window lasts for fullBytes, so that one packet more or less for each of four peers is no greater an error.
 	fullBytes = 20 * packetBytes
-	// A connection keeps mostMarks, which span a second of looks. Beyond that its latest mark is only moved.
-	mostMarks = 256
-	// A rate counts as carried over two of carriedWindow. Acknowledgements that a busy host holds up for 20 ms, and
+	// A rate counts as carried over two of carriedWindow. Packets that a busy host holds up for 20 ms, and
 	// a shaper's burst of 128 KB, then add only a seventh to a rate of 100 Mbit/s.
 	carriedWindow = 100 * time.Millisecond
 	// Wider is how many times one rate must be of another to be a different rate, and not an error of measurement.

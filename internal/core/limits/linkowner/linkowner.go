@@ -63,6 +63,14 @@ type Load struct {
 // Crowded reports whether the quorum and the answers leave under a quarter of a link that is known to fill.
 func (l Load) Crowded() bool { return l.Spare < l.Rate/4 }
 
+// Traffic is what has happened since the last look, in bytes with packets' headers.
+type Traffic struct {
+	// Written is what the replica has given to the kernel, as OnWire counts it. A socket may hold it for any time.
+	Written int64
+	// Left is the device's own count of what it has sent. Only this says anything of the link's rate.
+	Left int64
+}
+
 // An Owner shares one link.
 type Owner struct {
 	scheduler *bandwidth.Scheduler
@@ -109,12 +117,12 @@ func (o *Owner) Spend(class Class, bytes int, now time.Duration) {
 }
 
 // Look measures the link and adjusts the rate. It should be called every few milliseconds while the link is in use, with
-// the bytes that have gone to clients since the last time, as OnWire counts them, and the connections to peers.
-func (o *Owner) Look(toClients int, connections []*Connection, now time.Duration) Load {
+// one connection for each peer.
+func (o *Owner) Look(traffic Traffic, connections []*Connection, now time.Duration) Load {
 	g, s := &o.gauge, o.scheduler
 	before := g.lookedAt
 	elapsed := min(now-before, fullWindow)
-	queued, measured := g.look(float64(toClients), connections, now)
+	queued, measured := g.look(traffic, connections, now)
 	held := func(class Class) bool { return o.holds[class].until > before }
 	holdsWrites := s.Backlog(now) > ownIntakeWait-LookEvery
 	forClients := holdsWrites || held(Renewals) || held(Answers) || held(Events)

@@ -1,9 +1,12 @@
 package linkowner
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 const (
@@ -21,12 +24,15 @@ type machine struct {
 	peers    []*Connection
 	device   []packet
 	credit   float64
-	// Acknowledgements are held up while acksLate says so. Each look is shown to seen.
-	acksLate func(now time.Duration) bool
-	seen     func(Load)
+	// The device's count is not brought up to date while countLate says so. Each look is shown to seen.
+	countLate func(now time.Duration) bool
+	seen      func(Load)
+	// beforeLook may change what the kernel says of the peers.
+	beforeLook func()
 
 	waiting   [classes]float64 // bytes that each class has yet to send
-	toClients int
+	traffic   Traffic
+	uncounted int64
 	load      Load
 }
 
@@ -44,19 +50,18 @@ type outcome struct {
 }
 
 func newMachine(capacity float64, stated int64) *machine {
-	m := &machine{Owner: New(stated), capacity: capacity * megabyte, now: time.Second, seen: func(Load) {}}
-	for range 4 {
-		m.peers = append(m.peers, &Connection{Marks: true})
+	m := &machine{Owner: New(stated), capacity: capacity * megabyte, now: time.Second, seen: func(Load) {}, beforeLook: func() {}}
+	for range 5 { // The last is for catching up.
+		m.peers = append(m.peers, new(Connection))
 	}
-	m.peers = append(m.peers, new(Connection))
 	return m
 }
 
 func (m *machine) write(class Class, bytes int, to *Connection) {
 	m.Spend(class, OnWire(bytes), m.now)
 	m.device = append(m.device, packet{bytes, to, m.now})
+	m.traffic.Written += int64(OnWire(bytes))
 	if to == nil {
-		m.toClients += OnWire(bytes)
 		return
 	}
 	to.Progress.Sent += uint64(bytes)
@@ -75,19 +80,19 @@ func (m *machine) run(lasts time.Duration, offered [classes]float64) (o outcome)
 		for ; len(m.device) > 0 && m.credit > 0; m.device = m.device[1:] {
 			p := m.device[0]
 			m.credit -= float64(OnWire(p.bytes))
+			m.uncounted += int64(OnWire(p.bytes))
 			if p.to != nil {
 				p.to.Progress.InDevice -= uint64(p.bytes)
 				o.quorumWait = max(o.quorumWait, m.now-p.at)
 			}
 		}
 		m.credit = min(m.credit, 0)
-		for _, c := range m.peers {
-			if m.acksLate == nil || !m.acksLate(m.now) {
-				c.Progress.Acked = c.Progress.Sent - c.Progress.InDevice
-			}
+		if m.countLate == nil || !m.countLate(m.now) {
+			m.traffic.Left, m.uncounted = m.traffic.Left+m.uncounted, 0
 		}
 		if m.now%LookEvery == 0 {
-			m.load, m.toClients = m.Look(m.toClients, m.peers, m.now), 0
+			m.beforeLook()
+			m.load, m.traffic = m.Look(m.traffic, m.peers[:4], m.now), Traffic{}
 			m.seen(m.load)
 			o.everPaced = o.everPaced || m.Pacing()
 		}
@@ -187,10 +192,10 @@ func TestADeviceThatStopsForAMomentIsNotTakenForANarrowOne(t *testing.T) {
 	}
 }
 
-func TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas(t *testing.T) {
+func TestCountsInClumpsDoNotMakeALinkLookNarrowerThanItWas(t *testing.T) {
 	for every := 31 * ms; every < 130*ms; every += 7 * ms {
 		m := newMachine(12, 0)
-		m.acksLate = func(now time.Duration) bool { return now%every < 25*ms }
+		m.countLate = func(now time.Duration) bool { return now%every < 25*ms }
 		m.seen = func(load Load) {
 			if c := float64(load.Capacity); c > 0 && Wider*c <= float64(load.Carried) || load.Carried > 14*megabyte {
 				t.Fatalf("held up every %v: %+v", every, load)
@@ -201,8 +206,7 @@ func TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas(t *testing.
 	}
 }
 
-// The markers that went just before the burst are acknowledged one by one, and nothing shows that the burst is leaving.
-func TestABurstOfAnswersBetweenTwoMarkersIsNotTakenForANarrowLink(t *testing.T) {
+func TestABurstOfAnswersBetweenTwoLooksIsNotTakenForANarrowLink(t *testing.T) {
 	m := newMachine(25, 0)
 	offered := [classes]float64{Quorum: 6, Answers: 8}
 	m.run(time.Second+tick, offered)
@@ -220,6 +224,92 @@ func TestABurstOfAnswersBetweenTwoMarkersIsNotTakenForANarrowLink(t *testing.T) 
 		m.write(Quorum, 50_000, peer)
 	}
 	m.run(time.Second, offered)
+}
+
+// requireTrueReadings fails the test at any reading that is clearly not the link's.
+func (m *machine) requireTrueReadings(t *testing.T) {
+	m.seen = func(load Load) {
+		if c := float64(load.Capacity); c > 0 && !near(c, m.capacity) || float64(load.Carried) > 1.1*m.capacity {
+			t.Fatalf("at %v, on a link of %.0f: %+v", m.now, m.capacity, load)
+		}
+	}
+}
+
+// readSlowly has answers wait in sockets for a second, and then fill the link while nothing is written.
+func (m *machine) readSlowly() (quorumWait time.Duration) {
+	offered := [classes]float64{Quorum: 2}
+	m.run(time.Second, offered)
+	m.traffic.Written += 12 * megabyte
+	m.run(time.Second, offered)
+	for range 300 {
+		for len(m.device) < 400 {
+			m.device = append(m.device, packet{packetBytes, nil, m.now})
+		}
+		quorumWait = m.run(3*ms, offered).quorumWait
+	}
+	return quorumWait
+}
+
+func TestAQueueThatSlowReadersMakeIsKnownToBeLoad(t *testing.T) {
+	m := newMachine(12, 0)
+	var err error
+	if waited := m.readSlowly(); m.load.QuorumWait < waited/2 {
+		err = fmt.Errorf("the quorum waited %v, of which the owner explains %v", waited, m.load.QuorumWait)
+	}
+	knownbug.Expect(t, "B1922", "the owner explains", err)
+}
+
+// B1920.
+func TestAnswersThatWaitForSlowReadersDoNotChangeTheMeasure(t *testing.T) {
+	m := newMachine(12, 0)
+	m.requireTrueReadings(t)
+	m.readSlowly()
+	if m.load.Capacity == 0 {
+		t.Errorf("the full link was not measured: %+v", m.load)
+	}
+}
+
+// B1921. Each look finds one packet on its way out, which is being sent again. Its memory is more than its data.
+func TestPacketsThatAreSentAgainAreNoQueue(t *testing.T) {
+	const overhead = 900
+	m := newMachine(125, 0)
+	m.run(time.Second, [classes]float64{Quorum: 10, Answers: 30})
+	m.beforeLook = func() {
+		for _, c := range m.peers {
+			c.PacketOverhead = overhead
+			c.Progress = Progress{Sent: c.Progress.Sent + 200, Packets: c.Progress.Packets + 1, InDevice: 200 + overhead}
+		}
+	}
+	if o := m.run(time.Second, [classes]float64{Answers: 3}); o.everPaced || m.load.Capacity > 0 {
+		t.Errorf("%+v, and %+v", o, m.load)
+	}
+}
+
+func TestADeviceThatCountsOnceASecondIsMeasuredTruly(t *testing.T) {
+	m := newMachine(12, 0)
+	m.requireTrueReadings(t)
+	m.countLate = func(now time.Duration) bool { return now%time.Second != 0 }
+	if m.run(4*time.Second, [classes]float64{Quorum: 5, Answers: 7}); m.load.Capacity == 0 {
+		t.Errorf("the full link was not measured: %+v", m.load)
+	}
+}
+
+func TestAMeasureThatIsFarTooLowHoldsClientsBackForAboutASecond(t *testing.T) {
+	for _, low := range []float64{0.6, 5, 25} {
+		m := newMachine(low, 0)
+		m.run(time.Second, [classes]float64{Quorum: low / 2, Answers: low})
+		m.capacity = 125 * megabyte
+		mended, heldUntil := m.now, m.now
+		m.seen = func(load Load) {
+			if load.Rate > 0 && load.Rate < 100*megabyte {
+				heldUntil = m.now
+			}
+		}
+		m.run(3*time.Second, [classes]float64{Quorum: low / 2, Answers: 60})
+		if heldUntil == mended || heldUntil-mended > 1200*ms {
+			t.Errorf("from %v MB/s, clients were held back for %v", low, heldUntil-mended)
+		}
+	}
 }
 
 func TestAStatedRateIsNeverExceededButMayProveTooHigh(t *testing.T) {
@@ -287,7 +377,7 @@ func TestLimitsAgree(t *testing.T) {
 	if len(floors()) != int(classes) || sum+leastIntake >= 1 || sum-floors()[CatchUp]+mostCatchUp >= 1 {
 		t.Error("the floors add up to more than the link")
 	}
-	if fullWindow < 5*LookEvery || mostMarks*LookEvery < 2*mostBacklog || leaderIntakeWait >= mostBacklog {
+	if fullWindow < 5*LookEvery || leaderIntakeWait >= mostBacklog {
 		t.Error("a window is too short for what it must span")
 	}
 }

@@ -61,20 +61,28 @@ type Card struct {
 
 	queue   []queued
 	waiting int // segments
+	left    int // bytes
 	freeAt  time.Duration
 }
 
 type queued struct {
-	leaves   time.Duration
-	segments int
+	leaves          time.Duration
+	segments, bytes int
+}
+
+// Left counts the bytes that have left by now, which unlike Sent leaves out those that are still in the queue.
+func (c *Card) Left(now time.Duration) int {
+	for len(c.queue) > 0 && c.queue[0].leaves <= now {
+		c.waiting -= c.queue[0].segments
+		c.left += c.queue[0].bytes
+		c.queue = c.queue[1:]
+	}
+	return c.left
 }
 
 // enqueue takes a number of like segments, and returns when the last leaves, unless the queue is full.
 func (c *Card) enqueue(bytes, segments int, now time.Duration) (leaves time.Duration, taken bool) {
-	for len(c.queue) > 0 && c.queue[0].leaves <= now {
-		c.waiting -= c.queue[0].segments
-		c.queue = c.queue[1:]
-	}
+	c.Left(now)
 	if c.QueueSegments > 0 && c.waiting+segments > c.QueueSegments {
 		c.Dropped += segments
 		return 0, false
@@ -85,10 +93,8 @@ func (c *Card) enqueue(bytes, segments int, now time.Duration) (leaves time.Dura
 	if c.BytesASecond > 0 {
 		c.freeAt += time.Duration(float64(bytes) / c.BytesASecond * float64(time.Second))
 	}
-	if c.QueueSegments > 0 {
-		c.queue = append(c.queue, queued{c.freeAt, segments})
-		c.waiting += segments
-	}
+	c.queue = append(c.queue, queued{c.freeAt, segments, bytes})
+	c.waiting += segments
 	return c.freeAt, true
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 )
 
-// A Link is safe for concurrent use. While its owner stands aside, a write to a client costs one atomic
+// A Link is safe for concurrent use. While its owner stands aside, a write costs one atomic
 // addition, and any other call one atomic load. A nil Link never holds anything back, and has no Look.
 type Link struct {
 	pacing atomic.Bool
@@ -21,7 +21,7 @@ type Link struct {
 	// turns has, for each class, a lock whose waiters are served in order. Only its holder watches the time.
 	turns [linkowner.Spare + 1]chan struct{}
 
-	toClients atomic.Int64 // since the last Look
+	written atomic.Int64 // since the last Look
 }
 
 // New is given the link's rate in bytes a second, if the operator has stated it, or else zero.
@@ -54,9 +54,7 @@ func (l *Link) Sent(class linkowner.Class, bytes int) {
 		return
 	}
 	bytes = linkowner.OnWire(bytes)
-	if class != linkowner.Quorum && class < linkowner.CatchUp {
-		l.toClients.Add(int64(bytes))
-	}
+	l.written.Add(int64(bytes))
 	if l.Pacing() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -82,11 +80,11 @@ func (l *Link) Take(class linkowner.Class, bytes int) int {
 	return bytes
 }
 
-// Look is linkowner.Owner's. Only one goroutine may call it.
-func (l *Link) Look(connections []*linkowner.Connection) linkowner.Load {
+// Look is linkowner.Owner's, given the bytes that have left the device since the last. Only one goroutine may call it.
+func (l *Link) Look(left int64, connections []*linkowner.Connection) linkowner.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	load := l.owner.Look(int(l.toClients.Swap(0)), connections, time.Since(l.epoch))
+	load := l.owner.Look(linkowner.Traffic{Written: l.written.Swap(0), Left: left}, connections, time.Since(l.epoch))
 	l.pacing.Store(l.owner.Pacing())
 	return load
 }

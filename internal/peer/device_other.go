@@ -1,0 +1,11 @@
+//go:build !linux
+
+package peer
+
+import "net/netip"
+
+const packetOverhead = 0
+
+func deviceTowards(netip.Addr) uint32 { return 0 }
+
+func deviceSent(uint32) (bytes uint64, ok bool) { return 0, false }
