@@ -70,7 +70,7 @@ Markers gave [two more false readings](bugs/b1920-link-measured-falsely.md), aft
 | The count in `/sys` or `/proc` | Not tried. The first may be of another network namespace, and the second lists every device at each look. |
 | The queueing discipline's backlog | Not tried. It would give the queue's length too, but a container's device often has none. |
 
-The count includes other processes' bytes, so it gives the link's rate and not this replica's share. Peers on the same machine give no measure. A driver that counts only once a second is measured that much later.
+The count includes other processes' bytes, so it gives the link's rate and not this replica's share. Peers on the same machine give no measure. A read took 22 µs on a busy machine, and there is one for each look. A driver that counts only once a second is measured that much later.
 
 These are the capacities that a leader reported, in Mbit/s. There were three real replicas in network namespaces, with links of 100, and etcd's Go clients. Each cell is one run of 8 s, and no answer was wrong.
 
@@ -82,6 +82,15 @@ These are the capacities that a leader reported, in Mbit/s. There were three rea
 
 The machine was several times oversubscribed during the second column, so latencies, verdicts and changes of leader cannot be compared.
 In the first, the calls for 8 KB got 57 Mbit/s without TLS, where 390 failed and the leader drew a passing verdict as they began, and 81 with TLS, where none failed. The leader stayed in both.
+
+The new measure took `all-narrowed-large` from six changes of leader to seven, one over its limit, though every reading was true. In three of those, a leader handed over because its own queue had made its links slow.
+A leader whose owner explains the wait, and whose link is no narrower than the others, now stays.
+
+| Build | Changes of leader on seeds 1 to 6 | Failed, in all |
+|---|---|--:|
+| Markers | 6, 4, 4, 4, 1, 5 | 7,670 |
+| The device's count | 7, 3, 4, 2, 2, 3 | 8,380 |
+| And a loaded leader stays | 5, 4, 2, 2, 2, 2 | 7,590 |
 
 A rate that is far too low is given up once the link has carried 1.5 times as much, whatever the true rate. In the model that took 0.6 to 0.8 s, from 0.6, 5 and 25 MB/s to 125.
 That needs clients who ask for more. Otherwise the detector keeps the old capacity, so a false measure must be prevented and cannot be left to heal.

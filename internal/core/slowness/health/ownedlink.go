@@ -34,6 +34,12 @@ func (d *Detector) Tight(id uint64) bool {
 // Narrow reports whether id's link has been measured, and others are clearly wider.
 func (d *Detector) Narrow(id uint64) bool { return d.widerLink(d.member(id)) > 0 }
 
+// Loaded reports whether id's own traffic makes its messages wait, on a link that is no narrower than the others.
+func (d *Detector) Loaded(id uint64) bool {
+	link := d.Link(id)
+	return link.Capacity > 0 && link.QuorumWait > shortFrom && !d.Narrow(id)
+}
+
 // WiderThan returns what another link must send to count as wider than id's.
 func (d *Detector) WiderThan(id uint64) int64 {
 	return int64(linkowner.Wider * float64(d.member(id).testimony.Link.Capacity))

@@ -38,6 +38,9 @@ func (r *Replacer) betterLinkedPeer() uint64 {
 	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
 		return 0
 	}
+	if r.cfg.Health.Loaded(v.Leader) {
+		return 0 // Its own queue makes its links slow, and the next leader's would.
+	}
 	// An invitation could wait on a slow link for seconds, and then start an election that its guest cannot win.
 	return r.transferee(func(id uint64) bool { return !r.slowLink(r.cfg.Self, id) && r.hasSoundQuorum(id) && !r.hemmedIn(id) })
 }
