@@ -625,3 +625,8 @@ These were not listed.
 |---|---|
 | `linkowner.TestAcknowledgementsInClumpsDoNotMakeALinkLookNarrowerThanItWas` is `TestCountsInClumps...`, and `TestABurstOfAnswersBetweenTwoMarkers...` is `...BetweenTwoLooks...` | The loads and limits are the same. The first now holds up the device's count, since acknowledgements are no longer read. |
 | `linkowner.TestLimitsAgree` no longer checks `mostMarks` | That constant is gone. |
+
+## Entries applied from the tail
+
+The script `entries-applied-from-the-tail` stopped catching its planted bug when the state loop began to hold 32 entries, since all of its 90 writes then fitted there.
+It now makes 900, with the same assertions, and catches the bug again. It has yet to be checked independently.
