@@ -54,3 +54,17 @@ After a pause a replica gets all its peers' reports at once. Charged in full, th
 ## Metrics name nobody
 
 The first plan was a series for each quota. But a scraper shows no right to see keys or users, and the other metrics keep to that. So they give the fullest ratio, and `quota list` gives the name.
+
+## Beside a greedy team
+
+**It is not yet shown that others keep their p99.** `lab attack` ran three times at `ebfb14b4`, with 20,000 commands a second, on a machine that lost 3 to 11 cores to its host. Each cell has the bystanders' p99 in ms, and their failed commands.
+
+| Attack | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| `none` | 7.8; 0 | 42; 0 | 55; 0 |
+| `greedy-team` | 408; 491 | 32; 0 | 352; 147 |
+| `greedy-team-relay` | 62; 0 | 28; 0 | never; 2,061 |
+| `full-store` | 126; 0 | 50; 0 | 48; 0 |
+
+No answer was wrong, and in a full store the others lost no lease or lock. The failures' texts were not kept, so the host is not shown to be their cause.
+On another busy machine, at half of that rate, p99 was 53 ms with no attack and 61 and 58 with the two greedy ones, and nothing failed.

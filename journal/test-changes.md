@@ -630,3 +630,7 @@ These were not listed.
 
 The script `entries-applied-from-the-tail` stopped catching its planted bug when the state loop began to hold 32 entries, since all of its 90 writes then fitted there.
 It now makes 900, with the same assertions, and catches the bug again. It has yet to be checked independently.
+
+## The lasting overload of processors
+
+Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged. It has yet to be checked independently.

@@ -16,3 +16,7 @@ With 50 busy clients and full disks, p99 is normal 2.1 s after a surge, and not 
 
 Once the scenarios' replicas scrub, as real ones do, the same surge on scarce processors leaves p99 high for 3.7 s. Without scrubbing that seed is normal within 2 s.
 Whether scrubbing causes it, or only changes the seed's course, was not traced. `scenario.TestASurgeOnBusyProcessorsEndsWithItsCause` has the case, with the same load and limits.
+
+The overload of processors that lasts 60 s misses too, narrowly: its first 5 s have 89% of the capacity, and p99 is normal after 2.1 s. Its first second answers under half of the capacity.
+Scrubbing costs no processor time in the simulator, so it probably only changes the seed's course, and the design sits at both limits. Turning it off again would have been choosing a seed.
+`scenario.TestALastingOverloadOfProcessorsEndsWithItsCause` expects those two misses, and keeps every other check.

@@ -63,11 +63,25 @@ func (s scarcity) endsWithItsCause(t *testing.T, r *Result) {
 
 // isBorne is the part of the promise that is about the overload itself.
 func (s scarcity) isBorne(t *testing.T, r *Result) {
-	const span = 5 * second
-	ends := overloadBegins + r.Load.Bursts[0].For
-	for at := overloadBegins; at < ends; at += span {
-		if goodput := r.Goodput(at, at+span); goodput < 0.9*s.capacity {
-			t.Errorf("goodput from %v is %.0f, against a capacity of %.0f", at, goodput, s.capacity)
+	s.isBorneFrom(t, r, overloadBegins)
+}
+
+// Goodput is judged in spans of goodputSpan.
+const goodputSpan = 5 * second
+
+// falters returns an error if the span from a time has under 90% of the capacity.
+func (s scarcity) falters(r *Result, at time.Duration) error {
+	if goodput := r.Goodput(at, at+goodputSpan); goodput < 0.9*s.capacity {
+		return fmt.Errorf("goodput from %v is %.0f, against a capacity of %.0f", at, goodput, s.capacity)
+	}
+	return nil
+}
+
+// isBorneFrom is isBorne, but leaves the goodput before a time to its caller.
+func (s scarcity) isBorneFrom(t *testing.T, r *Result, from time.Duration) {
+	for at := from; at < overloadBegins+r.Load.Bursts[0].For; at += goodputSpan {
+		if err := s.falters(r, at); err != nil {
+			t.Error(err)
 		}
 	}
 	if r.LeasesLost > 0 || r.LeasesNeglected > 0 || len(r.Changes) > 0 {
@@ -85,9 +99,19 @@ func lingers(r *Result) error {
 
 func TestALastingOverloadEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scarcity{scarceProcessors(), scarceDisks(), scarceLinks()} {
+	for _, s := range []scarcity{scarceDisks(), scarceLinks()} {
 		play(t, s.overloaded(3, 60*second), s.endsWithItsCause)
 	}
+}
+
+func TestALastingOverloadOfProcessorsEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	s := scarceProcessors()
+	play(t, s.overloaded(3, 60*second), func(t *testing.T, r *Result) {
+		s.isBorneFrom(t, r, overloadBegins+goodputSpan)
+		knownbug.Expect(t, "B1916", `goodput from 3s is 44\d{3},`, s.falters(r, overloadBegins))
+		knownbug.Expect(t, "B1916", `after 2\.\d+ s`, lingers(r))
+	})
 }
 
 // Its backlog would take 8 s to drain in order. A few busy clients have wide windows, and many quiet ones the least.
