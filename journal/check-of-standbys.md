@@ -1,6 +1,6 @@
 # A check of standbys, swaps and seconded reads
 
-**Swaps could lose an acknowledged write ([B1890](bugs/b1890-late-word-from-a-standby.md)), which is fixed. An older rule has the same fault ([B1891](bugs/b1891-late-word-from-a-learner.md)), which is open.**
+**Swaps could lose an acknowledged write ([B1890](bugs/b1890-late-word-from-a-standby.md)), which is fixed. An older rule has the same fault ([B1891](bugs/b1891-late-word-from-a-learner.md)), which has since been fixed too.**
 No wrong answer was traced to a standby's reads, or to a follower's request that completes its own quorum. A model that wrote none of this code did the check, and every verdict here is model-labelled.
 
 ## How

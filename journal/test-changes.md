@@ -634,3 +634,4 @@ It now makes 900, with the same assertions, and catches the bug again. It has ye
 ## The lasting overload of processors
 
 Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged. It has yet to be checked independently.
+| `sim.TestALearnersLateReportElectsNoEarlierVoters` | It requires what it expected to fail, with the same stalls, among four voters too. No read may be answered without the newcomer, and the write must be there once that returns. | B1891 is fixed. |

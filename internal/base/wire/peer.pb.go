@@ -849,7 +849,8 @@ type Raft struct {
 	// In the answer to a request for a vote: the voter may have helped to elect a leader unanimously, and
 	// has no entry of that leader's yet. The number differs for each such election.
 	Warning       uint64       `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
-	Newcomers     *RejoinMarks `protobuf:"bytes,260,opt,name=newcomers,proto3" json:"newcomers,omitempty"` // with unanimous: the rejoin marks that a vote sets
+	Newcomers     *RejoinMarks `protobuf:"bytes,260,opt,name=newcomers,proto3" json:"newcomers,omitempty"`                           // with unanimous: the rejoin marks that a vote sets
+	NewVoters     []uint64     `protobuf:"fixed64,310,rep,packed,name=new_voters,json=newVoters,proto3" json:"new_voters,omitempty"` // with a unanimous request, from cluster version 4: the learners that each voter must have heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +965,13 @@ func (x *Raft) GetWarning() uint64 {
 func (x *Raft) GetNewcomers() *RejoinMarks {
 	if x != nil {
 		return x.Newcomers
+	}
+	return nil
+}
+
+func (x *Raft) GetNewVoters() []uint64 {
+	if x != nil {
+		return x.NewVoters
 	}
 	return nil
 }
@@ -2900,7 +2908,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x122\n" +
-	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xf4\x02\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\x94\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2915,7 +2923,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tunanimous\x18\n" +
 	" \x01(\bR\tunanimous\x12\x18\n" +
 	"\awarning\x18\v \x01(\x06R\awarning\x12;\n" +
-	"\tnewcomers\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\tnewcomers\"x\n" +
+	"\tnewcomers\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\tnewcomers\x12\x1e\n" +
+	"\n" +
+	"new_voters\x18\xb6\x02 \x03(\x06R\tnewVoters\"x\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +

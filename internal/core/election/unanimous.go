@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -25,6 +26,7 @@ type unanimousVote struct {
 	grants   []*raftpb.Message // of the others, kept from Raft until all have come
 
 	newcomers *wire.RejoinMarks // see rejoin.Process.Newcomers
+	newVoters []uint64          // see rejoin.NewVoters
 
 	// If it rests on an operator's acceptance of risk: when that lapses, and who was present.
 	riskUntil time.Duration
@@ -164,6 +166,9 @@ func (d *Driver) BeginUnanimous(v group.View, plan Plan) {
 		term: campaign.Term, needed: len(plan.voters), electors: []uint64{v.Incarnation()},
 		newcomers: d.cfg.Process.Newcomers(v, campaign), riskUntil: plan.riskUntil, exactBump: plan.exactBump, present: plan.voters,
 	}
+	if v.ClusterVersion() >= version.Fourth && !campaign.AtRisk {
+		d.unanimous.newVoters = rejoin.NewVoters(v)
+	}
 }
 
 // Electors returns the incarnations that elected this replica, if it leads by a unanimous election. Otherwise it returns nil.
@@ -184,3 +189,6 @@ func (d *Driver) ElectorID(v group.View, i int) uint64 {
 
 // Newcomers returns the rejoin marks that a vote in this replica's latest unanimous campaign sets.
 func (d *Driver) Newcomers() *wire.RejoinMarks { return d.unanimous.newcomers }
+
+// NewVoters returns the learners that a voter must have heard, to grant a vote in this replica's latest unanimous campaign.
+func (d *Driver) NewVoters() []uint64 { return d.unanimous.newVoters }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 )
 
 // A vote request passes IsEligible, MayVote and Voting in turn, and then goes to Raft. Raft's answer passes VoteLeaving.
@@ -31,6 +32,10 @@ func (d *Driver) MayVote(v group.View, candidate *group.Peer, m *wire.Raft) bool
 		if voters, obstacle := d.unanimousVoters(v); voters == nil || obstacle != "" {
 			return false
 		}
+	}
+	if doubt := rejoin.DoubtOfPromotions(v, m.NewVoters, &wire.Mark{Term: m.LogTerm, Index: m.Index}); doubt != "" {
+		d.cfg.Log.Warn("withholding a vote", "candidate", candidate.Name, "reason", doubt)
+		return false
 	}
 	if m.Unanimous && d.cfg.Process.Doubt(v) != "" && d.riskDeadline(v) == 0 {
 		return false // The candidate has yet to hear of the doubt, or cannot read it.
@@ -73,7 +78,7 @@ func (d *Driver) VoteLeaving(candidate *group.Peer, m *raftpb.Message) Ballot {
 	return Ballot{}
 }
 
-// IsUnanimous reports whether this replica's campaign in a term is unanimous. Its requests must then say so, and carry Newcomers.
+// IsUnanimous reports whether this replica's campaign in a term is unanimous. Its requests must then say so, and carry Newcomers and NewVoters.
 func (d *Driver) IsUnanimous(term uint64) bool { return term == d.unanimous.term }
 
 // A warning is a voter's notice that it may have helped to elect a leader unanimously. That leader counts

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -246,6 +247,9 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 		}
 		lane, warning, known = wire.Control, r.election.Warning(r.view()), r.rejoin.Marks()
 	case raftpb.MsgApp:
+		if p.Learner && rejoin.HoldsBack(r.view(), p, m.GetCommit()) {
+			return
+		}
 		m = r.skipKnownEntries(p, m)
 		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.raft.Term() || r.links.Of(p).repeatsAppend(m, r.now) {
 			return
@@ -257,6 +261,9 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 	}
 	out := raftnode.ToWire(m)
 	out.Unanimous, out.Newcomers, out.Warning = unanimous, newcomers, warning
+	if unanimous && m.GetType() == raftpb.MsgVote {
+		out.NewVoters = r.election.NewVoters()
+	}
 	for _, e := range out.Entries {
 		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
 	}

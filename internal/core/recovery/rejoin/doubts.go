@@ -19,8 +19,10 @@ import (
 
 // Doubt returns this process's evidence, phrased for an operator, or "" if it has none.
 func (p *Process) Doubt(v group.View) string {
-	if peer := absentNewVoter(v); peer != nil {
-		return "the log has the promotion of " + peer.Name + ", which cannot be reached, and may have acknowledged writes since"
+	if v.Leader == raft.None && v.Votes() { // A leader would say what came of a promotion.
+		if doubt := DoubtOfPromotions(v, NewVoters(v), bestLogEnd(v)); doubt != "" {
+			return doubt
+		}
 	}
 	if doubt := doubtOfSwaps(v); doubt != "" || p.Admitted() || !v.Votes() {
 		return doubt
@@ -106,23 +108,59 @@ func vouches(v group.View, learner *group.Peer) bool {
 	return learner.Present(v.Now) && (!learner.Standby || learner.Report.Doubt == "" && learner.Report.RosterVersion <= v.Roster().Version)
 }
 
-// absentNewVoter returns a learner that is not present, and whose promotion is logged here, while there is no leader
-// to say what came of that. It may have been committed. Where it left the quorum as small as it was, the
-// learner and a minority of old disks may then be all that have held a write. So may a standby, since a demotion follows at once.
-func absentNewVoter(v group.View) *group.Peer {
-	if v.Leader != raft.None || !v.Votes() {
-		return nil
-	}
+// NewVoters returns the learners whose promotion is logged here, and may have been committed. Where that left the quorum as small as it
+// was, the learner and a minority of old disks may then be all that have held a write. So may a standby, since a demotion follows at once.
+func NewVoters(v group.View) (ids []uint64) {
 	for _, peer := range v.Peers() {
-		promotes := func(c *wire.Change) bool {
-			return c.GetRoster().GetVersion() > v.Roster().Version && slices.Contains(members.Voters(c.Roster), peer.ID)
-		}
-		mayMatter := peer.Standby || peer.Learner && len(v.Voters())%2 == 0
-		if mayMatter && !vouches(v, peer) && v.Log.HasChange(v.Applied, promotes) {
-			return peer
+		mayMatter := peer.Standby || peer.Learner && promotionKeepsQuorum(v)
+		if mayMatter && promotedAfter(v, peer, v.Applied) {
+			ids = append(ids, peer.ID)
 		}
 	}
-	return nil
+	return ids
+}
+
+// HoldsBack reports whether a leader must drop an append with that commit index, since it would take a learner past its promotion
+// without saying that this is committed. After a power cut the learner could have the best log and no right to stand, and all would wait.
+func HoldsBack(v group.View, to *group.Peer, commit uint64) bool {
+	return to.Learner && promotionKeepsQuorum(v) && promotedAfter(v, to, commit)
+}
+
+func promotedAfter(v group.View, learner *group.Peer, index uint64) bool {
+	return v.Log.HasChange(index, func(c *wire.Change) bool {
+		return c.GetRoster().GetVersion() > v.Roster().Version && slices.Contains(members.Voters(c.Roster), learner.ID)
+	})
+}
+
+func promotionKeepsQuorum(v group.View) bool { return len(v.Voters())%2 == 0 }
+
+// DoubtOfPromotions returns what speaks against a unanimous election of the log that ends at logEnd, given its NewVoters, or "".
+// A learner's acknowledgements count before it knows of its promotion, so its log must be no better than that one.
+//
+// The candidate names its NewVoters to every voter, and each asks for itself, for the reason given at doubtOfSwaps.
+func DoubtOfPromotions(v group.View, newVoters []uint64, logEnd *wire.Mark) string {
+	for _, id := range newVoters {
+		switch peer := v.Peer(id); {
+		case peer == nil:
+			return "the log has the promotion of a member that this replica does not know"
+		case !vouches(v, peer):
+			return "the log has the promotion of " + peer.Name + ", which cannot be reached, and may have acknowledged writes since"
+		case promotionKeepsQuorum(v) && precedes(logEnd, peer.LogEnd()):
+			return "the log has the promotion of " + peer.Name + ", which has later entries than the voters, and may have acknowledged them"
+		}
+	}
+	return ""
+}
+
+// bestLogEnd returns the end of the best log among this replica and the voters present.
+func bestLogEnd(v group.View) *wire.Mark {
+	best := markOf(v.Log.Last())
+	for _, peer := range v.Peers() {
+		if peer.PresentVoter(v.Now) && precedes(best, peer.LogEnd()) {
+			best = peer.LogEnd()
+		}
+	}
+	return best
 }
 
 // recordIsAhead reports whether the machine's record knows of a committed entry that no voter present holds.

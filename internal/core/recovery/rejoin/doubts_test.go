@@ -68,3 +68,25 @@ func TestAStandbyWithTwoChangesToApplyDoubtsEvenWithALeader(t *testing.T) {
 		t.Error("it vouches for a roster that it knows has ended")
 	}
 }
+
+// B1891 and B1940. This voter's own log has no promotion.
+func TestAVoterNeedsItsOwnWordFromTheLearnerThatACandidateNames(t *testing.T) {
+	_, v := start(diskOf(3), new([]byte))
+	v.Adopt(&wire.Roster{Version: swapRoster, Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3, Name: "r3", Learner: true}}}, 1)
+	for _, c := range []struct {
+		named, toIncarnation, lastIndex uint64
+		want                            string
+	}{
+		{3, incarnation, 7, ""},
+		{3, incarnation + 2, 7, "r3, which cannot be reached"},
+		{3, incarnation, 8, "r3, which has later entries"},
+		{4, incarnation, 7, "does not know"},
+	} {
+		report := &wire.Report{LastTerm: term, LastIndex: c.lastIndex}
+		v.Peer(3).TakeReport(&wire.Message{ToBoot: c.toIncarnation, Report: report}, incarnation, v.Now)
+		got := DoubtOfPromotions(v, []uint64{c.named}, &wire.Mark{Term: term, Index: 7})
+		if !strings.Contains(got, c.want) || c.want == "" && got != "" {
+			t.Errorf("with %+v the doubt is %q", c, got)
+		}
+	}
+}
