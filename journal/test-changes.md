@@ -629,7 +629,7 @@ These were not listed.
 ## Entries applied from the tail
 
 The script `entries-applied-from-the-tail` stopped catching its planted bug when the state loop began to hold 32 entries, since all of its 90 writes then fitted there.
-It now makes 900, with the same assertions, and catches the bug again. It has yet to be checked independently.
+Ten times the writes did not help. It now has a small window, which the state loop can hold only an eighth of, with the same writes and assertions, and catches the bug again. It has yet to be checked independently.
 
 ## The lasting overload of processors
 

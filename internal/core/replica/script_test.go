@@ -218,6 +218,7 @@ func (n *node) acceptRisk() {
 func (s *script) startCluster(a arguments) {
 	s.limits.TailBytes = a.number("tail-bytes", s.limits.TailBytes)
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
+	s.limits.WindowBytes = a.number("window-bytes", s.limits.WindowBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")
 	s.unnamed = slices.Contains(a.words(), "unnamed")
 	s.unmarked = slices.Contains(a.words(), "unmarked")
