@@ -106,3 +106,5 @@ Profiles are now flat. With a few dozen callers, waking threads is 25 to 35% of 
 In runs this short, a sixth of a large put is the first allocation of the log's segments.
 
 The reader of plain JSON requests was to be deleted, as worth only 9%. But its fallback now also looks for rounded numbers, and takes 4.1 to 4.5 ms for a put of 100 KB, where the reader takes 0.2. For 1 KB it is 52 µs against 4. So it stays.
+
+An experiment that finished a large gRPC response on the flusher was not kept. Its code is [a patch](data/large-response-on-the-flusher.patch).

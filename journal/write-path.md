@@ -123,3 +123,21 @@ Its generators were short of processors for 25 s of the 40, and the replicas use
 At 400,000 a second two limits meet. The state loop takes 2 to 2.3 µs a write, and a put costs the store 0.9 µs even when all is in the cache, spread over forty functions.
 And the leader takes 8 µs in all, of which the kernel has 2.3. So a second thread for the store would gain little until the whole falls too.
 The largest parts that can still go are a replica's own calls, at about 8 µs each over five goroutines, and the copies: an entry that referred to its batches would save two passes at the leader and one at a follower, but Raft wants it in one piece.
+
+## With the owners and the client's waiting room
+
+The referee's `writes`, at 250,000 a second from 300 clients, alternating `dd9a6d4a` with `ebfb14b4`. No answer was wrong. The host was busier for the old program in every pair, so the gain is smaller than it looks.
+No run met the target, a p99 of 25 ms.
+
+| Run | Seconds that cores waited for the host | Answered a second | Failed | p99, ms | Changes of leader |
+|---|--:|--:|--:|--:|--:|
+| Old | 229 | 133,000 | 4.68 million | never | 3 |
+| New | 3 | 250,000 | 0 | 31 | 0 |
+| Old | 25 | 228,000 | 869,000 | never | 0 |
+| New | 14 | 250,000 | 0 | 34 | 0 |
+| Old | 53 | 192,000 | 2.33 million | never | 1 |
+| New | 36 | 248,000 | 90,152 | 2,142 | 0 |
+
+Floods of the same two, on a host that took 3 to 11 cores, gave no ratio that can be trusted. In thousands a second, old and then new:
+puts from 24 connections 103, 90, 261 and 146, 277, 407; from 1,000 connections 63, 142, 223 and 114, 102, 149; gets 459, 561, 1,341 and 617, 806, 805.
+So a loss in the floods of gets, and of puts from many connections, is not ruled out.

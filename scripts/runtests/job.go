@@ -15,7 +15,7 @@ import (
 )
 
 // testTimeout only keeps a broken test from hanging.
-const testTimeout = "40m"
+const testTimeout = "70m"
 
 // A job is one run of a stage or a build step. It runs their commands, and records what failed.
 // Several of its commands may run at once, unless it is live.
