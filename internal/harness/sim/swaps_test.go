@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -193,4 +195,12 @@ func TestAVoteStaysWhileSwapsArePausedAndNeverGoesBack(t *testing.T) {
 		t.Errorf("the swaps are %v", swaps)
 	}
 	c.Finish()
+}
+
+func TestAVeryOldDiskAfterSwapsIsNotTakenForASecondCluster(t *testing.T) {
+	var outcome error
+	if v := SeedWithSwaps(121664540871468, nil, false).Violation; v != nil {
+		outcome = fmt.Errorf("%v", v)
+	}
+	knownbug.Expect(t, "B1950", "as a second cluster", outcome)
 }
