@@ -20,3 +20,5 @@ All of these take a tag of two bytes, as any number from 16 to 2,047 does.
 | 240 to 259 | standbys and zones |
 | 260 to 279 | quotas and the audit log |
 | 280 to 299 | the archive |
+| 300 to 309 | what other software expects of etcd |
+| 310 to 314 | promotions in elections |
