@@ -635,3 +635,10 @@ Ten times the writes did not help. It now has a small window, which the state lo
 
 Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged. It has yet to be checked independently.
 | `sim.TestALearnersLateReportElectsNoEarlierVoters` | It requires what it expected to fail, with the same stalls, among four voters too. No read may be answered without the newcomer, and the write must be there once that returns. | B1891 is fixed. |
+
+## A member's disk beyond the marks (B1950)
+
+| Change | Judgement (not yet checked independently) |
+|---|---|
+| The simulator excused an `Untraced` conflict only at a removed member. It now also does for a voter's disk, exactly where the guarantees allow: 32 marks have passed, and more than swaps have changed the voters. | The old check asked for more than is promised. The run no longer ends there: the disk is emptied, as the message says, and the cluster must then become whole. Going on is what found the real bug. |
+| The replay of B1950's seed, an expected failure, is replaced by a scripted case and a unit test. | Any change of timing would have hidden the seed's case. |

@@ -68,7 +68,10 @@ func GrewFrom(r, earlier *wire.Roster) bool {
 // also on the wrong side of those who have removed it. Members that came after the parting have no vote in the other roster.
 func WentOnWithout(theirs, own *wire.Roster, id uint64) bool {
 	voters, ours := Voters(theirs), Voters(own)
-	isNew := func(voter uint64) bool { return !slices.Contains(ours, voter) && !slices.Contains(own.Removed, voter) }
+	isNew := func(voter uint64) bool {
+		mayBeDemoted := Find(own, voter).GetStandby() && swapsEnded(own) > swapsEnded(theirs)
+		return !slices.Contains(ours, voter) && !slices.Contains(own.Removed, voter) && !mayBeDemoted
+	}
 	replaced := len(ours) == 1 && slices.Contains(theirs.Removed, id)
 	mayBeAncient := len(own.Removed) >= maxRemoved && theirs.Version < own.Version
 	return (slices.Contains(voters, id) || replaced) && slices.ContainsFunc(voters, isNew) && !mayBeAncient

@@ -56,6 +56,10 @@ func UnderWay(r *wire.Roster) *api.Swap {
 	return nil
 }
 
+func swapsEnded(r *wire.Roster) uint64 {
+	return r.GetSwaps().GetFinished() + r.GetSwaps().GetAbandoned()
+}
+
 func lastSwap(r *wire.Roster) *api.Swap {
 	if recent := r.GetSwaps().GetRecent(); len(recent) > 0 {
 		return recent[len(recent)-1]

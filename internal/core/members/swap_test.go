@@ -97,3 +97,21 @@ func TestTheBudgetComesBackAfterAnHourAndTheRecordIsBounded(t *testing.T) {
 		t.Errorf("the record is %v", s)
 	}
 }
+
+// B1950. Each roster has a voter that is a standby in the other, and only the earlier one has been left behind.
+func TestARosterFromBeforeASwapHasNotGoneOnWithoutAnybody(t *testing.T) {
+	before, view := swappable("VVVS")
+	after := Next(before)
+	if err := BeginSwap(after, &api.Swap{From: 3, Reason: ByOperator}, view); err != nil {
+		t.Fatal(err)
+	}
+	if err := Promote(after, Find(after, 4), view); err != nil || !FinishSwap(after, view) {
+		t.Fatal("the swap did not end:", err)
+	}
+	if WentOnWithout(before, after, 1) {
+		t.Error("the roster from before the swap stops a present voter")
+	}
+	if !WentOnWithout(after, before, 1) {
+		t.Error("the present roster does not stop a voter that has missed the swap")
+	}
+}

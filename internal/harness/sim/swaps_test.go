@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -197,10 +195,33 @@ func TestAVoteStaysWhileSwapsArePausedAndNeverGoesBack(t *testing.T) {
 	c.Finish()
 }
 
-func TestAVeryOldDiskAfterSwapsIsNotTakenForASecondCluster(t *testing.T) {
-	var outcome error
-	if v := SeedWithSwaps(121664540871468, nil, false).Violation; v != nil {
-		outcome = fmt.Errorf("%v", v)
+// B1950. Swaps alone would let it catch up, but the pool has changed too.
+func TestAVotersDiskBeyondTheMarksIsRefusedForWhatItIs(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Spares: 3})
+	c.StartStandbys(2)
+	old := followers(c)[0]
+	disk := old.copyDisk(old.Disk)
+	founders := members.Voters(c.ledger.roster())
+	for swaps := 0; swaps <= rememberedMarks/2 || slices.Equal(members.Voters(c.ledger.roster()), founders); swaps++ {
+		others := slices.DeleteFunc(members.Voters(c.ledger.roster()), func(id uint64) bool { return id == old.id })
+		from := c.machine(others[swaps%len(others)])
+		setSwaps(t, c, &api.SwapRequest{From: from.id})
+		awaitStandby(t, c, from)
+		c.Run(100 * ms)
 	}
-	knownbug.Expect(t, "B1950", "as a second cluster", outcome)
+	if old.beyondTheMarks() {
+		t.Fatal("a disk that has followed the swaps may be refused")
+	}
+	standby := c.machine(members.Standbys(c.ledger.roster())[0])
+	if err := answer(t, c, func(done func(error)) { c.Remove(standby, done) }); err != nil {
+		t.Fatal(err)
+	}
+	old.Replace(disk)
+	old.Start()
+	c.Run(500 * ms)
+	if s := old.Status(); s.Serving || !strings.Contains(s.Waiting, "has an old disk, which may be of a second cluster") {
+		t.Fatalf("%s should say why it is refused%s", old.name, c.describe())
+	}
+	within(t, c, 5*time.Second, "its return on an empty disk", c.Whole)
+	c.Finish()
 }

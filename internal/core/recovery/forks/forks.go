@@ -184,6 +184,8 @@ func (g *Guard) Describe(v group.View) string {
 		deed, resume := "has gone on from an old disk as a second cluster", ", restart this replica and run `steadyhand accept-risk`"
 		if g.Refounded(v) {
 			deed, resume = "has founded a second cluster", " and restart this replica"
+		} else if conflict := lineage.Compare(g.Lineage(v), lineage.Decode(g.original.Lineage)); conflict == lineage.Untraced {
+			deed = fmt.Sprintf("has an old disk, which may be of a second cluster (%v)", conflict)
 		}
 		return fmt.Sprintf("this replica %s, while the first goes on with the members %s: stop it, move "+
 			"its data folder aside, and start it on an empty one with --initial-cluster-state existing. If the first "+

@@ -72,8 +72,8 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	}
 	// Such a disk was used elsewhere, where it may have learnt of marks that this record lacks, and no quorum need show.
 	wentOn := disk.Term > found.QueuedTerm || disk.Last.Term > found.QueuedLastTerm || roster > found.RosterVersion+1
-	// The process ended just after a new leader's entries had replaced the end of the log.
-	overwritten := disk.Last.Term == found.QueuedTerm && disk.Last.Term > found.Last.GetTerm()
+	// The process ended before it had recorded that a new leader's entries replaced the end of the log. Still later terms may have been queued.
+	overwritten := disk.Last.Term > found.Last.GetTerm() && found.Term <= disk.Last.Term && disk.Last.Term <= found.QueuedTerm
 	switch {
 	case !holdsVote(disk, found) || !holdsEntry(from, found.Last) && !overwritten:
 		r.wentBack, r.lost = true, found.Last

@@ -91,6 +91,22 @@ func TestOnlyADiskThatMatchesTheRecordHasAClaim(t *testing.T) {
 	}
 }
 
+// B1960. The record says that the disk had four entries of term 2, and had got to term 4. Term 6 was queued behind a slow write.
+func TestALogWhoseEndALaterLeaderReplacedHasNotGoneBack(t *testing.T) {
+	const synced, queued = 4, 6
+	for lastTerm, want := range map[uint64]bool{term: false, synced - 1: false, synced: true, queued - 1: true, queued: true, queued + 1: false} {
+		var record []byte
+		p, v := confirmed(t, &record)
+		p.LogSynced(v, walqueue.DiskState{Term: synced, Last: wal.Position{Term: term, Index: 4}})
+		p.LogQueued(v, walqueue.DiskState{Term: queued, Last: wal.Position{Term: queued, Index: 9}})
+		disk := diskOf(3)
+		disk.State.Term, disk.Entries[2].Term = max(synced, lastTerm), new(lastTerm)
+		if next, v := start(disk, &record); (next.claim(v) != nil) != want {
+			t.Errorf("a shorter log that ends in term %d has the claim %v", lastTerm, next.claim(v))
+		}
+	}
+}
+
 func TestLimitsAgree(t *testing.T) {
 	if listenFor >= stillAfter || stillAfter <= group.LeaderTimeout {
 		t.Error("a process should wait for an ordinary election before it resumes beside a confirmed quorum")
