@@ -41,6 +41,8 @@ type connState struct {
 	loneSince atomic.Pointer[time.Time]
 	busy      atomic.Bool // since the latest login: see sawCommand
 
+	failedChecks atomic.Uint32 // how often its client has been told that NotSlowService fails
+
 	mu      sync.Mutex
 	loginAt time.Time // when the latest came, if any has
 	sentOn  sendings

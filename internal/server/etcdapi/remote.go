@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -56,6 +57,9 @@ func (g *generation) offer(name string, m method) h2.Method {
 	}
 	if name == pb.Watch_Watch_FullMethodName {
 		return h2.Method{Streaming: true, Postponable: true, HandlerBytes: backlogStepBytes, Start: g.startWatches}
+	}
+	if name == healthpb.Health_Watch_FullMethodName {
+		return g.healthWatchMethod()
 	}
 	serve := func(s remoteStream) error {
 		if m.stream != nil {

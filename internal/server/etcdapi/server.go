@@ -55,6 +55,8 @@ type Server struct {
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
+	healthWatches healthWatches
+
 	serveTunnel func(net.Conn) // see AcceptTunnels
 
 	ctx        context.Context // ends with Close
@@ -108,6 +110,8 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })
 	s.running.Go(func() { s.callGate.run(s.ctx) })
+	s.healthWatches.stanceChanged = make(chan struct{}, 1)
+	s.running.Go(func() { s.healthWatches.run(s.ctx, s) })
 	return s
 }
 

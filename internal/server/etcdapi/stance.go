@@ -67,6 +67,9 @@ func (s *Server) Adopt(stance Mode) {
 	s.mu.Lock()
 	couldNotServe := s.cannotServe.Swap(cannotServe)
 	previous := s.callGate.adopt(stance)
+	if stance.failsHealthCheck() != previous.failsHealthCheck() {
+		signal(s.healthWatches.stanceChanged)
+	}
 	g := s.current
 	if g != nil && stance == CutOff && previous != CutOff {
 		s.running.Go(func() {

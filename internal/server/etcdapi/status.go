@@ -6,9 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -118,46 +116,4 @@ func (g *generation) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: header(st, st.Revision)}, nil
-}
-
-func (s *Server) checkHealth(req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
-	if req.Service != "" {
-		return nil, status.Error(codes.NotFound, "unknown service")
-	}
-	st, _ := s.backend.Status()
-	return &healthpb.HealthCheckResponse{Status: healthOf(st, req)}, nil
-}
-
-func (g *generation) watchHealth(stream grpc.ServerStream) error {
-	req := new(healthpb.HealthCheckRequest)
-	if err := stream.RecvMsg(req); err != nil {
-		return err
-	}
-	told := healthpb.HealthCheckResponse_UNKNOWN
-	for {
-		st, changed := g.backend.Status()
-		if now := healthOf(st, req); now != told {
-			told = now
-			if err := stream.SendMsg(&healthpb.HealthCheckResponse{Status: now}); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-changed:
-		case <-g.retired:
-			return errTryElsewhere
-		case <-stream.Context().Done():
-			return contextError(stream.Context())
-		}
-	}
-}
-
-func healthOf(st *service.Status, req *healthpb.HealthCheckRequest) healthpb.HealthCheckResponse_ServingStatus {
-	switch {
-	case req.Service != "":
-		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	case st.Serving:
-		return healthpb.HealthCheckResponse_SERVING
-	}
-	return healthpb.HealthCheckResponse_NOT_SERVING
 }

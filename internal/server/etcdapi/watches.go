@@ -38,6 +38,10 @@ type watches struct {
 	lent       int           // the size of the batch that the transport has
 	rest       time.Duration // before it ends; see secondChance
 
+	// A client that is not steered is sent on once it is told that NotSlowService fails. It may open the stream here again, and then stays.
+	conn         *connState // nil for a local caller
+	failedChecks uint32     // conn's, when the stream began
+
 	ending       bool // it does nothing more
 	requested    bool // the client has sent something
 	fromRevision bool // a watch has named its first, as one does that resumes
@@ -51,6 +55,8 @@ func (g *generation) startWatches(s *h2.Stream) {
 	expired, refused := g.expiredToken(ctx) != "", service.IsBadToken(g.credentialOf(ctx))
 	w := g.newWatches(ctx, s)
 	w.steered, w.sink.resumes, w.cameExpired = steerable(s), s.EtcdClient(), expired && refused
+	w.conn = visitOf(s)
+	w.failedChecks = w.conn.failedChecks.Load()
 	w.departure = newDeparture(w.began, expired && !refused)
 	w.pileUp = pileUp{movable: tokenOf(ctx) == "" && !s.Proxied(), began: time.Now()}
 	w.release = service.HoldToken(g.backend, g.credentialOf(ctx))
@@ -207,7 +213,7 @@ func (w *watches) considerLeaving() error {
 	case w.steered != nil:
 		cutOff := w.callGate.stance() == CutOff
 		return w.depart(reasons{retired: retired, dismissed: w.steered.Dismissed(), cutOff: cutOff, pilesUp: w.pilesUp()})
-	case retired:
+	case retired, w.conn != nil && w.conn.failedChecks.Load() != w.failedChecks:
 		return errTryElsewhere
 	}
 	return nil

@@ -102,6 +102,13 @@ func (s *Server) WakeAll() {
 	}
 }
 
+// WakeConn wakes every call of the stream's connection. It does not block.
+func (s *Stream) WakeConn() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.conn.wakeHandlers()
+}
+
 // wakeHandlers needs c.mu.
 func (c *conn) wakeHandlers() {
 	for _, s := range c.streams {

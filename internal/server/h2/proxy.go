@@ -32,6 +32,14 @@ func (c *conn) noteProxy() {
 	}
 }
 
+// SharesConn reports whether the call came from such a proxy, whose connection has other clients' calls too.
+// Unlike Proxied, it is false for gRPC's libraries in every language.
+func (s *Stream) SharesConn() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.conn.proxyWindow != notProxy
+}
+
 // fitProxyWindow narrows the windows while there is still room for what is on its way. It needs c.mu.
 func (c *conn) fitProxyWindow() {
 	limits := &c.server.limits
