@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/record"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/workers"
 )
 
 const (
@@ -34,6 +35,7 @@ type conductor struct {
 	plan
 	progress
 	cluster *cluster.Cluster
+	fleet   *workers.Fleet    // nil unless the scenario has workers
 	usage   [][]cluster.Usage // by second, then by replica
 	result  Result
 
@@ -60,7 +62,7 @@ func Conduct(ctx context.Context) error {
 	}
 	c.restore(ctx)
 	c.line("checking the record")
-	verdict, err := record.Check([]string{path}, record.Clocks{}, checker.History{Exclusive: true})
+	verdict, err := record.Check([]string{path}, record.Clocks{}, checker.History{Exclusive: c.fleet == nil})
 	if err != nil {
 		return err
 	}
@@ -94,6 +96,11 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 	if _, err := c.prepare(ctx, g); err != nil {
 		return err
 	}
+	stopWorkers, err := c.startWorkers(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWorkers()
 	if err := c.disturb(ctx, g); err != nil {
 		return err
 	}
@@ -133,6 +140,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 			}
 		})
 	}
+	injecting.Go(func() { c.runWorkers(ctx, start) })
 	collectionsBefore, cpuBefore := collections(), ownCPU()
 	c.run(ctx, g, start, c.sample)
 	c.result.GeneratorCores = math.Round(100*(ownCPU()-cpuBefore).Seconds()/time.Since(start).Seconds()) / 100
@@ -149,7 +157,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 			starts = append(starts, f.Start())
 		}
 	}
-	ruler := c.result.measure(g.Scenario, &g.Meter, g.Stats(), starts)
+	ruler := c.measure(g, starts)
 	c.measureWindows(&g.Meter)
 	c.result.Received, _ = c.during(&g.Meter, warmUp, c.Scenario.Seconds.Duration())
 	for i, b := range c.Scenario.Bursts { // they come first
@@ -175,7 +183,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	c.measureSwaps(&g.Meter)
 	c.result.LeaderChanges = c.cluster.LeaderChanges() - changesBefore
 	c.result.judge(c.Scenario.Expect)
-	c.recordCourse(&g.Meter, changesBefore)
+	c.recordCourse(ruler.Meter, changesBefore)
 	return nil
 }
 
@@ -248,7 +256,7 @@ func (c *conductor) sample() string {
 	for _, u := range usage {
 		memory, disk = max(memory, u.MemoryMiB), max(disk, u.DiskMiB)
 	}
-	return fmt.Sprintf("  %s leads, most MiB: %d memory, %d disk", c.cluster.Leader(), memory, disk)
+	return fmt.Sprintf("  %s leads, most MiB: %d memory, %d disk%s", c.cluster.Leader(), memory, disk, c.recentJobs())
 }
 
 func (c *conductor) summarizeUsage(elapsed time.Duration) {

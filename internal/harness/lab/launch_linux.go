@@ -61,6 +61,9 @@ func Run(ctx context.Context, o Options, out io.Writer) (result *Result, err err
 	if err := o.Scenario.Validate(); err != nil {
 		return nil, err
 	}
+	if o.Scenario.Workers != nil && (o.Secure || o.Stock) {
+		return nil, errors.New("a scenario with workers runs without --secure and --stock-client")
+	}
 	p := plan{Options: o}
 	if p.Self, err = os.Executable(); err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/workers"
 )
 
 const (
@@ -49,6 +50,8 @@ type Result struct {
 	Reach *Reach `json:"watch_reach,omitempty"`
 	Creep *Creep `json:"creep,omitempty"`
 	Size  *Size  `json:"size,omitempty"`
+
+	Workers *workers.Tally `json:"workers,omitempty"`
 
 	Backups []Backup `json:"backups,omitempty"`
 
@@ -114,6 +117,9 @@ func (r *Result) Err() error {
 	}
 	if r.MustNotFail && r.Failed > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d commands failed", r.Failed))
+	}
+	if w := r.Workers; w != nil && (w.Broken() || r.MustNotFail && w.FailedCalls > 0) {
+		reasons = append(reasons, w.String())
 	}
 	if r.Crashes > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d crashes", r.Crashes))
@@ -289,6 +295,9 @@ func (r *Result) printFigures(w io.Writer) {
 	}
 	if len(r.Replicas) > 0 {
 		fmt.Fprintf(w, "%d leader changes, %d crashes, %d replicas stuck, %d leases lost\n", r.LeaderChanges, r.Crashes, len(r.Stuck), r.LeasesLost)
+	}
+	if r.Workers != nil {
+		fmt.Fprintln(w, r.Workers)
 	}
 	if r.Creep != nil {
 		r.Creep.print(w)

@@ -71,6 +71,9 @@ type Scenario struct {
 	// ServeWithin, if not 0, is how soon after the end of a fault its replicas must serve again.
 	ServeWithin Seconds `json:"serve_within_s"`
 
+	// Workers, unless nil, run beside the load. The figures are then those of their jobs.
+	Workers *Workers `json:"workers,omitempty"`
+
 	Expect Expectations `json:"expect"`
 
 	Faults  []Fault `json:"faults"`
@@ -221,7 +224,7 @@ func (s *Scenario) Validate() error {
 			return fmt.Errorf("fault %d (%v): %w", i+1, f, err)
 		}
 	}
-	return s.validateExpectations()
+	return errors.Join(s.Workers.validate(s), s.validateExpectations())
 }
 
 // Share returns what falls to one of several generators, counted from 1.
