@@ -20,7 +20,7 @@ const module = "github.com/quarrystone/steadyhand/"
 // layers lists the packages from the top down. One may import its own subpackages, and
 // those of lower lines.
 var layers = []string{
-	"cmd model",
+	"cmd model steadyhandtest",
 	"etcdflags demo attack rollout",
 	"lab sim local wholenode",
 	"node",
@@ -91,7 +91,7 @@ func eachFile(t *testing.T, visit func(name string, file *ast.File)) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && !slices.Contains([]string{".", "api", "client", "cmd", "internal", "model", "routing"}, strings.Split(name, "/")[0]):
+		case entry.IsDir() && !slices.Contains([]string{".", "api", "client", "cmd", "internal", "model", "routing", "steadyhandtest"}, strings.Split(name, "/")[0]):
 			return fs.SkipDir
 		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
 			return nil

@@ -1,9 +1,5 @@
 // Package demo is a cluster to play with: five real replicas on loopback, a steady load, and a
 // console with buttons that break things.
-//
-// The faults need no privileges, and the code for them is all here. A starved processor is a
-// process that is stopped and continued by signals, and a slow network is a relay in front of its
-// peer port. Only the slow disk needs the replica's help, and `serve` does not offer it.
 package demo
 
 import (
@@ -14,11 +10,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/faults"
+	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/observe/console"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 	"github.com/quarrystone/steadyhand/internal/observe/top"
@@ -35,6 +32,18 @@ const (
 //go:embed demo.js
 var script string
 
+// buttons gives each action's fault, and its line in the timeline, which takes a replica's name.
+var buttons = map[string]struct {
+	fault faults.Fault
+	note  string
+}{
+	"heal":    {faults.None, "You healed %s."},
+	"disk":    {faults.SlowDisk, "You slowed %s's disk: every sync takes 300 ms more."},
+	"cpu":     {faults.SlowCPU, "You starved %s: it runs for 5 ms in every 100."},
+	"network": {faults.SlowNetwork, "You slowed %s's network: what its peers send arrives 50 ms late."},
+	"kill":    {faults.Killed, "You killed %s."},
+}
+
 // Config describes a demo.
 type Config struct {
 	// Binary, given Command and then the flags of `serve`, runs a replica by calling RunReplica.
@@ -45,11 +54,10 @@ type Config struct {
 
 // A Demo is running until Stop.
 type Demo struct {
-	Cluster *local.Cluster
+	Cluster *faults.Cluster
 	Leader  int    // the first
 	URL     string // of the console
 
-	victims []*victim
 	board   console.Board
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -65,25 +73,9 @@ func Start(ctx context.Context, cfg Config) (_ *Demo, err error) {
 			err = errors.Join(err, d.Stop())
 		}
 	}()
-	var links []*link
-	d.Cluster, err = local.Start(local.Config{
-		Binary: cfg.Binary, Command: cfg.Command, Replicas: replicas, FirstPort: firstPort, Metrics: true,
-		PeerRelay: func(address string) (string, error) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				return "", err
-			}
-			l := &link{to: address}
-			links = append(links, l)
-			d.running.Go(func() { l.run(running, listener) })
-			return listener.Addr().String(), nil
-		},
-	})
+	d.Cluster, err = faults.Start(local.Config{Binary: cfg.Binary, Command: cfg.Command, Replicas: replicas, FirstPort: firstPort, Metrics: true})
 	if err != nil {
 		return nil, err
-	}
-	for i, l := range links {
-		d.victims = append(d.victims, &victim{cluster: d.Cluster, index: i, link: l})
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -146,22 +138,23 @@ func (d *Demo) serve(ctx context.Context) error {
 }
 
 func (d *Demo) listFaults(w http.ResponseWriter, _ *http.Request) {
-	faults := map[string]fault{}
-	for i, v := range d.victims {
-		faults[d.Cluster.Name(i)] = v.current()
+	byName := map[string]faults.Fault{}
+	for i := range d.Cluster.Endpoints() {
+		byName[d.Cluster.Name(i)] = d.Cluster.Fault(i)
 	}
-	_ = json.NewEncoder(w).Encode(faults)
+	_ = json.NewEncoder(w).Encode(byName)
 }
 
 func (d *Demo) act(w http.ResponseWriter, r *http.Request) {
-	name, action := r.PathValue("replica"), fault(r.PathValue("action"))
-	i := slices.IndexFunc(d.victims, func(v *victim) bool { return d.Cluster.Name(v.index) == name })
-	if i < 0 || notes[action] == "" {
+	name := r.PathValue("replica")
+	button, found := buttons[r.PathValue("action")]
+	i := d.Cluster.Index(name)
+	if i < 0 || !found {
 		http.NotFound(w, r)
 		return
 	}
-	d.board.Note(fmt.Sprintf(notes[action], name))
-	if err := d.victims[i].inflict(action); err != nil {
+	d.board.Note(fmt.Sprintf(button.note, name))
+	if err := d.Cluster.Inflict(i, button.fault); err != nil {
 		d.board.Note("That failed: " + err.Error())
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
@@ -173,11 +166,14 @@ func (d *Demo) act(w http.ResponseWriter, r *http.Request) {
 func (d *Demo) Stop() (err error) {
 	d.cancel()
 	d.running.Wait()
-	for _, v := range d.victims {
-		v.retire()
-	}
 	if d.Cluster != nil {
 		err = d.Cluster.Stop()
 	}
 	return err
+}
+
+// RunReplica is node.Run, on a disk that the demo can slow.
+func RunReplica(ctx context.Context, cfg node.Config) error {
+	cfg.WrapFolder = faults.WrapFolder(cfg.DataDir)
+	return node.Run(ctx, cfg)
 }

@@ -1,14 +1,14 @@
-package demo
+package faults
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local"
-	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -18,26 +18,6 @@ const (
 	runsFor, stoppedFor = 5 * time.Millisecond, 95 * time.Millisecond
 )
 
-// A fault is what a button does.
-type fault string
-
-const (
-	heal        fault = "heal"
-	slowDisk    fault = "disk"
-	slowCPU     fault = "cpu"
-	slowNetwork fault = "network"
-	kill        fault = "kill"
-)
-
-// notes are the timeline's lines, given a replica's name.
-var notes = map[fault]string{
-	heal:        "You healed %s.",
-	slowDisk:    "You slowed %s's disk: every sync takes 300 ms more.",
-	slowCPU:     "You starved %s: it runs for 5 ms in every 100.",
-	slowNetwork: "You slowed %s's network: what its peers send arrives 50 ms late.",
-	kill:        "You killed %s.",
-}
-
 // A victim is a replica that has one fault at most.
 type victim struct {
 	cluster *local.Cluster
@@ -45,47 +25,54 @@ type victim struct {
 	link    *link
 
 	mu      sync.Mutex
-	fault   fault // empty if there is none
+	fault   Fault
 	lift    func() error
 	retired bool
 }
 
-func (v *victim) current() fault {
+func (v *victim) current() Fault {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.fault
 }
 
 // inflict replaces the fault.
-func (v *victim) inflict(f fault) error {
+func (v *victim) inflict(f Fault) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.retired {
-		return errors.New("the demo is stopping")
+		return errors.New("the cluster is stopping")
 	}
-	if v.fault != "" {
+	if v.fault != None {
 		if err := v.lift(); err != nil {
 			return err
 		}
-		v.fault = ""
+		v.fault = None
 	}
 	switch f {
-	case heal:
+	case None:
 		return nil
-	case slowDisk:
+	case SlowDisk:
 		marker := slowMarker(v.cluster.DataDir(v.index))
 		if err := os.WriteFile(marker, nil, 0o600); err != nil {
 			return err
 		}
 		v.lift = func() error { return os.Remove(marker) }
-	case slowCPU:
+	case SlowCPU:
 		v.lift = v.starve()
-	case slowNetwork:
+	case SlowNetwork:
 		v.link.delay.Store(int64(slowLink))
 		v.lift = func() error { v.link.delay.Store(0); return nil }
-	case kill:
+	case Frozen:
+		if err := v.cluster.Pause(v.index); err != nil {
+			return err
+		}
+		v.lift = func() error { return v.cluster.Resume(v.index) }
+	case Killed:
 		v.cluster.Kill(v.index)
 		v.lift = func() error { return v.cluster.Restart(v.index) }
+	default:
+		return fmt.Errorf("%q is not a fault", f)
 	}
 	v.fault = f
 	return nil
@@ -108,7 +95,7 @@ func (v *victim) starve() (lift func() error) {
 func (v *victim) retire() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.retired = true; v.fault == slowCPU {
+	if v.retired = true; v.fault == SlowCPU {
 		_ = v.lift()
 	}
 }
@@ -116,10 +103,9 @@ func (v *victim) retire() {
 // slowMarker names the file whose presence makes a data folder slow.
 func slowMarker(dataDir string) string { return dataDir + ".slow" }
 
-// RunReplica is node.Run, on a disk that the demo can slow.
-func RunReplica(ctx context.Context, cfg node.Config) error {
-	cfg.WrapFolder = func(folder vfs.FS) vfs.FS { return slowFolder{folder, slowMarker(cfg.DataDir)} }
-	return node.Run(ctx, cfg)
+// WrapFolder returns what a replica needs as its node.Config.WrapFolder, for SlowDisk to have any effect.
+func WrapFolder(dataDir string) func(vfs.FS) vfs.FS {
+	return func(folder vfs.FS) vfs.FS { return slowFolder{folder, slowMarker(dataDir)} }
 }
 
 type slowFolder struct {
