@@ -199,7 +199,13 @@ func lab(j *job) {
 	if os.Geteuid() != 0 {
 		j.skip("the lab's faults of CPU, network, power and disk space need root")
 	}
+	requireWorkers(j)
 	j.goTest(".", "-count=1", "./internal/harness/lab")
+}
+
+func requireWorkers(j *job) {
+	ready := succeeds("/usr/bin/python3", "-c", "import etcd3") && succeeds("node", "-e", "require('./examples/node_modules/etcd3')")
+	j.require(ready, "the example workers need python3-etcd3, nodejs, and npm ci --prefix examples")
 }
 
 func conformance(j *job) {
@@ -212,6 +218,7 @@ func conformance(j *job) {
 	if !succeeds("node", "-e", "require('./conformance/tools/testdata/node/node_modules/etcd3')") {
 		j.skip("the test of Node's client needs nodejs, and npm ci --prefix conformance/tools/testdata/node")
 	}
+	requireWorkers(j)
 	testAllBut(j, "conformance", "operator|etcdsuite|robustness", "-count=1", "-p=1", clustersAtOnce())
 }
 
