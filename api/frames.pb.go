@@ -657,8 +657,10 @@ type Notice struct {
 	Revocations uint64 `protobuf:"fixed64,412,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
 	// types of the alarms that are raised, as etcd numbers them.
-	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Alarms        []int32 `protobuf:"varint,136,rep,packed,name=alarms,proto3" json:"alarms,omitempty"`
+	Stalled bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Alarms  []int32 `protobuf:"varint,136,rep,packed,name=alarms,proto3" json:"alarms,omitempty"`
+	// The --zone of the replica or relay that sends this. It is not withheld with the members.
+	Zone          string `protobuf:"bytes,240,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,13 @@ func (x *Notice) GetAlarms() []int32 {
 	return nil
 }
 
+func (x *Notice) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type Member struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -831,6 +840,7 @@ type Member struct {
 	Observed      *Observation `protobuf:"bytes,46,opt,name=observed,proto3" json:"observed,omitempty"` // only in a Status
 	Learner       bool         `protobuf:"varint,20,opt,name=learner,proto3" json:"learner,omitempty"`  // it has no vote, and gets no verdict
 	Standby       bool         `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"` // a learner that serves clients, and may be given the vote of a slow voter
+	Zone          string       `protobuf:"bytes,241,opt,name=zone,proto3" json:"zone,omitempty"`        // empty if it has none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +936,13 @@ func (x *Member) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // An InspectRequest says what a Status is to have beyond the usual.
@@ -1563,7 +1580,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06stages\x18\x96\x01 \x01(\fR\x06stages\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb4\x04\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc9\x04\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1584,7 +1601,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12!\n" +
 	"\vrevocations\x18\x9c\x03 \x01(\x06R\vrevocations\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
-	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\x88\x02\n" +
+	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\x12\x13\n" +
+	"\x04zone\x18\xf0\x01 \x01(\tR\x04zone\"\x9d\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1595,7 +1613,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
 	"\alearner\x18\x14 \x01(\bR\alearner\x12\x19\n" +
-	"\astandby\x18\xf0\x01 \x01(\bR\astandby\"2\n" +
+	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\x13\n" +
+	"\x04zone\x18\xf1\x01 \x01(\tR\x04zone\"2\n" +
 	"\x0eInspectRequest\x12 \n" +
 	"\vlast_minute\x18\x96\x01 \x01(\bR\n" +
 	"lastMinute\"\x94\x06\n" +

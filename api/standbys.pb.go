@@ -120,6 +120,7 @@ type Standbys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Swaps         *Swaps                 `protobuf:"bytes,2,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	Zones         map[uint64]string      `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of the members that have one, by ID
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *Standbys) GetIds() []uint64 {
 func (x *Standbys) GetSwaps() *Swaps {
 	if x != nil {
 		return x.Swaps
+	}
+	return nil
+}
+
+func (x *Standbys) GetZones() map[uint64]string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -250,8 +258,9 @@ func (x *Swaps) GetAbandoned() uint64 {
 // SwapSettings are what an operator has chosen. They outlast a restore.
 type SwapSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paused        bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`                  // no swap begins unasked
-	DelayMs       int64                  `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // how long a voter must have been slow; zero means the default
+	Paused        bool                   `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`                          // no swap begins unasked
+	DelayMs       int64                  `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`         // how long a voter must have been slow; zero means the default
+	LeaderZone    string                 `protobuf:"bytes,3,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"` // unless empty, the lead returns to a voter there that has been well for the same delay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +307,13 @@ func (x *SwapSettings) GetDelayMs() int64 {
 		return x.DelayMs
 	}
 	return 0
+}
+
+func (x *SwapSettings) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
 }
 
 // A Swap gives a standby the vote of a voter, which becomes a standby.
@@ -424,7 +440,8 @@ type SwapRequest struct {
 	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"` // unless zero, the voter that is to become a standby
 	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`     // the standby that is to take its vote, or zero for the leader's choice
 	Paused        *bool                  `protobuf:"varint,3,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
-	DelayMs       int64                  `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // zero leaves it as it is
+	DelayMs       int64                  `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`               // zero leaves it as it is
+	LeaderZone    *string                `protobuf:"bytes,5,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"` // empty for none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +504,13 @@ func (x *SwapRequest) GetDelayMs() int64 {
 	return 0
 }
 
+func (x *SwapRequest) GetLeaderZone() string {
+	if x != nil && x.LeaderZone != nil {
+		return *x.LeaderZone
+	}
+	return ""
+}
+
 type SwapResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Swaps         *Swaps                 `protobuf:"bytes,2,opt,name=swaps,proto3" json:"swaps,omitempty"` // a swap that was asked for is the last, and has only begun
@@ -537,19 +561,26 @@ const file_api_standbys_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/standbys.proto\x12\x0esteadyhand.api\"L\n" +
 	"\x13MemberListExtension\x125\n" +
-	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"I\n" +
+	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"\xbe\x01\n" +
 	"\bStandbys\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12+\n" +
-	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\xc4\x01\n" +
+	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x129\n" +
+	"\x05zones\x18\x03 \x03(\v2#.steadyhand.api.Standbys.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x05Swaps\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.steadyhand.api.SwapSettingsR\bsettings\x12,\n" +
 	"\x06recent\x18\x02 \x03(\v2\x14.steadyhand.api.SwapR\x06recent\x12\x19\n" +
 	"\bspent_ms\x18\x03 \x03(\x03R\aspentMs\x12\x1a\n" +
 	"\bfinished\x18\x04 \x01(\x04R\bfinished\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\x04R\tabandoned\"A\n" +
+	"\tabandoned\x18\x05 \x01(\x04R\tabandoned\"b\n" +
 	"\fSwapSettings\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x19\n" +
-	"\bdelay_ms\x18\x02 \x01(\x03R\adelayMs\"\xb1\x02\n" +
+	"\bdelay_ms\x18\x02 \x01(\x03R\adelayMs\x12\x1f\n" +
+	"\vleader_zone\x18\x03 \x01(\tR\n" +
+	"leaderZone\"\xb1\x02\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x1b\n" +
@@ -561,13 +592,16 @@ const file_api_standbys_proto_rawDesc = "" +
 	"\rbegan_unix_ms\x18\b \x01(\x03R\vbeganUnixMs\x12/\n" +
 	"\x05state\x18\t \x01(\x0e2\x19.steadyhand.api.SwapStateR\x05state\x12+\n" +
 	"\x11abandoned_because\x18\n" +
-	" \x01(\tR\x10abandonedBecause\"t\n" +
+	" \x01(\tR\x10abandonedBecause\"\xaa\x01\n" +
 	"\vSwapRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x1b\n" +
 	"\x06paused\x18\x03 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x19\n" +
-	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMsB\t\n" +
-	"\a_paused\"A\n" +
+	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMs\x12$\n" +
+	"\vleader_zone\x18\x05 \x01(\tH\x01R\n" +
+	"leaderZone\x88\x01\x01B\t\n" +
+	"\a_pausedB\x0e\n" +
+	"\f_leader_zone\"A\n" +
 	"\fSwapResponse\x12+\n" +
 	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swapsJ\x04\b\x01\x10\x02*X\n" +
 	"\tSwapState\x12\x18\n" +
@@ -588,7 +622,7 @@ func file_api_standbys_proto_rawDescGZIP() []byte {
 }
 
 var file_api_standbys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_standbys_proto_goTypes = []any{
 	(SwapState)(0),              // 0: steadyhand.api.SwapState
 	(*MemberListExtension)(nil), // 1: steadyhand.api.MemberListExtension
@@ -598,19 +632,21 @@ var file_api_standbys_proto_goTypes = []any{
 	(*Swap)(nil),                // 5: steadyhand.api.Swap
 	(*SwapRequest)(nil),         // 6: steadyhand.api.SwapRequest
 	(*SwapResponse)(nil),        // 7: steadyhand.api.SwapResponse
+	nil,                         // 8: steadyhand.api.Standbys.ZonesEntry
 }
 var file_api_standbys_proto_depIdxs = []int32{
 	2, // 0: steadyhand.api.MemberListExtension.standbys:type_name -> steadyhand.api.Standbys
 	3, // 1: steadyhand.api.Standbys.swaps:type_name -> steadyhand.api.Swaps
-	4, // 2: steadyhand.api.Swaps.settings:type_name -> steadyhand.api.SwapSettings
-	5, // 3: steadyhand.api.Swaps.recent:type_name -> steadyhand.api.Swap
-	0, // 4: steadyhand.api.Swap.state:type_name -> steadyhand.api.SwapState
-	3, // 5: steadyhand.api.SwapResponse.swaps:type_name -> steadyhand.api.Swaps
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 2: steadyhand.api.Standbys.zones:type_name -> steadyhand.api.Standbys.ZonesEntry
+	4, // 3: steadyhand.api.Swaps.settings:type_name -> steadyhand.api.SwapSettings
+	5, // 4: steadyhand.api.Swaps.recent:type_name -> steadyhand.api.Swap
+	0, // 5: steadyhand.api.Swap.state:type_name -> steadyhand.api.SwapState
+	3, // 6: steadyhand.api.SwapResponse.swaps:type_name -> steadyhand.api.Swaps
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_standbys_proto_init() }
@@ -625,7 +661,7 @@ func file_api_standbys_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_standbys_proto_rawDesc), len(file_api_standbys_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

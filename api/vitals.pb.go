@@ -404,6 +404,7 @@ type RelayReport struct {
 	Stopping bool                   `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	CutOff   bool                   `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // it reaches no replica that has a leader
 	Build    string                 `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`                // the name of its program's
+	Zone     string                 `protobuf:"bytes,240,opt,name=zone,proto3" json:"zone,omitempty"`
 	// A replica adds these in a Status.
 	Age           int64  `protobuf:"varint,10,opt,name=age,proto3" json:"age,omitempty"`
 	Verdict       string `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"` // "silent", "cpu" or "cut off", and empty for a healthy relay
@@ -511,6 +512,13 @@ func (x *RelayReport) GetBuild() string {
 	return ""
 }
 
+func (x *RelayReport) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 func (x *RelayReport) GetAge() int64 {
 	if x != nil {
 		return x.Age
@@ -565,7 +573,7 @@ const file_api_vitals_proto_rawDesc = "" +
 	"vitals_age\x18\x03 \x01(\x03R\tvitalsAge\x12\x19\n" +
 	"\bslow_for\x18\x04 \x01(\x03R\aslowFor\x12\x1b\n" +
 	"\tquiet_for\x18\x05 \x01(\x03R\bquietFor\x12\x18\n" +
-	"\adeposed\x18\x06 \x01(\bR\adeposed\"\xa1\x02\n" +
+	"\adeposed\x18\x06 \x01(\bR\adeposed\"\xb6\x02\n" +
 	"\vRelayReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -576,7 +584,8 @@ const file_api_vitals_proto_rawDesc = "" +
 	"\bshedding\x18\a \x01(\bR\bshedding\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x17\n" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x15\n" +
-	"\x05build\x18\xef\x03 \x01(\tR\x05build\x12\x10\n" +
+	"\x05build\x18\xef\x03 \x01(\tR\x05build\x12\x13\n" +
+	"\x04zone\x18\xf0\x01 \x01(\tR\x04zone\x12\x10\n" +
 	"\x03age\x18\n" +
 	" \x01(\x03R\x03age\x12\x18\n" +
 	"\averdict\x18\v \x01(\tR\averdictB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"

@@ -36,6 +36,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 const (
@@ -52,11 +54,23 @@ const (
 // The configuration's DialOptions, keep-alive and retry settings apply to those connections alone,
 // except that the DialOptions also apply to a tunnel through a proxy.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
-	return newClient(cfg, options{dial: dialSocket, cpuTime: processCPUTime, allCalls: &processCalls, tunnelOptions: slices.Clone(cfg.DialOptions)})
+	return NewInZone(cfg, "")
+}
+
+// NewInZone is like [New], for a program that runs in a zone. The client prefers the replicas or relays that were started with that
+// name as their --zone, for as long as they are as quick as the others. An empty name means no zone.
+func NewInZone(cfg clientv3.Config, zone string) (*clientv3.Client, error) {
+	if err := api.CheckZone(zone); err != nil {
+		return nil, err
+	}
+	return newClient(cfg, options{
+		zone: zone, dial: dialSocket, cpuTime: processCPUTime, allCalls: &processCalls, tunnelOptions: slices.Clone(cfg.DialOptions),
+	})
 }
 
 // options are what tests and experiments may vary.
 type options struct {
+	zone      string
 	dial      dialFunc
 	noHedging bool
 	cpuTime   func() time.Duration // see pacer

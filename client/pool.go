@@ -222,6 +222,7 @@ func (p *pool) identify(members []*api.Member) {
 			for _, e := range p.endpoints {
 				if e.address.target == target {
 					p.policy.Identify(e.route, m.Id)
+					p.policy.Locate(e.route, m.Zone)
 				}
 			}
 		}
@@ -290,7 +291,7 @@ func (p *pool) noticed(l *link, n *api.Notice, now time.Time) {
 	}
 	l.notice, l.probedAt, l.endpoint.refusals.hasWorked = n, time.Time{}, true
 	p.policy.Noticed(l.endpoint.route, routing.Notice{
-		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
+		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow, Zone: n.Zone,
 	}, p.clock.read(now))
 	p.hearNoticedIndex(l, now)
 }

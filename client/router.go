@@ -70,6 +70,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 	r.policy = routing.New[*endpoint](routing.Config{
 		Connections: leastConnections,
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
+		Zone:        opts.zone,
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	r.scheduler.clock = r.clock
 	r.scheduler.due.run, r.rerouteDue.run, r.fillDue.run = r.mind, r.rerouteOnTime, r.fillWindowsOnTime

@@ -17,7 +17,7 @@ func AddStandby(ctx context.Context, cli *clientv3.Client, peerURLs []string) (*
 	return (*clientv3.MemberAddResponse)(out), err
 }
 
-// ListMembers is a linearizable MemberList that also says which learners are standbys. The client must be from New.
+// ListMembers is a linearizable MemberList that also says which learners are standbys, and each member's zone. The client must be from New.
 func ListMembers(ctx context.Context, cli *clientv3.Client) ([]*pb.Member, *api.Standbys, error) {
 	extension, in := &api.MemberListExtension{Standbys: new(api.Standbys)}, &pb.MemberListRequest{Linearizable: true}
 	asked, _ := proto.Marshal(extension) // it cannot fail
@@ -30,7 +30,7 @@ func ListMembers(ctx context.Context, cli *clientv3.Client) ([]*pb.Member, *api.
 	return out.Members, extension.Standbys, err
 }
 
-// Swap changes the settings for swaps, or begins to give a voter's vote to a standby, or both. It returns the record of
+// Swap changes the settings for swaps and the leader's zone, or begins to give a voter's vote to a standby, or both. It returns the record of
 // swaps, in which one that it has begun is the last. ListMembers shows how that ends.
 // The client must be from New, and be root's if authentication is on.
 func Swap(ctx context.Context, cli *clientv3.Client, request *api.SwapRequest) (*api.Swaps, error) {

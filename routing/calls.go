@@ -337,9 +337,9 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 // go in runs, which share packets and system calls at both ends.
 func (r *Router[T]) load(e *Endpoint[T]) int {
 	if e == r.lastUsed && e.outstanding > 0 {
-		return e.outstanding
+		return e.outstanding * e.weight()
 	}
-	return (e.outstanding + 1) * runFactor
+	return (e.outstanding + 1) * runFactor * e.weight()
 }
 
 // send records a copy, and returns when to look at the call again.

@@ -8,6 +8,7 @@
 //   - That race is the evidence. A replica is penalized by the time that it took beyond its rival for the same
 //     call, so a stall that all share counts against none. Penalties decay, and the calls come back.
 //   - The cluster's verdicts arrive in notices. They cover idle clients, and faults too mild to cause a hedge.
+//   - A client that has a zone prefers the healthy endpoints there (zones.go).
 //   - A client holds two connections, more when it is busy, and one more when none of them responds.
 //
 // The owner reports what happens with [Router.Noticed], [Router.Heard], [Router.Lost] and [Router.Answered],
@@ -36,6 +37,8 @@ type Config struct {
 	Connections int
 	// DialTimeout is how long a dial has to bring its first notice, unless the last did not.
 	DialTimeout time.Duration
+	// Zone, unless empty, is the one whose endpoints are preferred.
+	Zone string
 }
 
 // A Router holds one client's view of the replicas. T is what its owner keeps with each endpoint.
@@ -81,6 +84,8 @@ type Endpoint[T any] struct {
 	lateAt    time.Duration // see chargeLate
 	race      race[T]
 	way       way
+	place     place
+	draw      uint64 // orders those in one place
 
 	dialedAt, redialAt time.Duration
 	paid               bool // for the dial
@@ -122,6 +127,7 @@ type Notice struct {
 	Member, Term, Applied uint64
 	Serving, HasLeader    bool
 	Slow                  []uint64 // the members that a majority has judged slow; the router keeps the slice
+	Zone                  string
 }
 
 // New returns a router with no endpoints.
@@ -145,6 +151,10 @@ func (r *Router[T]) SetConnections(n int) {
 func (r *Router[T]) Add(value T) *Endpoint[T] {
 	e := &Endpoint[T]{Value: value, state: Absent}
 	r.endpoints = slices.Insert(r.endpoints, r.rng.IntN(len(r.endpoints)+1), e)
+	if r.config.Zone != "" {
+		e.draw = r.rng.Uint64()
+		r.orderByZone()
+	}
 	r.due = 0
 	return e
 }
@@ -167,6 +177,13 @@ func (r *Router[T]) Reset(e *Endpoint[T]) {
 func (r *Router[T]) Identify(e *Endpoint[T], member uint64) {
 	if e.phase == disconnected {
 		e.member = member
+	}
+}
+
+// Locate says which zone an unconnected endpoint is in, so that one in the client's own is found without trying each.
+func (r *Router[T]) Locate(e *Endpoint[T], zone string) {
+	if e.phase == disconnected {
+		r.locate(e, zone)
 	}
 }
 
@@ -198,6 +215,7 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 		e.servedAt = now
 	}
 	e.phase, e.member, e.notice, e.noticedAt = connected, n.Member, n, now
+	r.locate(e, n.Zone)
 	r.Heard(e, now)
 	r.due = 0
 }
@@ -253,7 +271,7 @@ func (r *Router[T]) Best() State {
 func (r *Router[T]) Primary() *Endpoint[T] {
 	var primary *Endpoint[T]
 	for _, e := range r.connected {
-		if r.Suitable(e) && (primary == nil || primary.suspect && !e.suspect) {
+		if r.Suitable(e) && (primary == nil || !e.suspect && (primary.suspect || e.place < primary.place)) {
 			primary = e
 		}
 	}

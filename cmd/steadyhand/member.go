@@ -31,7 +31,7 @@ func init() {
 		memberCommand("list", "Show the members", 0, (*roster).list),
 		memberCommand("remove MEMBER", "Remove a member, once it has handed over and answered its clients", 1, (*roster).removeNamed),
 		memberCommand("promote MEMBER", "Give a learner its vote", 1, (*roster).promote),
-		addCommand(), replaceCommand(), swapCommand(), swapsCommand(),
+		addCommand(), replaceCommand(), swapCommand(), swapsCommand(), leaderZoneCommand(),
 	)
 	root.AddCommand(cmd)
 }
@@ -111,7 +111,8 @@ func (r *roster) read(ctx context.Context) error {
 
 func (r *roster) list(context.Context, []string) error {
 	w := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "ID\tNAME\tROLE\tPEER URLS\tCLIENT URLS")
+	zones := survey.ZoneColumn(len(r.standbys.GetZones()) > 0)
+	fmt.Fprintln(w, "ID\tNAME\tROLE\tPEER URLS\tCLIENT URLS"+zones.Cell("ZONE"))
 	for _, m := range r.members {
 		role := "voter"
 		if r.isStandby(m) {
@@ -119,10 +120,14 @@ func (r *roster) list(context.Context, []string) error {
 		} else if m.IsLearner {
 			role = "learner"
 		}
-		fmt.Fprintf(w, "%x\t%s\t%s\t%s\t%s\n", m.ID, cmp.Or(m.Name, "(not started)"), role, strings.Join(m.PeerURLs, ","), strings.Join(m.ClientURLs, ","))
+		fmt.Fprintf(w, "%x\t%s\t%s\t%s\t%s%s\n", m.ID, cmp.Or(m.Name, "(not started)"), role,
+			strings.Join(m.PeerURLs, ","), strings.Join(m.ClientURLs, ","), zones.Cell(r.standbys.GetZones()[m.ID]))
 	}
-	if len(r.standbys.GetIds()) > 0 || r.standbys.GetSwaps() != nil {
+	if len(r.standbys.GetIds()) > 0 || survey.HasSwaps(r.standbys.GetSwaps()) {
 		fmt.Fprintf(w, "\n%s", survey.SwapsOf(r.standbys.Swaps))
+	}
+	if zone := r.standbys.GetSwaps().GetSettings().GetLeaderZone(); zone != "" {
+		fmt.Fprintf(w, "\n%s\n", survey.DescribeLeaderZone(zone))
 	}
 	return w.Flush()
 }

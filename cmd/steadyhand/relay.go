@@ -47,6 +47,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 	f := cmd.Flags()
 	f.StringSliceVar(&upstream.Endpoints, "endpoints", nil, "the replicas' client URLs")
 	f.StringVar(&cfg.Name, "name", "", "what status and the console call this relay (default: its host's name and its first port)")
+	f.Var((*zoneFlag)(&upstream.Zone), "zone", "the zone that this relay is in, whose replicas it prefers and whose clients prefer it")
 	f.StringVar(&files.TrustedCAFile, "cacert", "", "verify the replicas' certificates with this CA bundle")
 	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it")
 	f.StringVar(&files.KeyFile, "key", "", "the key of --cert")

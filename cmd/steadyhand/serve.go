@@ -111,6 +111,7 @@ func diskTrustFlags(f *pflag.FlagSet, cfg *node.Config) {
 // memberFlags say who a replica is, and where.
 func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
 	f.StringVar(&cfg.Name, "name", node.DefaultName, "this replica's name in --initial-cluster")
+	f.Var((*zoneFlag)(&cfg.Zone), "zone", "the zone that this replica is in, such as a cloud's availability zone or a rack")
 	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
 	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
 	f.StringSliceVar(&cfg.AdvertiseClientURLs, "advertise-client-urls", nil, "where clients can reach this replica (default: where it listens)")

@@ -57,9 +57,11 @@ const Starting = api.Starting
 
 // publishIdle publishes the status of a node whose loop is not running.
 func (n *node) publishIdle(why string) {
-	s := &service.Status{ClusterID: n.cluster.id, MemberID: n.cluster.self, Waiting: why}
+	s := &service.Status{ClusterID: n.cluster.id, MemberID: n.cluster.self, Zone: n.cfg.Zone, Waiting: why}
 	for _, m := range n.cluster.roster.GetMembers() {
-		s.Members = append(s.Members, service.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner, Standby: m.Standby})
+		s.Members = append(s.Members, service.Member{
+			ID: m.Id, Name: m.Name, Zone: m.Zone, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner, Standby: m.Standby,
+		})
 	}
 	n.publish(s, true)
 }

@@ -33,7 +33,7 @@ const DefaultToken = "etcd-cluster"
 
 // Config is what `steadyhand serve` is told. The names are those of etcd's flags.
 type Config struct {
-	Name, DataDir                            string
+	Name, Zone, DataDir                      string
 	ListenClientURLs, AdvertiseClientURLs    []string
 	ListenPeerURLs, InitialAdvertisePeerURLs []string
 	InitialCluster, InitialClusterToken      string

@@ -307,7 +307,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.stateRunner = newStateRunner(n.now)
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
-		Roster: n.cluster.roster, Named: n.named, ListenFirst: n.listenFirst(recovered, record), Existing: !n.founds, Limits: n.cfg.Budget.Limits,
+		Zone: n.cfg.Zone, Roster: n.cluster.roster, Named: n.named, ListenFirst: n.listenFirst(recovered, record), Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		HeardRoster: heard, KeepRoster: rosters.keep, DiskLearnt: n.writer.learnt(), HeapHasRoom: n.heapHasRoomFor,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },

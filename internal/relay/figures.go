@@ -59,7 +59,7 @@ func (t *tally) report(status *service.Status) *api.RelayReport {
 	recent := t.calls.Since(t.reported)
 	t.reported = t.calls
 	return &api.RelayReport{
-		Id: status.MemberID, Name: c.Name, Clients: uint32(c.NativeClients + c.EtcdClients),
+		Id: status.MemberID, Name: c.Name, Zone: status.Zone, Clients: uint32(c.NativeClients + c.EtcdClients),
 		P99: int64(recent.Quantile(0.99)), Delay: int64(c.Delay), Build: version.String(),
 		Starved: c.Starved, Shedding: c.Shedding, Stopping: c.Stopping, CutOff: status.CutOff,
 	}

@@ -58,6 +58,7 @@ type Config struct {
 	Endpoints []string     // their client URLs; given a majority, the relay follows the members
 	TLS       *secure.Keys // for https, and for endpoints without a scheme
 	Log       *slog.Logger
+	Zone      string // its own, whose voters it prefers; it may be empty
 	// ClientTLS, unless nil, is what the relay's own clients are checked by. It is given the voters' revocation lists.
 	ClientTLS *secure.Keys
 	// RequestBytes is the largest request. Zero leaves the default.
@@ -132,7 +133,7 @@ func New(cfg Config) (*Relay, error) {
 	r.epoch = time.Now()
 	r.now = r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout}, random)
+	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout, Zone: cfg.Zone}, random)
 	for _, url := range cfg.Endpoints {
 		if err := r.addVoter(url); err != nil {
 			return nil, err
@@ -253,7 +254,7 @@ func (r *Relay) Status() (*service.Status, <-chan struct{}) {
 
 func (r *Relay) publish() {
 	s := &service.Status{
-		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
+		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id, Zone: r.cfg.Zone,
 		Waiting:  "this relay reaches no replica that is serving",
 		CutOff:   r.policy.Best() >= routing.Leaderless,
 		Shedding: r.tally.currentCondition().Shedding,

@@ -189,7 +189,7 @@ func (r *Relay) reportNotice(l *link) {
 	n := l.notice
 	r.watches.Connected(watchLink{r, l})
 	r.policy.Noticed(l.voter.route, routing.Notice{
-		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
+		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow, Zone: n.Zone,
 	}, r.clock())
 }
 

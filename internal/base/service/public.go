@@ -41,13 +41,13 @@ func (s *Status) memberNamedAt(text string) (id uint64, length int) {
 
 func isWordByte(b byte) bool { return unicode.IsLetter(rune(b)) || unicode.IsDigit(rune(b)) }
 
-// Nameless returns a copy of s whose members have no names or URLs, so that Label gives their IDs.
+// Nameless returns a copy of s whose members have no names, zones or URLs, so that Label gives their IDs.
 func (s *Status) Nameless() *Status {
 	out := *s
 	out.Waiting, out.Members = s.PublicWaiting(), slices.Clone(s.Members)
 	for i := range out.Members {
 		m := &out.Members[i]
-		m.Name, m.PeerURLs, m.ClientURLs = "", nil, nil
+		m.Name, m.Zone, m.PeerURLs, m.ClientURLs = "", "", nil, nil
 	}
 	return &out
 }

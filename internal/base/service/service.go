@@ -230,6 +230,7 @@ type Status struct {
 	OtherHistory        bool
 	ClusterVersion      uint32 // as in api.Status
 	DataDir             string // absolute
+	Zone                string // of this replica or relay, or empty
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64
 	Revision            int64
@@ -280,6 +281,7 @@ type Status struct {
 type Member struct {
 	ID         uint64
 	Name       string
+	Zone       string // empty if it has none
 	PeerURLs   []string
 	ClientURLs []string // empty until the member has been heard from
 	Learner    bool     // it has no vote, and gets no verdict

@@ -635,6 +635,7 @@ type Member struct {
 	WantsVote   bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"`         // a learner that the leader promotes as soon as it has caught up
 	Standby     bool                   `protobuf:"varint,240,opt,name=standby,proto3" json:"standby,omitempty"`                            // a learner that may be given the vote of a slow voter, from cluster version 4
 	MissedSwaps uint32                 `protobuf:"varint,241,opt,name=missed_swaps,json=missedSwaps,proto3" json:"missed_swaps,omitempty"` // how many swaps in a row were finished before this voter had acknowledged them
+	Zone        string                 `protobuf:"bytes,242,opt,name=zone,proto3" json:"zone,omitempty"`                                   // from its --zone, and from cluster version 4
 	// A digest of the --initial-cluster and token that it last ran with. By this it knows its cluster
 	// when none of those that they name is left.
 	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
@@ -726,6 +727,13 @@ func (x *Member) GetMissedSwaps() uint32 {
 		return x.MissedSwaps
 	}
 	return 0
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *Member) GetFlags() uint64 {
@@ -1529,7 +1537,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xf8\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\x8d\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1540,7 +1548,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"wants_vote\x18\x06 \x01(\bR\twantsVote\x12\x19\n" +
 	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\"\n" +
-	"\fmissed_swaps\x18\xf1\x01 \x01(\rR\vmissedSwaps\x12\x14\n" +
+	"\fmissed_swaps\x18\xf1\x01 \x01(\rR\vmissedSwaps\x12\x13\n" +
+	"\x04zone\x18\xf2\x01 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05flags\x18F \x01(\x06R\x05flags\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +

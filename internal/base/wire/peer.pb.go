@@ -1484,7 +1484,7 @@ type Report struct {
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
-	Overloaded    bool    `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only in a cluster with standbys
+	Overloaded    bool    `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only where that holds back a swap or a move of the lead
 	Drained       bool    `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

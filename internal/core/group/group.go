@@ -114,7 +114,7 @@ func (g *Group) Adopt(roster *wire.Roster, nextIndex uint64) {
 		}
 		p := cmp.Or(g.Peer(m.Id), &Peer{ID: m.Id, Report: new(wire.Report), HeardAt: LongAgo})
 		p.Name, p.Learner, p.Standby = g.Name(m.Id), m.Learner, m.Standby
-		p.Fed = fed(m)
+		p.Zone, p.Fed = m.Zone, fed(m)
 		if len(m.PeerUrls) > 0 && m.PeerUrls[0] != p.address {
 			if p.address != "" {
 				p.MovedAt = nextIndex

@@ -17,6 +17,7 @@ type Peer struct {
 	// These are from the roster.
 	ID      uint64
 	Name    string
+	Zone    string
 	Learner bool
 	Standby bool   // it is a learner too
 	Fed     bool   // see Group.Fed

@@ -35,8 +35,8 @@ type View struct {
 	Unheard map[uint64][]uint64
 	Rand    *rand.Rand
 
-	// Ready lists the standbys that are fit to take a vote, the best first.
-	Ready []uint64
+	// Ready lists the standbys that are fit to take a voter's vote, the best first.
+	Ready func(voter uint64) []uint64
 	// ClockMillis is the logged clock, and UnixMillis the time of day, for the record of a swap.
 	ClockMillis int64
 	UnixMillis  func() int64

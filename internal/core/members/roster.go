@@ -93,7 +93,7 @@ func Next(r *wire.Roster) *wire.Roster {
 func ListResponse(r *wire.Roster, request []byte) []byte {
 	response := encode(&pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: list(r)})
 	if asked := new(api.MemberListExtension); proto.Unmarshal(request, asked) == nil && asked.Standbys != nil {
-		return append(response, encode(&api.MemberListExtension{Standbys: &api.Standbys{Ids: Standbys(r), Swaps: r.Swaps}})...)
+		return append(response, encode(&api.MemberListExtension{Standbys: &api.Standbys{Ids: Standbys(r), Swaps: r.Swaps, Zones: zonesOf(r)}})...)
 	}
 	return response
 }

@@ -14,7 +14,7 @@ import (
 var (
 	errTooManyStandbys = status.Errorf(codes.FailedPrecondition, "steadyhand: a cluster may have at most %d standbys", MaxStandbys)
 	errNoStandbysYet   = status.Errorf(codes.FailedPrecondition,
-		"steadyhand: standbys need cluster version %d: upgrade every member, and run `steadyhand upgrade finalize`", version.Fourth)
+		"steadyhand: standbys and a leader's zone need cluster version %d: upgrade every member, and run `steadyhand upgrade finalize`", version.Fourth)
 )
 
 // Standbys returns the IDs of the standbys.

@@ -77,6 +77,9 @@ func parseSwap(body []byte) (*api.SwapRequest, error) {
 	case r.DelayMs != 0 && (r.DelayMs < minSwapDelay.Milliseconds() || r.DelayMs > maxSwapDelay.Milliseconds()):
 		return nil, errSwapDelay
 	}
+	if err := api.CheckZone(r.GetLeaderZone()); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "steadyhand: %v", err)
+	}
 	return r, nil
 }
 
@@ -87,43 +90,54 @@ func decideSwap(next *wire.Roster, r *api.SwapRequest, view View) error {
 	if settings.DelayMs = cmp.Or(r.DelayMs, settings.DelayMs); r.Paused != nil {
 		settings.Paused = *r.Paused
 	}
+	if r.LeaderZone != nil {
+		if err := checkLeaderZone(next, *r.LeaderZone); err != nil {
+			return err
+		}
+		settings.LeaderZone = *r.LeaderZone
+	}
 	if next.Swaps.Settings = settings; r.From == 0 {
 		return nil
 	}
 	return BeginSwap(next, &api.Swap{From: r.From, To: r.To, Reason: ByOperator}, view)
 }
 
-// CheckSwap says why a voter may not be swapped for a standby now, or for the best one if to is zero. Of the view it needs only Active and Ready.
-func CheckSwap(r *wire.Roster, from, to uint64, view View) error {
-	refuse := func(format string, args ...any) error {
-		return status.Errorf(codes.FailedPrecondition, "steadyhand: "+format, args...)
+// ChooseStandby returns the standby that may take a voter's vote now: the one named, or the best if to is zero. Otherwise it says
+// why none may. Of the view it needs only Active and Ready.
+func ChooseStandby(r *wire.Roster, from, to uint64, view View) (uint64, error) {
+	refuse := func(format string, args ...any) (uint64, error) {
+		return 0, status.Errorf(codes.FailedPrecondition, "steadyhand: "+format, args...)
 	}
+	ready := view.Ready(from)
+	best := slices.IndexFunc(ready, func(id uint64) bool { return (to == 0 || id == to) && !GivesZoneQuorum(r, from, id) })
 	switch voters := Voters(r); {
 	case UnderWay(r) != nil:
-		return errSwapUnderWay
+		return 0, errSwapUnderWay
 	case !slices.Contains(voters, from):
 		return refuse("%s is not a voter", Name(r, from))
 	case len(voters) < 3:
 		return refuse("a swap needs three voters or more")
 	case to != 0 && !Find(r, to).GetStandby():
 		return refuse("%s is not a standby", Name(r, to))
-	case to != 0 && !slices.Contains(view.Ready, to):
+	case to != 0 && !slices.Contains(ready, to):
 		return refuse("%s is unreachable, slow or catching up", Name(r, to))
-	case len(view.Ready) == 0:
+	case len(ready) == 0:
 		return refuse("no standby is healthy and caught up")
+	case best < 0:
+		standby := cmp.Or(to, ready[0])
+		return refuse("a vote for %s would give the zone %s a quorum", Name(r, standby), Find(r, standby).Zone)
 	case !enoughHaveHeard(r, from, len(voters), view.Active):
-		return errNoSlack
+		return 0, errNoSlack
 	}
-	return nil
+	return ready[best], nil
 }
 
 // BeginSwap records a swap in next, which is from Next, or says why it may not begin. The caller sets the swap's From, Reason
 // and Evidence, and may set To.
-func BeginSwap(next *wire.Roster, swap *api.Swap, view View) error {
-	if err := CheckSwap(next, swap.From, swap.To, view); err != nil {
+func BeginSwap(next *wire.Roster, swap *api.Swap, view View) (err error) {
+	if swap.To, err = ChooseStandby(next, swap.From, swap.To, view); err != nil {
 		return err
 	}
-	swap.To = cmp.Or(swap.To, view.Ready[0])
 	// The names are cut, since the roster must fit in a greeting however long they are.
 	swap.FromName, swap.ToName = fmt.Sprintf("%.64s", Name(next, swap.From)), fmt.Sprintf("%.64s", Name(next, swap.To))
 	swap.BeganMs, swap.BeganUnixMs = view.ClockMillis, view.UnixMillis()

@@ -16,7 +16,7 @@ import (
 // swappable is like cluster, and its working standbys are ready.
 func swappable(letters string) (*wire.Roster, View) {
 	roster, view := cluster(letters)
-	view.Ready = slices.DeleteFunc(Standbys(roster), func(id uint64) bool { return !view.Active(id) })
+	view.Ready = activeStandbys(roster, view)
 	view.UnixMillis = func() int64 { return 1 }
 	return roster, view
 }
@@ -55,7 +55,7 @@ func TestARequestForASwap(t *testing.T) {
 // swap takes a swap through all its steps, and returns why it could not begin.
 func swap(t *testing.T, r *wire.Roster, from uint64, view View) error {
 	t.Helper()
-	view.Ready = slices.DeleteFunc(Standbys(r), func(id uint64) bool { return !view.Active(id) })
+	view.Ready = activeStandbys(r, view)
 	if err := BeginSwap(r, &api.Swap{From: from, Reason: "disk"}, view); err != nil {
 		return err
 	}
@@ -113,5 +113,45 @@ func TestARosterFromBeforeASwapHasNotGoneOnWithoutAnybody(t *testing.T) {
 	}
 	if !WentOnWithout(after, before, 1) {
 		t.Error("the present roster does not stop a voter that has missed the swap")
+	}
+}
+
+func activeStandbys(r *wire.Roster, view View) func(uint64) []uint64 {
+	ready := slices.DeleteFunc(Standbys(r), func(id uint64) bool { return !view.Active(id) })
+	return func(uint64) []uint64 { return ready }
+}
+
+func TestZonesLimitSwapsAndOneMayBeNamedToLead(t *testing.T) {
+	for _, c := range []struct {
+		cluster, zones string // a letter for each member, or a space for none
+		request        *api.SwapRequest
+		to             uint64
+		refusal        string
+	}{
+		{"VVVSS", "abcbd", &api.SwapRequest{From: 1}, 5, ""},
+		{"VVVSS", "abcbd", &api.SwapRequest{From: 2}, 4, ""},
+		{"VVVS", "    ", &api.SwapRequest{From: 1}, 4, ""},
+		{"VVVS", "aaba", &api.SwapRequest{From: 3}, 4, ""}, // It has a quorum already.
+		{"VVVVVS", "aabbcc", &api.SwapRequest{From: 1}, 6, ""},
+		{"VVVVS", "abcda", &api.SwapRequest{From: 2}, 5, ""},
+		{"VVVSS", "abcbd", &api.SwapRequest{From: 1, To: 4}, 0, "the zone b a quorum"},
+		{"VVVS", "aabb", &api.SwapRequest{From: 1}, 0, "the zone b a quorum"},
+		{"VVVS", " bcb", &api.SwapRequest{From: 1}, 0, "the zone b a quorum"},
+		{"VVVVS", "aabca", &api.SwapRequest{From: 3}, 0, "the zone a a quorum"},
+		{"VVV", "abc", &api.SwapRequest{LeaderZone: new("b")}, 0, ""},
+		{"VVV", "abc", &api.SwapRequest{LeaderZone: new("B")}, 0, `no member is in the zone "B"`},
+		{"VVV", "abc", &api.SwapRequest{LeaderZone: new("a\nb")}, 0, "not the name of a zone"},
+		{"VVV", "abc", &api.SwapRequest{LeaderZone: new(strings.Repeat("a", 64))}, 0, "not the name of a zone"},
+	} {
+		roster, view := swappable(c.cluster)
+		for i, m := range roster.Members {
+			m.Zone = strings.TrimSpace(c.zones[i : i+1])
+		}
+		d, err := Decide(roster, api.Op_OP_SWAP, encode(c.request), view)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%q, %v: %v; want %q", c.zones, c.request, err, c.refusal)
+		} else if err == nil && (UnderWay(d.Roster).GetTo() != c.to || LeaderZone(d.Roster) != c.request.GetLeaderZone()) {
+			t.Errorf("%q, %v: the roster is %v", c.zones, c.request, d.Roster)
+		}
 	}
 }

@@ -28,4 +28,8 @@ const (
 	swapPatience = 10 * time.Second
 	// standbyLag is how far a standby may be behind the leader and still be chosen. It gets its entries at second hand.
 	standbyLag = 10 * inStepWithin
+
+	// settledAfter is how long a zone must keep the lead for its return to have been worth while, and the longest wait for the
+	// next. A zone that is never fit to lead then costs clients two changes of leader in that time, of about 20 ms each.
+	settledAfter = 10 * time.Minute
 )

@@ -19,6 +19,9 @@ func TestLimitsAgree(t *testing.T) {
 	if swapPatience < 3*lately || swapPatience < 5*standbyLag || 5*lately > members.DefaultSwapDelay {
 		t.Error("a swap could be abandoned too soon, or one pause could count for much of the delay")
 	}
+	if settledAfter < 16*members.DefaultSwapDelay {
+		t.Error("the wait before the lead returns to its zone could hardly grow")
+	}
 	if tendEvery > inStepWithin/2 {
 		t.Error("a learner could be in step for a while unnoticed")
 	}

@@ -14,7 +14,7 @@
 // next copy three others have acknowledged a tick, so r4 is asked to leave. When r4 reports that it has drained,
 // Decide returns a change with the roster of four.
 //
-// The changes that nobody asks for come from Tend: the promotion of learners, and swaps (swap.go).
+// The changes that nobody asks for come from Tend: the promotion of learners, and swaps (swap.go). It also returns the lead to its zone (zone.go).
 package reconfig
 
 import (
@@ -37,7 +37,7 @@ import (
 
 // Config is what a Planner needs.
 type Config struct {
-	// Self is what this replica says of itself: its name, client URLs and flags.
+	// Self is what this replica says of itself: its name, zone, client URLs and flags.
 	Self *wire.Member
 	// Founders is the roster that this process was started with, or nil.
 	Founders *wire.Roster
@@ -59,6 +59,7 @@ type Planner struct {
 	cfg  Config
 	term term
 	slow slowTimes
+	zone leaderZone
 }
 
 // term is what a leader knows in its present term.

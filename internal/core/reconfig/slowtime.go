@@ -37,6 +37,7 @@ func (pl *Planner) Observe(v group.View, overloaded bool) {
 	if s.observedAt = v.Now; generalOverload(v, overloaded) {
 		s.overloadEnds = v.Now + lately
 	}
+	pl.zone.observe(v, elapsed, v.Now < s.overloadEnds)
 	for _, m := range v.Roster().Members {
 		verdict, t := v.Health.Verdict(m.Id), s.of(v, m.Id)
 		_, quiet := v.Health.Spell(m.Id, v.Now)

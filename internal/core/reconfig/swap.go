@@ -104,9 +104,20 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 		}
 		return 2 * m.MissedSwaps
 	}
+	// But one whose vote can go to no zone must not hold up another.
+	ready := pl.readyStandbys(v)
+	canGo := func(m *wire.Member) bool {
+		return slices.ContainsFunc(ready(m.Id), func(id uint64) bool { return !pl.isSuspect(v, id) && !members.GivesZoneQuorum(roster, m.Id, id) })
+	}
+	goesBefore := func(a, b *wire.Member) bool {
+		if canGo(a) != canGo(b) {
+			return canGo(a)
+		}
+		return urgency(a) > urgency(b)
+	}
 	var due *wire.Member
 	for _, m := range roster.Members {
-		if !m.Learner && *pl.slow.of(v, m.Id) >= members.SwapDelay(roster.Swaps) && (due == nil || urgency(m) > urgency(due)) {
+		if !m.Learner && *pl.slow.of(v, m.Id) >= members.SwapDelay(roster.Swaps) && (due == nil || goesBefore(m, due)) {
 			due = m
 		}
 	}
@@ -120,10 +131,10 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 	case wait > 0:
 		return due.Id, fmt.Sprintf("the budget of %d swaps an hour is spent for another %v", members.SwapBudget, wait.Round(time.Second))
 	}
-	view := members.View{Active: func(id uint64) bool { return isActive(v, id) }, Ready: pl.readyStandbys(v)}
-	if err := members.CheckSwap(roster, due.Id, 0, view); err != nil {
+	view := members.View{Active: func(id uint64) bool { return isActive(v, id) }, Ready: ready}
+	if standby, err := members.ChooseStandby(roster, due.Id, 0, view); err != nil {
 		return due.Id, strings.TrimPrefix(status.Convert(err).Message(), "steadyhand: ")
-	} else if pl.isSuspect(v, view.Ready[0]) {
+	} else if pl.isSuspect(v, standby) {
 		return due.Id, "every standby that is ready has lately been slow, or has failed in a swap"
 	}
 	return due.Id, ""
@@ -137,23 +148,29 @@ func (pl *Planner) SwapObstacle(v group.View) string {
 	return ""
 }
 
-// readyStandbys returns the standbys that are fit to take a vote. Suspects come last, and otherwise those whose last swap is latest.
-// A rule about where votes may go, such as one for zones, belongs here.
-func (pl *Planner) readyStandbys(v group.View) (ids []uint64) {
-	for _, id := range members.Standbys(v.Roster()) {
-		fit := isActive(v, id) && !v.Health.Slow(id)
-		if p := v.Peer(id); fit && (p == nil || !p.Report.Unfit && v.LagOf(p.Report.Applied) < standbyLag) {
-			ids = append(ids, id)
+// readyStandbys returns members.View.Ready. Suspects come last. Of the rest, those in the voter's own zone come first, which keeps
+// the votes spread as the operator left them. Then come those whose last swap is earliest.
+func (pl *Planner) readyStandbys(v group.View) func(voter uint64) []uint64 {
+	roster := v.Roster()
+	return func(voter uint64) []uint64 {
+		var near, far, suspects []uint64
+		for _, id := range members.Standbys(roster) {
+			fit := isActive(v, id) && !v.Health.Slow(id)
+			switch p := v.Peer(id); {
+			case !fit || p != nil && (p.Report.Unfit || v.LagOf(p.Report.Applied) >= standbyLag):
+			case pl.isSuspect(v, id):
+				suspects = append(suspects, id)
+			case members.SameZone(members.Find(roster, voter), members.Find(roster, id)):
+				near = append(near, id)
+			default:
+				far = append(far, id)
+			}
 		}
+		byLastSwap := func(a, b uint64) int { return cmp.Compare(lastSwapOf(v, a), lastSwapOf(v, b)) }
+		slices.SortStableFunc(near, byLastSwap)
+		slices.SortStableFunc(far, byLastSwap)
+		return slices.Concat(near, far, suspects)
 	}
-	rank := func(id uint64) int {
-		if pl.isSuspect(v, id) {
-			return len(v.Roster().Swaps.GetRecent())
-		}
-		return lastSwapOf(v, id)
-	}
-	slices.SortStableFunc(ids, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) })
-	return ids
 }
 
 // lastSwapOf returns the place of a member's last swap among the roster's recent ones, or -1.

@@ -4,31 +4,38 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
 
-// Tend returns a change that nobody has to ask for, if one is due. Or else it may name an heir, to whom this leader
-// should try to hand over, because it is to lose its vote.
-func (pl *Planner) Tend(v group.View) (change *wire.Change, heir uint64) {
+// An Heir is a voter to which the leader should try to hand over. The zero value is none.
+type Heir struct {
+	ID     uint64
+	Reason string // for the log
+}
+
+// Tend returns a change that nobody has to ask for, if one is due. Or else it may name an heir, because this leader
+// is to lose its vote, or is not in the zone that should lead.
+func (pl *Planner) Tend(v group.View) (*wire.Change, Heir) {
 	if v.Now < pl.term.tendAt {
-		return nil, 0
+		return nil, Heir{}
 	}
 	pl.term.tendAt, pl.term.settledAt = v.Now+tendEvery, cmp.Or(pl.term.settledAt, v.Now)
 	if change := pl.upkeep(v); change != nil {
-		return change, 0
+		return change, Heir{}
 	}
 	next, mustHandOver := pl.stepSwap(v)
 	if next != nil {
-		return &wire.Change{Roster: next}, 0
+		return &wire.Change{Roster: next}, Heir{}
 	} else if mustHandOver {
-		return nil, pl.chooseHeir(v)
+		return nil, Heir{pl.chooseHeir(v), "handing over, since this replica is to become a standby"}
 	}
-	return nil, 0
+	return nil, Heir{pl.zone.heir(v), "handing over to the zone that should lead"}
 }
 
-// upkeep logs the founders, so that newcomers find them in the state; records names and client URLs, and that a voter
+// upkeep logs the founders, so that newcomers find them in the state; records names, zones and client URLs, and that a voter
 // has heard of the swaps that it missed; and promotes one learner.
 func (pl *Planner) upkeep(v group.View) *wire.Change {
 	roster := v.Roster()
@@ -44,6 +51,7 @@ func (pl *Planner) upkeep(v group.View) *wire.Change {
 	for _, m := range next.Members {
 		if said := pl.introductionOf(v, m); said != nil {
 			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
+			m.Zone = zoneToLog(v, said)
 		}
 		if caughtUp(m) {
 			m.MissedSwaps, due = 0, true
@@ -61,7 +69,7 @@ func (pl *Planner) upkeep(v group.View) *wire.Change {
 // Introduction returns what the roster should say of this replica, if it is a member and the roster says otherwise.
 // Every replica puts that in its reports.
 func (pl *Planner) Introduction(v group.View) *wire.Member {
-	if v.Self() == nil || introduced(v.Self(), pl.cfg.Self) {
+	if v.Self() == nil || introduced(v, v.Self(), pl.cfg.Self) {
 		return nil
 	}
 	return pl.cfg.Self
@@ -73,13 +81,21 @@ func (pl *Planner) introductionOf(v group.View, m *wire.Member) *wire.Member {
 	if p := v.Peer(m.Id); p != nil {
 		said = p.Report.Introduction
 	}
-	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
+	if said == nil || introduced(v, m, said) || said.SizeVT() > members.MaxMemberBytes {
 		return nil
 	}
 	return said
 }
 
 // introduced reports whether a roster's entry has what the member says of itself.
-func introduced(m, said *wire.Member) bool {
-	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags
+func introduced(v group.View, m, said *wire.Member) bool {
+	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags && zoneToLog(v, said) == m.Zone
+}
+
+// zoneToLog is empty until every member's program keeps zones.
+func zoneToLog(v group.View, said *wire.Member) string {
+	if v.ClusterVersion() < version.Fourth {
+		return ""
+	}
+	return said.Zone
 }

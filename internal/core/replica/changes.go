@@ -56,8 +56,8 @@ func (r *Replica) stepChanges() {
 	change, heir := r.reconfig.Tend(r.view())
 	if change != nil {
 		r.proposeChange(change)
-	} else if heir != 0 && r.handover.Begin(r.view(), heir) == nil {
-		r.log.Info("handing over, since this replica is to become a standby", "to", r.group.Name(heir))
+	} else if heir.ID != 0 && r.handover.Begin(r.view(), heir.ID) == nil {
+		r.log.Info(heir.Reason, "to", r.group.Name(heir.ID))
 		r.again()
 	}
 }

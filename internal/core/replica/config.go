@@ -25,7 +25,7 @@ import (
 // Config describes one process of one replica.
 type Config struct {
 	ClusterID, ID uint64
-	Name          string
+	Name, Zone    string
 	ClientURLs    []string
 	Flags         uint64 // as in wire.Member
 	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,

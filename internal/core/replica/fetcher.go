@@ -52,6 +52,7 @@ func (r *Replica) fetcherView() *catchup.View {
 		d.Present = p.Present(r.now)
 		d.Slow = r.health.Slow(p.ID)
 		d.Standby = p.Fed
+		d.Near = p.Zone != "" && p.Zone == r.cfg.Zone
 		d.Path = &p.Path
 		v.Peers = append(v.Peers, d)
 	}

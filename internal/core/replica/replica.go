@@ -190,7 +190,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}, now)
 	r.handover = handover.New()
 	r.reconfig = reconfig.New(reconfig.Config{
-		Self: &wire.Member{Name: cfg.Name, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
+		Self: &wire.Member{Name: cfg.Name, Zone: cfg.Zone, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
 		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.raft.Progress, NextIndex: r.nextIndex,
 		TimeOfDay: cfg.TimeOfDay,
 	})

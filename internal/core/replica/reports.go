@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/gossip"
@@ -52,10 +53,10 @@ func (r *Replica) report() *wire.Report {
 	return report
 }
 
-// overloaded reports whether the frontend has more calls than it can serve, where that could hold back a swap.
+// overloaded reports whether the frontend has more calls than it can serve, where that could hold back a swap, or the return of the lead to its zone.
 func (r *Replica) overloaded() bool {
 	hasStandbys := slices.ContainsFunc(r.group.Roster().Members, (*wire.Member).GetStandby)
-	return hasStandbys && r.frontend.HasTooMuch(r.now)
+	return (hasStandbys || members.LeaderZone(r.group.Roster()) != "") && r.frontend.HasTooMuch(r.now)
 }
 
 // delays calls the disk backlogged at three quarters of the leader's window. The rest of

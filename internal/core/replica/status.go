@@ -27,7 +27,7 @@ func (r *Replica) StatusChanged() bool { return r.statusChanged }
 func (r *Replica) Status() *service.Status {
 	r.statusChanged = false
 	s := r.gate.Status(r.view(), r.checkpoints.Troubles(r.checkpointView()))
-	s.ClusterID, s.Space = r.cfg.ClusterID, r.space()
+	s.ClusterID, s.Zone, s.Space = r.cfg.ClusterID, r.cfg.Zone, r.space()
 	s.Swaps, s.SwapObstacle = r.group.Roster().Swaps, r.reconfig.SwapObstacle(r.view())
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
 	// It counts as overloaded only if it has no fault that would make another a better frontend.

@@ -60,7 +60,8 @@ func (g *Gate) Status(v group.View, diskTroubles []string) *service.Status {
 	for _, m := range v.Roster().Members {
 		verdict := v.Health.Verdict(m.Id)
 		member := service.Member{
-			ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner, Standby: m.Standby, Applied: v.Applied,
+			ID: m.Id, Name: m.Name, Zone: m.Zone, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls,
+			Learner: m.Learner, Standby: m.Standby, Applied: v.Applied,
 			Slow: verdict.Resource.String(), Evidence: verdict.Evidence(), Harmless: v.Health.Harmless(m.Id, v.Now),
 			Lasting: v.Health.Lasting(m.Id) && (m.Id != v.ID() || !g.onlyRestarted(v)),
 		}

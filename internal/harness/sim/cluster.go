@@ -29,7 +29,9 @@ type Config struct {
 	// Spares are further machines, each of which can be added as a member once.
 	Spares int
 	// Doubles are further machines still, on which the first so many members can run a second time.
-	Doubles   int
+	Doubles int
+	// Zones are the names that the first so many machines give their zones. They put no distance between them.
+	Zones     []string
 	Limits    replica.Limits
 	TrustDisk bool
 	// OldPrograms is how many machines begin with the program of the previous cluster version.
@@ -109,6 +111,9 @@ func New(cfg Config) *Cluster {
 	machines := cfg.Replicas + cfg.Spares + cfg.Doubles
 	for i := range machines {
 		m := newMachine(c, i)
+		if i < len(cfg.Zones) {
+			m.Zone = cfg.Zones[i]
+		}
 		if i < cfg.OldPrograms {
 			m.program = oldProgram
 		}

@@ -186,7 +186,7 @@ func (p *process) notify() {
 	}
 	before := t.notice
 	t.notice = routing.Notice{
-		Member: p.id, Term: s.Term, Applied: s.Applied, Serving: s.Serving, HasLeader: now-p.ledAt < electionTime,
+		Member: p.id, Term: s.Term, Applied: s.Applied, Serving: s.Serving, HasLeader: now-p.ledAt < electionTime, Zone: s.Zone,
 	}
 	for _, member := range s.Members {
 		if member.Slow != "" && !member.Harmless {

@@ -39,6 +39,9 @@ type Machine struct {
 	// Disk may be replaced while the machine is down.
 	Disk *vfs.Mem
 
+	// Zone is what its processes are started with.
+	Zone string
+
 	// Cores and Card are nil without Hardware.
 	Cores   *cpu.Processor
 	Card    *nic.Card
@@ -132,7 +135,7 @@ func (m *Machine) start(continues bool) {
 	c.noteOutage()
 	c.ledger.started(p, recovered, c.cfg.TrustDisk || continues)
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits,
+		ClusterID: 1, ID: m.id, Name: m.name, Zone: m.Zone, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits,
 		TrustDisk: c.cfg.TrustDisk, Continues: continues,
 		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,

@@ -15,12 +15,21 @@ import (
 // SeedWithSwaps is like Seed, but standbys take the votes of voters among the faults, both unasked and at an operator's
 // request. In every fourth seed the operator also adds, promotes and removes members.
 func SeedWithSwaps(seed uint64, trace io.Writer, verbose bool) Result {
+	return seedWithSwaps(seed, trace, verbose, nil)
+}
+
+// seedWithSwaps is given the names of the machines' zones, if any. One of those should then lead.
+func seedWithSwaps(seed uint64, trace io.Writer, verbose bool, zones []string) Result {
 	cfg, standbys, onlySwaps := randomConfig(seed), 1+int(seed/4%members.MaxStandbys), seed%4 != 0
 	if cfg.Replicas, cfg.Spares = max(cfg.Replicas, 3), standbys; !onlySwaps {
 		cfg.Spares += 2
 	}
+	cfg.Zones = zones
 	return play(cfg, trace, verbose, func(c *Cluster) {
 		c.StartStandbys(standbys)
+		if zones != nil {
+			c.SetSwaps(&api.SwapRequest{LeaderZone: &pick(c.rand, c.Members()...).Zone}, func(error) {})
+		}
 		c.SetSwaps(&api.SwapRequest{DelayMs: time.Second.Milliseconds()}, func(error) {})
 		if seed%16 == 1 {
 			c.pauseStandbyAmidSwap()
@@ -163,6 +172,8 @@ func (c *Cluster) checkSwap(before, next *wire.Roster) {
 		c.fail("swaps", "a voter was demoted before its swap ended: %v", next)
 	case len(members.Standbys(next)) > members.MaxStandbys:
 		c.fail("swaps", "there are too many standbys: %v", next)
+	case was == nil && is != nil && !slices.Contains([]string{"", zoneWithQuorum(before, nil)}, zoneWithQuorum(before, is)):
+		c.fail("swaps", "a swap gives a zone a quorum: %v", next)
 	case was == nil && is != nil && is.Reason != members.ByOperator:
 		c.Reached["swap begun unasked"]++
 		c.Reached["swap for "+is.Reason]++
@@ -178,4 +189,17 @@ func (c *Cluster) checkSwap(before, next *wire.Roster) {
 	if was != nil && before.Lineage.GetCommittedTerm() != next.Lineage.GetCommittedTerm() {
 		c.Reached["swap taken over by another leader"]++
 	}
+}
+
+// zoneWithQuorum returns the zone that has most of a roster's votes, or "". It counts them as after a swap, unless that is nil.
+func zoneWithQuorum(r *wire.Roster, swap *api.Swap) string {
+	votes := map[string]int{}
+	for _, m := range r.Members {
+		if !m.Learner && m.Id != swap.GetFrom() || m.Id == swap.GetTo() {
+			if votes[m.Zone]++; 2*votes[m.Zone] > len(members.Voters(r)) {
+				return m.Zone
+			}
+		}
+	}
+	return ""
 }

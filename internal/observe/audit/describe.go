@@ -130,6 +130,9 @@ func memberDetails(c *api.Command) Details {
 		if r.Paused != nil {
 			details["paused"] = fmt.Sprint(*r.Paused)
 		}
+		if r.LeaderZone != nil {
+			details["leader_zone"] = fmt.Sprintf("%.64q", *r.LeaderZone) // An empty one is a setting too.
+		}
 		return details
 	}
 	return nil

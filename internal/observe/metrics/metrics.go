@@ -165,6 +165,8 @@ func (s scrape) members() {
 		name := s.status.Label(m.ID)
 		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner),
 			"standby", strconv.FormatBool(m.Standby))
+		s.gauge("steadyhand_member_zone", "Each member's zone, which may be empty, and whether that should lead.", 1, "member", name, "zone", m.Zone,
+			"should_lead", strconv.FormatBool(m.Zone != "" && m.Zone == s.status.Swaps.GetSettings().GetLeaderZone()))
 		if m.ID == s.status.MemberID {
 			s.gauge("etcd_server_is_learner", "1 if this replica is a learner.", bit(m.Learner))
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -13,6 +14,7 @@ import (
 type Relay struct {
 	Name  string `json:"name"`
 	Build string `json:"build"`
+	Zone  string `json:"zone,omitempty"`
 	// Slow is the verdict, as in api.RelayReport.
 	Slow     string  `json:"slow,omitempty"`
 	Shedding bool    `json:"shedding,omitempty"`
@@ -33,7 +35,7 @@ func (r *Report) addRelays(answers []Answer) {
 		relay := Relay{
 			Name: heard.Name, Slow: heard.Verdict, Shedding: heard.Shedding, Stopping: heard.Stopping, Clients: heard.Clients,
 			P99: float64(heard.P99) / float64(time.Millisecond), Pause: float64(heard.Delay) / float64(time.Millisecond),
-			Unheard: roundSeconds(heard.Age), Build: heard.Build,
+			Unheard: roundSeconds(heard.Age), Build: heard.Build, Zone: heard.Zone,
 		}
 		r.Relays = append(r.Relays, relay)
 		goesWithoutSaying := relay.Slow == api.RelayCutOff && r.Leader == ""
@@ -64,7 +66,8 @@ func (r *Report) writeRelays(table io.Writer) {
 	if len(r.Relays) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "RELAY\tCLIENTS\tP99\tVERDICT\tBUILD")
+	zones := ZoneColumn(slices.ContainsFunc(r.Relays, func(relay Relay) bool { return relay.Zone != "" }))
+	fmt.Fprintln(table, "RELAY\tCLIENTS\tP99\tVERDICT\tBUILD"+zones.Cell("ZONE"))
 	for _, relay := range r.Relays {
 		p99, verdict := "-", "healthy"
 		if relay.P99 > 0 && relay.Slow != api.RelaySilent {
@@ -75,7 +78,7 @@ func (r *Report) writeRelays(table io.Writer) {
 		} else if relay.Stopping {
 			verdict = "stopping"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", relay.Name, relay.Clients, p99, verdict, cmp.Or(relay.Build, "-"))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s%s\n", relay.Name, relay.Clients, p99, verdict, cmp.Or(relay.Build, "-"), zones.Cell(relay.Zone))
 	}
 	fmt.Fprintln(table)
 }

@@ -123,6 +123,10 @@ type Report struct {
 	Relays   []Relay  `json:"relays,omitempty"`
 	Swaps    *Swaps   `json:"swaps,omitempty"` // nil if the cluster has had no use for them
 	Findings []string `json:"findings"`
+	// Warnings are about how the cluster is laid out. They do not count against its health.
+	Warnings []string `json:"warnings,omitempty"`
+	// LeaderZone is the zone that should lead, if an operator has named one.
+	LeaderZone string `json:"leader_zone,omitempty"`
 	// TwoHistories says that members have acknowledged different writes, or may have. It is the first finding.
 	TwoHistories bool `json:"two_histories,omitempty"`
 
@@ -142,6 +146,7 @@ type Report struct {
 type Member struct {
 	Name     string `json:"name"`
 	Endpoint string `json:"endpoint"`
+	Zone     string `json:"zone,omitempty"`
 	// Role is "leader", "follower", "standby", "learner", "waiting", or "unknown" for any other of which there is no news.
 	Role string `json:"role"`
 	// Slow is the verdict, as in api.Member.
@@ -210,6 +215,7 @@ func Summarize(answers []Answer) *Report {
 	}
 	r.explainMembers()
 	r.addSwaps(witness)
+	r.addZones(witness)
 	r.Findings = append(r.Findings, explainStrays(witness, answers)...)
 	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
 	r.addRelays(answers)
@@ -287,7 +293,7 @@ func bestWitness(answers []Answer) (best *api.Status) {
 const probationAfter = time.Second
 
 func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
-	m := Member{Name: seen.Name, Role: "unknown", Slow: seen.Slow, Evidence: seen.Evidence, Build: buildOf(seen.Id, answers)}
+	m := Member{Name: seen.Name, Zone: seen.Zone, Role: "unknown", Slow: seen.Slow, Evidence: seen.Evidence, Build: buildOf(seen.Id, answers)}
 	if len(seen.ClientUrls) > 0 {
 		m.Endpoint = bare(seen.ClientUrls[0])
 	}
@@ -393,9 +399,10 @@ func (r *Report) explainMembers() {
 func (r *Report) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if len(r.Members) > 0 {
-		fmt.Fprintln(table, "NAME\tENDPOINT\tROLE\tTERM\tAPPLIED\tLAG\tCLIENTS\tCALLS/S\tP99\tFSYNC\tVERDICT")
+		zones := ZoneColumn(slices.ContainsFunc(r.Members, func(m Member) bool { return m.Zone != "" }))
+		fmt.Fprintln(table, "NAME\tENDPOINT\tROLE\tTERM\tAPPLIED\tLAG\tCLIENTS\tCALLS/S\tP99\tFSYNC\tVERDICT"+zones.Cell("ZONE"))
 		for _, m := range r.Members {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, cmp.Or(m.Endpoint, "-"), m.Role, m.cells(), r.verdict(m))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s%s\n", m.Name, cmp.Or(m.Endpoint, "-"), m.Role, m.cells(), r.verdict(m), zones.Cell(m.Zone))
 		}
 		fmt.Fprintln(table)
 	}
@@ -403,6 +410,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	r.writeBuilds(table)
 	if r.Swaps != nil {
 		fmt.Fprintf(table, "%s\n", r.Swaps)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(table, "Warning:", warning)
 	}
 	for _, finding := range r.Findings {
 		fmt.Fprintln(table, finding)

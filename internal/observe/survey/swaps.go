@@ -54,8 +54,13 @@ func (s *Swaps) String() string {
 	return text
 }
 
+// HasSwaps reports whether a record, which may be nil, has anything to say of swaps.
+func HasSwaps(record *api.Swaps) bool {
+	return len(record.GetRecent()) > 0 || record.GetSettings().GetPaused() || record.GetSettings().GetDelayMs() != 0
+}
+
 func (r *Report) addSwaps(witness *api.Status) {
-	if witness.GetSwaps() != nil || slices.ContainsFunc(witness.GetMembers(), (*api.Member).GetStandby) {
+	if HasSwaps(witness.GetSwaps()) || slices.ContainsFunc(witness.GetMembers(), (*api.Member).GetStandby) {
 		r.Swaps = SwapsOf(witness.Swaps)
 	}
 	if obstacle := witness.GetSwapObstacle(); obstacle != "" {

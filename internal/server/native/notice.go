@@ -120,7 +120,8 @@ func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 }
 
 func sameAddress(a, b service.Member) bool {
-	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && a.Standby == b.Standby && slices.Equal(a.ClientURLs, b.ClientURLs)
+	return a.ID == b.ID && a.Name == b.Name && a.Zone == b.Zone && a.Learner == b.Learner && a.Standby == b.Standby &&
+		slices.Equal(a.ClientURLs, b.ClientURLs)
 }
 
 func slowMembers(s *service.Status) []uint64 {
@@ -213,7 +214,7 @@ func noticeOf(s *service.Status) *api.Notice {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, HeaderClusterId: s.HeaderClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.PublicWaiting(), HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
-		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled, TokenSeconds: uint32(s.TokenLife / time.Second),
+		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled, TokenSeconds: uint32(s.TokenLife / time.Second), Zone: s.Zone,
 	}
 	for _, a := range s.Alarms {
 		if !slices.Contains(n.Alarms, int32(a.Type)) {
@@ -224,7 +225,9 @@ func noticeOf(s *service.Status) *api.Notice {
 }
 
 func wireMember(m service.Member) *api.Member {
-	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner, Standby: m.Standby}
+	return &api.Member{
+		Id: m.ID, Name: m.Name, Zone: m.Zone, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner, Standby: m.Standby,
+	}
 }
 
 // Describe returns a status as operators are sent it.

@@ -159,6 +159,9 @@ func (c *conn) noteRelay(report *api.RelayReport) {
 	if report.Build = strings.Clone(report.Build); api.CheckRelayName(report.Build) != nil {
 		report.Build = ""
 	}
+	if report.Zone = strings.Clone(report.Zone); api.CheckZone(report.Zone) != nil {
+		report.Zone = ""
+	}
 	report.ProtoReflect().SetUnknown(nil)
 	c.server.listed.heard(c.number, report, time.Now())
 }

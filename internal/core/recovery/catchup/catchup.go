@@ -42,6 +42,7 @@ type Peer struct {
 	Present     bool
 	Slow        bool
 	Standby     bool
+	Near        bool // it is in this replica's zone
 	Path        *netpath.Estimate
 	// SlowUntil is for how long it counts as slow for another reason than that it is behind.
 	SlowUntil time.Duration

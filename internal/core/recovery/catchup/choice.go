@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // This file chooses the donor. The order is: a healthy follower that has not failed its trial (see trial.go), then the leader,
 // then any other peer that has not failed, and last those that have. So no peer is asked for ever, whatever its reports say.
+// Among healthy followers, those in this replica's zone come first.
 
 // refusals are the peers that have called the entries after one index too old.
 type refusals struct {
@@ -29,7 +31,15 @@ func (r *refusals) include(p *Peer) bool { return slices.Contains(r.peers, p.ID)
 
 // worthLeaving reports whether the reports call for another donor.
 func (f *Fetcher) worthLeaving(v *View) bool {
-	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v)))
+	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v))) || f.nearerDonorIsDue(v)
+}
+
+// nearerDonorIsDue reports whether the donor is in another zone, while one in this zone would do and has not lately been tried.
+// That one may only refuse, so the fetcher does not go back to it again at once.
+func (f *Fetcher) nearerDonorIsDue(v *View) bool {
+	return !f.donor.Near && !f.copy.tied() && v.Now >= f.nearerAt && slices.ContainsFunc(v.Peers, func(p *Peer) bool {
+		return p.Near && !p.yield.stands(v.Now) && f.suitable(v, p)
+	})
 }
 
 // suitable is false for a peer that should be asked only for want of anyone better, and for nil.
@@ -91,6 +101,7 @@ func (f *Fetcher) nextDonor(v *View) *Peer {
 // bestPeer is nextDonor among some of the peers.
 func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 	start := v.firstChoice()
+	var far *Peer // the first that is suitable, should none in this zone be
 	for i, p := range v.Peers {
 		if p == f.donor {
 			start = i + 1
@@ -102,14 +113,17 @@ func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 			continue
 		}
 		if f.suitable(v, p) {
-			return p
+			if p.Near {
+				return p
+			}
+			far = cmp.Or(far, p)
 		}
 		usable := p.Present && !p.Report.Importing && f.ofUse(v, p)
 		if usable && (fallback == nil || p.outranks(fallback, f.Applied(v.Summary), v.Now)) {
 			fallback = p
 		}
 	}
-	return fallback
+	return cmp.Or(far, fallback)
 }
 
 // outranks compares two peers that are not suitable. One that has applied no more than this replica comes last: it answers

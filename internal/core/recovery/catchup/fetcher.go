@@ -32,6 +32,7 @@ type Fetcher struct {
 	pieceBytes int
 	// contentAt is when the fetcher last had no reason to leave its donor.
 	contentAt time.Duration
+	nearerAt  time.Duration // see nearerDonorIsDue
 	// tiedPatience is how long a donor is borne with amid the small state. It doubles each time that is lost, so that a copy ends.
 	tiedPatience time.Duration
 }

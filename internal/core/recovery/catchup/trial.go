@@ -122,7 +122,9 @@ func (f *Fetcher) changeDonor(v *View, next *Peer, waited time.Duration) {
 	if f.copy.tied() {
 		f.tiedPatience = 2 * max(f.tiedPatience, min(waited, longStall))
 	}
-	f.donor = next
+	if f.donor = next; next != nil && next.Near {
+		f.nearerAt = v.Now + trialStands*trialLasts
+	}
 	f.contentAt = v.Now
 }
 

@@ -44,9 +44,9 @@ const (
 	// straight on another. Two sick leaders are then gone within 5 s. After those, there is one such change in refillEvery.
 	longWriteProof = 3 * time.Second
 
-	// So many leaders in a row may each be sick. If the next is slow as well, it is leading that makes it so.
+	// MostSick leaders in a row may each be sick. If the next is slow as well, it is leading that makes it so.
 	// Until then the budget keeps none for longer than sickTenure after its verdict.
-	mostSick   = 2
+	MostSick   = 2
 	sickTenure = time.Second
 	// A leader that goes for WellFor without a verdict ends the row.
 	WellFor = 5 * time.Second
@@ -198,7 +198,7 @@ func (p *Policy) followRow(e Evidence, now time.Duration) {
 }
 
 func (p *Policy) decide(e Evidence, now time.Duration) Reason {
-	maybeSick := p.slowInARow < mostSick && e.SlowFor >= sickTenure
+	maybeSick := p.slowInARow < MostSick && e.SlowFor >= sickTenure
 	switch {
 	case e.Silence >= p.SilenceLimit(e):
 		return Silent
@@ -218,7 +218,7 @@ func (p *Policy) decide(e Evidence, now time.Duration) Reason {
 func (p *Policy) awaitsLongWrite(e Evidence, now time.Duration) bool {
 	waited := min(e.SlowFor, now-p.noLongWriteAt) // The verdict may be left over from an earlier write.
 	switch {
-	case p.slowInARow >= mostSick && now < p.changedAt+refillEvery:
+	case p.slowInARow >= MostSick && now < p.changedAt+refillEvery:
 		return true
 	case p.slowInARow > 0 && now-e.SlowFor < p.changedAt+reviewAfter: // The last change brought no relief.
 		return waited < longWriteProof/2

@@ -3,17 +3,16 @@ package replacement
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/slowness/failover"
 )
 
 // A leader whose links to a minority are slow draws no verdict. Detours carry its messages, but if it has no quorum
 // without them then every commit takes one. And if the fault is at its own end they do not help. It then hands over.
 
-const (
-	// So many leaders in a row may each have slow links. If the next has too, it is leading that makes them so.
-	mostHemmedIn = 2
-	// The row ends once no leader has been hemmed in for hemmedInMemory.
-	hemmedInMemory = 2 * time.Minute
-)
+// If more leaders in a row have slow links than may be sick, it is leading that makes them so.
+// The row ends once no leader has been hemmed in for hemmedInMemory.
+const hemmedInMemory = 2 * time.Minute
 
 // A hemmedInRow counts the leaders that have lately been hemmed in.
 type hemmedInRow struct {
@@ -35,7 +34,7 @@ func (r *Replacer) betterLinkedPeer() uint64 {
 		row.leaders++
 	}
 	row.term, row.seenAt = v.Term, v.Now
-	if v.Leader != r.cfg.Self || row.leaders > mostHemmedIn || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
+	if v.Leader != r.cfg.Self || row.leaders > failover.MostSick || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
 		return 0
 	}
 	if r.cfg.Health.Loaded(v.Leader) {

@@ -23,7 +23,7 @@ function summarize(r) {
   const names = members => members.map(m => m.name).join(" and ");
   const slow = r.members.filter(m => m.slow && !m.probation), probation = r.members.filter(m => m.probation);
   const waiting = r.members.filter(m => m.waiting), relays = (r.relays ?? []).filter(relay => relay.slow);
-  if (r.healthy) showSummary("good", "All is well", [`${r.leader} leads, and no replica is slow.`]);
+  if (r.healthy) showSummary("good", "All is well", [`${r.leader} leads, and no replica is slow.`, ...r.warnings ?? []]);
   else if (r.two_histories) showSummary("bad", "Two histories", r.findings);
   else if (r.members.length === 0) showSummary("bad", "No news of the cluster", r.findings);
   else if (!r.leader) showSummary("bad", "No leader", r.findings);
@@ -102,6 +102,7 @@ function showCard(card, m, r) {
     ["Clients", f ? count(f.clients) : "–"],
     ["Answers/s", f ? count(f.answered_per_s) : "–"],
   ];
+  if (m.zone) rows.unshift(["Zone", m.zone + (m.zone === r.leader_zone ? " (should lead)" : "")]);
   card.className = "panel card " + tone;
   const name = el("h3", "", m.name), leads = m.name === r.leader;
   name.title = m.endpoint;
@@ -147,7 +148,7 @@ function showRelays(relays) {
   const row = (tag, tone, cells) => el("tr", tone, ...cells.map(text => el(tag, "", text)));
   byId("relay-panel").hidden = relays.length === 0;
   byId("relays").replaceChildren(row("th", "", ["Name", "Clients", "p99", "CPU wait", "Verdict"]),
-    ...relays.map(relay => row("td", relay.slow ? "bad" : "", [relay.name, count(relay.clients), time(relay.p99_ms), time(relay.pause_ms), verdict(relay)])));
+    ...relays.map(relay => row("td", relay.slow ? "bad" : "", [relay.name + (relay.zone ? ` (${relay.zone})` : ""), count(relay.clients), time(relay.p99_ms), time(relay.pause_ms), verdict(relay)])));
 }
 
 function showTimeline(events) {
