@@ -18,6 +18,9 @@ const (
 	judgedPollPatience = pollPatience / 40
 )
 
+// PolledEndpoints is the most that a new client asks which cluster they lead to: all of a usual cluster, but not all of a fleet's relays.
+const PolledEndpoints = 5
+
 // ErrEndpointsDisagree ends the calls of a new client while its endpoints lead to two clusters that each have a leader.
 var ErrEndpointsDisagree = status.Error(codes.FailedPrecondition, "steadyhand: the endpoints lead to different clusters, so none is used")
 

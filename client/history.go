@@ -43,7 +43,7 @@ func (p *pool) holdForPoll(l *link, n *api.Notice, now time.Time) bool {
 func (r *router) decidePoll(now time.Time) time.Time {
 	p := &r.pool
 	agreed := p.poll.Conflict() == nil
-	chosen, again := p.poll.Decide(p.names, polledEndpoints, now)
+	chosen, again := p.poll.Decide(p.names, api.PolledEndpoints, now)
 	if p.pollWaiters != nil && !p.poll.Pending(p.names, now) {
 		close(p.pollWaiters)
 		p.pollWaiters = nil
@@ -54,11 +54,11 @@ func (r *router) decidePoll(now time.Time) time.Time {
 	}
 	if chosen == nil {
 		if !again.IsZero() { // The first to serve has not settled it.
-			p.policy.SetConnections(polledEndpoints)
+			p.policy.SetConnections(api.PolledEndpoints)
 		}
 		return again
 	}
-	p.policy.SetConnections(leastConnections)
+	p.policy.SetConnections(routing.LeastConnections)
 	if p.history, p.ancestry = chosen.History(), chosen.Ancestry; chosen.Leader != 0 {
 		p.ledAt = now
 	}

@@ -7,10 +7,6 @@ import (
 
 const (
 	defaultDialTimeout = 2 * time.Second
-	// leastConnections lets a late call go to a second replica without waiting for a dial.
-	leastConnections = 2
-	// polledEndpoints is the most that a new client asks which cluster they lead to: all of a usual cluster, but not all of a fleet's relays.
-	polledEndpoints = 5
 	// noLeaderAfter is how long all replicas must lack a leader before WithRequireLeader takes effect.
 	noLeaderAfter = time.Second
 	// streamsEndAfter is the same for watches, renewals and logins. It outlasts the 3 s that a replica may need to find another way to its peers.

@@ -277,7 +277,7 @@ func TestSetEndpointsTakesEffectAtOnce(t *testing.T) {
 func TestAClientThatBeganWithTLSKeepsIt(t *testing.T) {
 	for first, want := range map[string]bool{"https://a:1": true, "a:1": true, "http://a:1": false} {
 		r := &pool{config: &clientv3.Config{Endpoints: []string{first}, TLS: new(tls.Config)}}
-		r.policy = routing.New[*endpoint](routing.Config{Connections: leastConnections}, rand.New(rand.NewPCG(1, 2)))
+		r.policy = routing.New[*endpoint](routing.Config{Connections: routing.LeastConnections}, rand.New(rand.NewPCG(1, 2)))
 		r.adoptEndpoints([]string{"http://b:1"})
 		if got := r.endpoints[0].address.tls != nil; got != want {
 			t.Errorf("after %s, http://b:1 is dialled with TLS: %t", first, got)

@@ -31,6 +31,9 @@ const Never = time.Duration(math.MaxInt64)
 // which there are few.
 const All = 1 << 16
 
+// LeastConnections, as Config.Connections, lets a late call go to a second replica without waiting for a dial. It is for clients and sidecars.
+const LeastConnections = 2
+
 // Config sets up a Router.
 type Config struct {
 	// Connections is the least number to hold, if there are that many endpoints.

@@ -51,7 +51,9 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
-	warnIfRelayIsExposed(cfg.Log, listeners)
+	if err := checkRelayExposure(cfg.Log, listeners, upstream); err != nil {
+		return err
+	}
 	observer, stopObserver, err := cfg.startObserver(explain.Config{Relay: true, Members: r.MemberNames})
 	if err != nil {
 		return err
@@ -68,6 +70,9 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	nativeServer.LimitFrames(memory.FrameBytes)
 	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
 	etcdServer.ShareHeap(heap.IsWanted)
+	if upstream.Sidecar {
+		etcdServer.KeepClients()
+	}
 	gateway.AddProbes(etcdServer.Probes(), r)
 	stopMetrics, err := serveMetricsURLs(cfg.Log, cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof))
 	if err != nil {
@@ -86,7 +91,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	wg.Go(func() { r.Run(relaying) })
 	wg.Go(func() {
 		defer stop()
-		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log, idle: cfg.Idle}
+		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log, idle: cfg.Idle, sidecar: upstream.Sidecar}
 		steward.run(ctx)
 		nativeServer.Close()
 		etcdServer.Close()
@@ -98,12 +103,18 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	return nil
 }
 
-func warnIfRelayIsExposed(log *slog.Logger, listeners []net.Listener) {
+// checkRelayExposure looks at the listeners that other machines can reach.
+func checkRelayExposure(log *slog.Logger, listeners []net.Listener, upstream relay.Config) error {
 	for _, l := range listeners {
-		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
+		switch {
+		case ports.IsLoopback(l):
+		case upstream.LendCertificate:
+			return fmt.Errorf("--lend-cert gives the certificate's rights to whoever connects, so listen only on loopback or a Unix socket, and not on %s", l.Addr())
+		case !ports.IsSecure(l):
 			log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
 		}
 	}
+	return nil
 }
 
 // relayDiagnostics is what both a relay's client URLs and its metrics URLs serve.

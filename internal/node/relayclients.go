@@ -28,6 +28,7 @@ type relaySteward struct {
 	starvation relayStarvation
 	stance     etcdapi.Mode
 	stopping   bool
+	sidecar    bool // its clients have no other endpoint
 }
 
 // run steers until ctx ends, and then sends the clients away at a pace that the other relays can take.
@@ -60,9 +61,11 @@ func (s *relaySteward) look(ctx context.Context) {
 	condition := relay.Condition{
 		Name: s.name, NativeClients: s.servers.native.Clients(), EtcdClients: s.servers.etcd.Clients(),
 		Delay: s.starvation.longestPause(), Starved: s.starvation.starved(now),
-		Shedding: s.starvation.sheds(s.relay.Figures().OthersAreWell, now), Stopping: s.stopping,
+		Shedding: s.starvation.sheds(!s.sidecar && s.relay.Figures().OthersAreWell, now), Stopping: s.stopping,
 	}
-	s.relay.SetCondition(condition)
+	if s.relay.SetCondition(condition); s.sidecar {
+		return
+	}
 	if condition.Starved || condition.Shedding || condition.Stopping {
 		s.idle.Stir()
 	}

@@ -277,7 +277,7 @@ func (r *Relay) forward(c *call) {
 			return e.Value.link.window(c.lane).Admits(c.Holder(), 1)
 		})
 	}
-	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && r.policy.Primary() != nil
+	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && (!r.stranded() || r.mayAwaitLink(c))
 	if lacksRoom && !c.requeued {
 		c.requeued = true
 		r.waiting[c.lane].Push(c.Holder(), c)

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
-	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A voter stops reading a connection that has about a thousand calls unanswered, renewals aside, and a link is every
@@ -102,12 +101,17 @@ func (l *link) unbook(id uint64) {
 	}
 }
 
-// dispatch sends the waiting calls for which the windows have room. With no voter to take them, it refuses them all.
+// dispatch sends the waiting calls for which the windows have room. With no voter to take them, it refuses them all,
+// but for those that a sidecar holds.
 func (r *Relay) dispatch() {
+	if r.cfg.Sidecar && r.stranded() && r.ctx.Err() == nil {
+		r.policy.Await()
+		return
+	}
 	r.spendPasses()
 	for kind := range laneCount {
 		admits := func(h share.Holder) bool {
-			return r.policy.Best() >= routing.Silent ||
+			return r.stranded() ||
 				slices.ContainsFunc(r.voters, func(v *voter) bool { return r.suitable(v.link) && v.link.window(kind).Admits(h, 1) })
 		}
 		for range r.waiting[kind].Len() {
@@ -164,6 +168,8 @@ func (r *Relay) expireWaiting() {
 		r.waiting[kind].DeleteFunc(func(c *call) bool {
 			switch {
 			case c.Call == nil:
+			case r.stranded() && r.cfg.Sidecar && !r.mayAwaitLink(c):
+				r.takeTurn(c) // which refuses it
 			case c.Timeout == 0 || r.now.Sub(c.takenAt) < c.Timeout:
 				return false
 			case c.requeued:

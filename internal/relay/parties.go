@@ -32,7 +32,7 @@ type proof struct {
 
 // Party implements service.Backend. A caller is a stranger until a voter has issued or accepted its credential.
 func (r *Relay) Tenant(credential []byte, address share.Tenant) share.Tenant {
-	if !r.published.Load().AuthEnabled {
+	if !r.published.Load().AuthEnabled || r.cfg.LendCertificate && len(credential) == 0 {
 		return address
 	}
 	r.proven.mu.RLock()

@@ -61,6 +61,10 @@ type Config struct {
 	Zone      string // its own, whose voters it prefers; it may be empty
 	// ClientTLS, unless nil, is what the relay's own clients are checked by. It is given the voters' revocation lists.
 	ClientTLS *secure.Keys
+	// Sidecar says that the relay runs beside its clients, and is their only endpoint; see sidecar.go.
+	Sidecar bool
+	// LendCertificate lets a client without a credential act as the user that the relay's own certificate names.
+	LendCertificate bool
 	// RequestBytes is the largest request. Zero leaves the default.
 	RequestBytes int
 	// UnreadBytes and WatchBytes, unless zero, lower the limits on events that clients leave unread, and on their watches.
@@ -91,7 +95,8 @@ type Relay struct {
 	// The loop's.
 	ctx    context.Context // of Run, from which the links' contexts descend
 	now    time.Time
-	lastID uint64 // of requests
+	tick   time.Duration // the ticker's period
+	lastID uint64        // of requests
 	routes
 	frontend
 	watches     *feeds.Set
@@ -118,7 +123,7 @@ type publishedStatus struct {
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
 	inbox := queue.New[event](min(cmp.Or(cfg.AnswerBytes/8, inboxBytes), inboxBytes))
-	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, frontend: newDoor()}
+	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, tick: tickEvery, frontend: newDoor()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
 	r.watches.LimitMemory(cfg.UnreadBytes, cfg.WatchBytes)
 	r.receipts = receipts{}
@@ -133,7 +138,7 @@ func New(cfg Config) (*Relay, error) {
 	r.epoch = time.Now()
 	r.now = r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout, Zone: cfg.Zone}, random)
+	r.policy = routing.New[*voter](routing.Config{Connections: r.connections(false), DialTimeout: dialTimeout, Zone: cfg.Zone}, random)
 	for _, url := range cfg.Endpoints {
 		if err := r.addVoter(url); err != nil {
 			return nil, err
@@ -164,11 +169,13 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendReceipts()
 			r.tendLanes()
 			r.takeFigures()
+			r.setTick(ticker, r.nextTick())
 		case <-timer.C:
 			// Answers that are waiting make hedges needless.
 			events, timerAt = r.handle(events), routing.Never
 		case <-r.inbox.Ready():
 			events = r.handle(events)
+			r.setTick(ticker, min(r.tick, r.nextTick())) // Only a tick may put off the next.
 		}
 		r.followPolicy()
 		r.dispatch()
@@ -194,12 +201,19 @@ func (r *Relay) Run(ctx context.Context) {
 	r.running.Wait()
 }
 
+func (r *Relay) setTick(ticker *time.Ticker, period time.Duration) {
+	if period != r.tick {
+		r.tick = period
+		ticker.Reset(period)
+	}
+}
+
 // advance begins a pass of the loop. After a pause of this process the loop may run before the readers do,
 // so the time that it has lost does not count as any voter's silence.
 func (r *Relay) advance(now time.Time) {
-	lost := now.Sub(r.now) - tickEvery
+	lost := now.Sub(r.now) - r.tick
 	if lost > tickEvery/10 {
-		r.cfg.Idle.Stir() // so that further pauses are timed
+		r.stir() // so that further pauses are timed
 	}
 	if r.now = now; lost < pausedAfter {
 		return
@@ -228,7 +242,7 @@ func (r *Relay) handle(events []event) []event {
 	events = r.inbox.Take(events)
 	for _, e := range events {
 		if e.kind != api.Kind_KIND_NOTICE {
-			r.cfg.Idle.Stir()
+			r.stir()
 		}
 		switch {
 		case e.call != nil:
@@ -273,7 +287,7 @@ func (r *Relay) publish() {
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
 	}
 	if s.CutOff || s.Leader == 0 {
-		r.cfg.Idle.Stir()
+		r.stir()
 	}
 	old := r.published.Load()
 	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term &&
@@ -291,10 +305,10 @@ func (r *Relay) AcceptRisk(context.Context, []byte, []byte, int64) error {
 	return status.Error(codes.FailedPrecondition, "steadyhand: this is a relay; ask the replicas themselves")
 }
 
-// credential is what to show a voter for a client. One that has none must not be taken for the
+// credential is what to show a voter for a client. Unless the operator says so, one that has none must not be taken for the
 // relay, whose own certificate may name a user.
 func (r *Relay) credential(presented []byte) []byte {
-	if len(presented) == 0 && r.cfg.TLS != nil {
+	if len(presented) == 0 && r.cfg.TLS != nil && !r.cfg.LendCertificate {
 		return nobody
 	}
 	return presented

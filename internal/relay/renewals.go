@@ -62,7 +62,7 @@ func (d *frontend) loneRenewerFor(lent uint64) uint64 {
 
 // pingVoters tells them how this relay is, and once it has renewed any lease, that it is running. See lease.Relays.
 func (r *Relay) pingVoters() {
-	if r.clock() < r.pingAt {
+	if r.cfg.Sidecar || r.clock() < r.pingAt {
 		return
 	}
 	ping := &api.Request{Relay: r.tally.report(r.published.Load().Status)}

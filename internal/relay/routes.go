@@ -116,18 +116,22 @@ func (r *Relay) drop(v *voter, why error) {
 
 // decidePoll chooses the first cluster if it can, and then takes the notices that have waited for that.
 func (r *Relay) decidePoll() {
-	enough := len(r.cfg.Endpoints)
+	enough := min(len(r.cfg.Endpoints), r.connections(true))
 	if r.cfg.Greet != nil {
 		enough = 1 // A stranger refuses the greeting.
 	}
 	agreed := r.poll.Conflict() == nil
-	chosen, _ := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each tick.
+	chosen, again := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each tick.
 	if err := r.poll.Conflict(); agreed && err != nil {
 		r.cfg.Log.Warn("no cluster can be chosen", "error", err)
 	}
 	if chosen == nil {
+		if !again.IsZero() { // The first to serve has not settled it.
+			r.policy.SetConnections(r.connections(true))
+		}
 		return
 	}
+	r.policy.SetConnections(r.connections(false))
 	if r.history, r.ancestry = chosen.History(), chosen.Ancestry; chosen.Leader != 0 {
 		r.ledAt = r.now
 	}
@@ -262,6 +266,7 @@ func (r *Relay) followDirectory() {
 func (r *Relay) reroute() {
 	r.decidePoll()
 	r.reportHeard()
+	r.keepLinks()
 	plan := r.policy.Plan(r.clock())
 	for _, e := range plan.Expired {
 		r.drop(e.Value, errSilent)

@@ -43,6 +43,7 @@ func SenderOf(sink WatchSink) *Sender {
 func (s *Sender) IsClient() bool { return s.remote != nil }
 
 // Addresses returns the client's, and that of the relay on whose word that is, if any. A client on a Unix socket has only a port.
+// A client on its relay's own machine has that machine's address.
 func (s *Sender) Addresses() (client netip.AddrPort, relay netip.Addr) {
 	var remote netip.AddrPort
 	if tcp, ok := s.remote.(interface{ AddrPort() netip.AddrPort }); ok {
@@ -50,7 +51,7 @@ func (s *Sender) Addresses() (client netip.AddrPort, relay netip.Addr) {
 	}
 	host := remote.Addr().Unmap().WithZone("")
 	if s.length > 0 && client.UnmarshalBinary(s.relayed[:s.length]) == nil {
-		return client, host
+		return api.SeenFrom(client, host), host
 	}
 	return netip.AddrPortFrom(host, remote.Port()), netip.Addr{}
 }

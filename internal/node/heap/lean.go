@@ -2,6 +2,8 @@ package heap
 
 import (
 	"context"
+	"os"
+	"runtime"
 	"runtime/metrics"
 	"time"
 
@@ -28,6 +30,15 @@ func ManageLean(ctx context.Context, gate *idle.Gate, garbageBytes int) {
 		allocated := recent.update(int(sample[0].Value.Uint64()))
 		return max(allocated, returnFactor*lost.update(heap.live))
 	})
+}
+
+// StaySmall is for a process that serves one machine's clients, in place of ManageLean. It leaves collection to the runtime's
+// own pace, and runs goroutines on one processor unless GOMAXPROCS is set. A call then passes from one goroutine to the next
+// without waking a thread. See journal/sidecars.md.
+func StaySmall() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 }
 
 // recentBytes estimates what was allocated in the last leanInterval.

@@ -149,6 +149,16 @@ func (set *Set) Connected(l Link) {
 	}
 }
 
+// IsFragmenting reports whether a response has begun to come by a link, and more fragments of it are to follow.
+func (set *Set) IsFragmenting(l Link) bool {
+	for _, f := range set.linked {
+		if f.fragmenting != nil && f.link.Link == l {
+			return true
+		}
+	}
+	return false
+}
+
 // Lost removes a link, if it is known. Its feeds wait for their turns at the others.
 func (set *Set) Lost(l Link) {
 	i := set.indexOf(l)

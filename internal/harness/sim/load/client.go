@@ -14,11 +14,8 @@ import (
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// These are as in package client.
-const (
-	leastConnections = 2
-	dialTimeout      = 2 * time.Second
-)
+// dialTimeout is as in package client.
+const dialTimeout = 2 * time.Second
 
 // A client stands for the Go client. Package routing decides when its calls go, where they go and which
 // connections it holds, as it does there.
@@ -62,7 +59,7 @@ type call struct {
 
 func newClient(l *Load, id uint64) *client {
 	c := &client{load: l, id: id, planAt: routing.Never, fillAt: routing.Never, calls: map[uint64]*call{}}
-	c.router = routing.New[*endpoint](routing.Config{Connections: leastConnections, DialTimeout: dialTimeout}, l.rand)
+	c.router = routing.New[*endpoint](routing.Config{Connections: routing.LeastConnections, DialTimeout: dialTimeout}, l.rand)
 	machines := l.cluster.Machines
 	leader := slices.Index(machines, l.cluster.Leader())
 	for i := range machines {

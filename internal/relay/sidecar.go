@@ -1,0 +1,60 @@
+package relay
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/routing"
+)
+
+// A sidecar is a relay on its clients' own machine, and their only endpoint. A fleet has as many sidecars as machines,
+// and each shares its clients' fate. So to its upstream a sidecar is an ordinary client:
+//
+//   - It holds two connections, and more only while it is busy or those two are silent. Other relays hold one to every endpoint.
+//   - It sends no reports. No replica lists it, judges it, or spares the leases behind it when its machine dies.
+//   - A call waits while no connection can take it. Other relays refuse it, so that its client tries another.
+
+// connections is how many links the relay holds at least. While the poll for the first cluster is undecided it wants more.
+func (r *Relay) connections(isPolling bool) int {
+	switch {
+	case !r.cfg.Sidecar:
+		return routing.All
+	case isPolling:
+		return api.PolledEndpoints
+	}
+	return routing.LeastConnections
+}
+
+// stranded reports whether no link can take a call.
+func (r *Relay) stranded() bool { return r.policy.Best() >= routing.Silent }
+
+// mayAwaitLink reports whether c is still to be held, and not refused, while the relay is stranded.
+func (r *Relay) mayAwaitLink(c *call) bool {
+	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < cmp.Or(c.Timeout, againFor)
+}
+
+// keepLinks has the policy close no spare link that is in the middle of a response in fragments, since no other could finish it.
+func (r *Relay) keepLinks() {
+	for _, v := range r.voters {
+		if r.cfg.Sidecar && v.link != nil {
+			r.policy.Keep(v.route, r.watches.IsFragmenting(watchLink{r, v.link}))
+		}
+	}
+}
+
+// nextTick returns how long the loop's periodic work can wait. Waking costs a sidecar at rest more than all else that it does.
+func (r *Relay) nextTick() time.Duration {
+	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() {
+		return idle.RoundEvery
+	}
+	return tickEvery
+}
+
+// stir wakes the process's periodic jobs. They watch for starvation and steer clients elsewhere, so a sidecar lets them sleep.
+func (r *Relay) stir() {
+	if !r.cfg.Sidecar {
+		r.cfg.Idle.Stir()
+	}
+}
