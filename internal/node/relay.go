@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/coreos/go-systemd/v22/daemon"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
@@ -98,6 +100,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		ports.CloseHTTP(httpServer)
 	})
 	cfg.Log.Info("relaying", "listen", ports.URLs(listeners), "endpoints", upstream.Endpoints)
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // If systemd does not hear it, systemd says so.
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, heap.Crowded, nil, nativeServer, etcdServer, httpServer)
 	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil

@@ -63,3 +63,22 @@ relays:
   podAnnotations: {}
   # More flags for `steadyhand relay`.
   extraArgs: []
+
+# A relay on every node, which does the failover for that node's pods. It uses the relays above, if there are any. See docs/sidecars.md.
+sidecars:
+  enabled: false
+  # Required with TLS. It is like tls.secret, but goes to every node, so give it a key and a common name of its own.
+  tlsSecret: ""
+  # A sidecar refuses a response of over about a third of its limit.
+  resources:
+    requests:
+      cpu: 50m
+      memory: 32Mi
+    limits:
+      memory: 256Mi
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  podAnnotations: {}
+  # More flags for `steadyhand relay`.
+  extraArgs: []

@@ -40,6 +40,7 @@ func TestTheChartRefusesBadValues(t *testing.T) {
 		"tls.secret=a":                     "give both",
 		"tls.peerSecret=a":                 "give both",
 		"tls.clientCertAuth=true":          "needs tls.secret",
+		withTLS + ",sidecars.enabled=true": "sidecars.tlsSecret",
 		withTLS + ",tls.relayCommonName=a": "needs tls.clientCertAuth",
 	} {
 		out, err := exec.Command("helm", "template", chart, "--set", "image=steadyhand:check", "--set", values).CombinedOutput()
@@ -124,6 +125,60 @@ func TestAnInstallOverOldVolumesAlsoWaitsUntilTheClusterServes(t *testing.T) {
 	find(t, render(t, "founded=true"), "Job", "steadyhand-founding")
 }
 
+// startHook starts a container that ends by itself.
+func startHook(t *testing.T, job *container) <-chan error {
+	start(t, job)
+	hook, ended := job.running, make(chan error, 1)
+	job.running = nil
+	go func() { ended <- hook.Wait() }()
+	return ended
+}
+
+// B1537.
+func TestAnInstallWaitsForARelayToo(t *testing.T) {
+	n := newNetwork(t)
+	replicas, relays := install(t, n, "replicas=1", nil)
+	job := find(t, render(t, "replicas=1"), "Job", "steadyhand-relaying").Spec.Template.Spec.container(t, "relaying", "", nil)
+	n.add(t, job)
+	start(t, replicas...)
+	awaitReady(t, replicas...)
+	ended := startHook(t, job)
+	if time.Sleep(3 * time.Second); len(ended) > 0 {
+		t.Fatalf("the hook ended before any relay ran: %s", read(t, job.logFile()))
+	}
+	start(t, relays...)
+	must(t, <-ended)
+}
+
+func TestANodesSidecarServesThroughTheRelaysAndOutlastsEach(t *testing.T) {
+	const host, values = "steadyhand-sidecar.team.svc", withTLS + ",replicas=1,tls.clientCertAuth=true,sidecars.enabled=true,sidecars.tlsSecret=nodes"
+	ca, given := secrets(t)
+	given["nodes"] = secret(t, ca, host)
+	n := newNetwork(t)
+	replicas, relays := install(t, n, values, given)
+	pod := find(t, render(t, values), "DaemonSet", "steadyhand-sidecar").Spec.Template.Spec
+	sidecar := pod.container(t, "sidecar", host, pod.volumes(t, given))
+	n.add(t, sidecar)
+
+	start(t, replicas[0], sidecar)
+	awaitReady(t, replicas[0])
+	eventually(t, "the sidecar's liveness probe", sidecar.probes.liveness)
+	if sidecar.probes.startup() == nil {
+		t.Fatal("the sidecar counts as started, though no relay runs")
+	}
+	start(t, relays...)
+	awaitReady(t, append(relays, sidecar)...)
+	certificate, err := ca.Issue("worker")
+	must(t, err)
+	client := connect(t, ca.Trusting(certificate), urls("https", sidecar)...)
+	for _, c := range relays {
+		_ = c.stop(t, "KILL") // which is how it ends
+		must(t, put(t, client, c.name))
+		start(t, c)
+	}
+	expectKeys(t, client, len(relays))
+}
+
 func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {
 	_, given := secrets(t)
 	n, values := newNetwork(t), withTLS+",replicas=3,tls.clientCertAuth=true"
@@ -133,10 +188,8 @@ func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {
 	job := pod.container(t, "founding", "", pod.volumes(t, given))
 	n.add(t, append(replicas, job)...)
 
-	start(t, job, replicas[0], replicas[1])
-	hook, ended := job.running, make(chan error, 1)
-	job.running = nil // It ends by itself.
-	go func() { ended <- hook.Wait() }()
+	ended := startHook(t, job)
+	start(t, replicas[0], replicas[1])
 	expectWaiting(t, replicas[:2]...)
 	if len(ended) > 0 {
 		t.Fatalf("the hook ended before the founding: %s", read(t, job.logFile()))

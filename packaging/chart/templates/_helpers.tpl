@@ -30,7 +30,7 @@ http{{ if .Values.tls.secret }}s{{ end }}
 {{- end }}
 {{- end }}
 
-{{/* The rest take a list of the chart's context and a component: "replica", "relay", or for the hooks "founding". */}}
+{{/* The rest take a list of the chart's context and a component: "replica", "relay", "sidecar", or for the hooks "founding" or "relaying". */}}
 
 {{/* The name of a component's StatefulSet, headless Service and disruption budget. */}}
 {{- define "steadyhand.set" -}}
@@ -72,10 +72,10 @@ spec:
     matchLabels: {{- include "steadyhand.labels" . | nindent 6 }}
 {{- end }}
 
-{{/* What the pods of both components have in common. */}}
+{{/* What the pods of all components have in common. */}}
 {{- define "steadyhand.pod" -}}
 {{- $values := (first .).Values }}
-{{- $own := ternary $values $values.relays (eq (last .) "replica") -}}
+{{- $own := get (dict "replica" $values "relay" $values.relays "sidecar" $values.sidecars) (last .) -}}
 automountServiceAccountToken: false
 # A Service named etcd would set ETCD_* variables, which are flags.
 enableServiceLinks: false

@@ -9,6 +9,9 @@
 {{- if and $tls.clientCertAuth (not $tls.secret) }}
 {{- fail "tls.clientCertAuth needs tls.secret" }}
 {{- end }}
+{{- if and .Values.sidecars.enabled (ne (empty $tls.secret) (empty .Values.sidecars.tlsSecret)) }}
+{{- fail "give both tls.secret and sidecars.tlsSecret, or neither" }}
+{{- end }}
 {{- if and $tls.relayCommonName (not $tls.clientCertAuth) }}
 {{- fail "tls.relayCommonName needs tls.clientCertAuth" }}
 {{- end }}

@@ -5,7 +5,6 @@ An install that may not found waits too, since `helm --wait` does not look at po
 */}}
 {{- $founds := include "steadyhand.founds" . }}
 {{- if or $founds .Release.IsInstall }}
-{{- $replica := list . "replica" }}
 {{- $founding := list . "founding" }}
 {{- $marker := include "steadyhand.set" $founding }}
 {{- if and $founds .Release.IsInstall (lookup "v1" "ConfigMap" .Release.Namespace $marker) }}
@@ -18,30 +17,7 @@ metadata: {{- include "steadyhand.metadata" $founding | nindent 2 }}
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 ---
 {{- end }}
-apiVersion: batch/v1
-kind: Job
-metadata: {{- include "steadyhand.metadata" $founding | nindent 2 }}
-  annotations:
-    helm.sh/hook: post-install,post-upgrade
-    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
-spec:
-  template:
-    metadata:
-      labels: {{- include "steadyhand.labels" $founding | nindent 8 }}
-    spec: {{- include "steadyhand.pod" $replica | nindent 6 }}
-      restartPolicy: OnFailure
-      containers:
-        - {{ include "steadyhand.container" $founding | indent 10 | trim }}
-          args: [wait]
-          env: {{- include "steadyhand.commandEnv" . | nindent 12 }}
-          resources: {limits: {cpu: 100m, memory: 128Mi}}
-      {{- with .Values.tls.secret }}
-          volumeMounts:
-            - {name: tls, mountPath: /etc/steadyhand/tls, readOnly: true}
-      volumes:
-        - name: tls
-          secret: {secretName: {{ quote . }}}
-      {{- end }}
+{{ include "steadyhand.wait" (list . "founding") }}
 {{- if $founds }}
 ---
 apiVersion: v1
@@ -53,4 +29,39 @@ metadata: {{- include "steadyhand.metadata" $founding | nindent 2 }}
 data:
   state: existing
 {{- end }}
+{{- if .Values.relays.count }}
+---
+{{ include "steadyhand.wait" (list . "relaying") }}
+{{- end }}
+{{- end }}
+
+{{/* A hook that waits for a replica to serve, or for "relaying" a relay. That comes last, so that it never prolongs the founding. */}}
+{{- define "steadyhand.wait" -}}
+{{- $top := first . }}
+{{- $forRelays := eq (last .) "relaying" -}}
+apiVersion: batch/v1
+kind: Job
+metadata: {{- include "steadyhand.metadata" . | nindent 2 }}
+  annotations:
+    helm.sh/hook: post-install,post-upgrade
+    helm.sh/hook-weight: {{ ternary "2" "0" $forRelays | quote }}
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  template:
+    metadata:
+      labels: {{- include "steadyhand.labels" . | nindent 8 }}
+    spec: {{- include "steadyhand.pod" (list $top "replica") | nindent 6 }}
+      restartPolicy: OnFailure
+      containers:
+        - {{ include "steadyhand.container" . | indent 10 | trim }}
+          args: [wait{{ if $forRelays }}, "--endpoints={{ include "steadyhand.endpoints" (list $top "relay") }}"{{ end }}]
+          env: {{- include "steadyhand.commandEnv" $top | nindent 12 }}
+          resources: {limits: {cpu: 100m, memory: 128Mi}}
+      {{- with $top.Values.tls.secret }}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/steadyhand/tls, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: {{ quote . }}}
+      {{- end }}
 {{- end }}

@@ -1,7 +1,5 @@
 {{- if .Values.relays.count }}
-{{- $relay := list . "relay" }}
-{{- $scheme := include "steadyhand.scheme" . }}
-{{- $tls := .Values.tls -}}
+{{- $relay := list . "relay" -}}
 # Relays keep no data. They are a StatefulSet because a client hedges between them, and so needs a name for each.
 apiVersion: apps/v1
 kind: StatefulSet
@@ -26,52 +24,7 @@ spec:
           labelSelector:
             matchLabels: {{- include "steadyhand.labels" $relay | nindent 14 }}
         {{- end }}
-      containers:
-        - {{ include "steadyhand.container" $relay | indent 10 | trim }}
-          args:
-            - relay
-            - --name=$(POD_NAME)
-            - --endpoints={{ include "steadyhand.endpoints" (list . "replica") }}
-            - --listen-client-urls={{ $scheme }}://0.0.0.0:2379
-            - --listen-metrics-urls=http://0.0.0.0:2381
-            {{- if $tls.secret }}
-            - --cert-file=/etc/steadyhand/tls/tls.crt
-            - --key-file=/etc/steadyhand/tls/tls.key
-            - --cacert=/etc/steadyhand/tls/ca.crt
-            {{- end }}
-            {{- if $tls.clientCertAuth }}
-            - --trusted-ca-file=/etc/steadyhand/tls/ca.crt
-            - --client-cert-auth
-            - --cert=/etc/steadyhand/tls/tls.crt
-            - --key=/etc/steadyhand/tls/tls.key
-            {{- end }}
-            {{- range .Values.relays.extraArgs }}
-            - {{ quote . }}
-            {{- end }}
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef: {fieldPath: metadata.name}
-          ports:
-            - {name: client, containerPort: 2379}
-            - {name: metrics, containerPort: 2381}
-          # /livez waits for a replica, and no restart of a relay would mend those. /version needs only the relay.
-          livenessProbe:
-            httpGet: {path: /version, port: metrics}
-            periodSeconds: 10
-            timeoutSeconds: 6
-          readinessProbe:
-            httpGet: {path: /readyz, port: metrics}
-            periodSeconds: 2
-            timeoutSeconds: 6
-          resources: {{ toJson .Values.relays.resources }}
-      {{- if $tls.secret }}
-          volumeMounts:
-            - {name: tls, mountPath: /etc/steadyhand/tls, readOnly: true}
-      volumes:
-        - name: tls
-          secret: {secretName: {{ quote $tls.secret }}}
-      {{- end }}
+      {{- include "steadyhand.relay" $relay | nindent 6 }}
 ---
 apiVersion: v1
 kind: Service
