@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -157,7 +158,11 @@ func TestASidecarHoldsCallsWhileItReachesNobody(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, 1)
 	kv := pb.NewKVClient(connectGRPC(t, relayTo(t, c, c.Endpoints(), "sidecar", "--sidecar").Endpoint()))
-	put := func() error { return failure(kv.Put(patient(t), &pb.PutRequest{Key: []byte("k")})) }
+	put := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		return failure(kv.Put(ctx, &pb.PutRequest{Key: []byte("k")}))
+	}
 	c.Kill(0)
 	time.Sleep(time.Second) // It has seen the connection end, so the write cannot have been sent.
 	if err := put(); status.Code(err) != codes.Unavailable {

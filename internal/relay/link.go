@@ -81,6 +81,7 @@ type link struct {
 	// The loop's.
 	side     *link         // see sideOf
 	sideAt   time.Duration // zero until a side link has been left; no other is dialled before this
+	pingedAt time.Duration // see pingWatchedRelays
 	closed   bool
 	notice   *api.Notice // nil until the first
 	polled   *api.Notice // a later one, while it waits for the relay's poll

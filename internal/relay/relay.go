@@ -95,8 +95,10 @@ type Relay struct {
 	// The loop's.
 	ctx    context.Context // of Run, from which the links' contexts descend
 	now    time.Time
-	tick   time.Duration // the ticker's period
-	lastID uint64        // of requests
+	lastID uint64 // of requests
+
+	tickedAt, tick time.Duration // when the periodic work was last done, and how long after that it is due
+
 	routes
 	frontend
 	watches     *feeds.Set
@@ -151,7 +153,7 @@ func New(cfg Config) (*Relay, error) {
 
 // Run is the loop. When ctx ends it answers what is outstanding, and returns.
 func (r *Relay) Run(ctx context.Context) {
-	ticker := time.NewTicker(tickEvery)
+	ticker, tickAt := time.NewTimer(tickEvery), time.Duration(0)
 	defer ticker.Stop()
 	timer, timerAt := time.NewTimer(0), time.Duration(0)
 	defer timer.Stop()
@@ -168,20 +170,24 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendSideLinks()
 			r.tendReceipts()
 			r.tendLanes()
+			r.pingWatchedRelays()
 			r.takeFigures()
-			r.setTick(ticker, r.nextTick())
+			r.tickedAt = r.clock()
 		case <-timer.C:
 			// Answers that are waiting make hedges needless.
 			events, timerAt = r.handle(events), routing.Never
 		case <-r.inbox.Ready():
 			events = r.handle(events)
-			r.setTick(ticker, min(r.tick, r.nextTick())) // Only a tick may put off the next.
 		}
 		r.followPolicy()
 		r.dispatch()
 		watchesDue := r.watches.Step()
 		r.flush()
 		r.cfg.Idle.Step(r.clock())
+		if r.tick = r.nextTick(); r.tickedAt+r.tick != tickAt {
+			tickAt = r.tickedAt + r.tick
+			ticker.Reset(tickAt - r.clock())
+		}
 		if due := min(r.policy.Due(), r.lookAt, watchesDue); due < timerAt {
 			timerAt = due
 			timer.Reset(due - r.clock())
@@ -199,13 +205,6 @@ func (r *Relay) Run(ctx context.Context) {
 		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	}
 	r.running.Wait()
-}
-
-func (r *Relay) setTick(ticker *time.Ticker, period time.Duration) {
-	if period != r.tick {
-		r.tick = period
-		ticker.Reset(period)
-	}
 }
 
 // advance begins a pass of the loop. After a pause of this process the loop may run before the readers do,

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -31,8 +32,10 @@ func (r *Relay) connections(isPolling bool) int {
 func (r *Relay) stranded() bool { return r.policy.Best() >= routing.Silent }
 
 // mayAwaitLink reports whether c is still to be held, and not refused, while the relay is stranded.
+// The refusal comes before the deadline, so that the client learns that nothing was applied.
 func (r *Relay) mayAwaitLink(c *call) bool {
-	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < cmp.Or(c.Timeout, againFor)
+	patience := min(cmp.Or(c.Timeout, againFor), againFor)
+	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < patience-patience/latePart
 }
 
 // keepLinks has the policy close no spare link that is in the middle of a response in fragments, since no other could finish it.
@@ -44,9 +47,37 @@ func (r *Relay) keepLinks() {
 	}
 }
 
+// pingWatchedRelays pings each relay that has any of a sidecar's watches. A replica that freezes is soon named in its peers'
+// notices, but nobody speaks of a relay, and a watch that gets no events would otherwise be left there for seconds.
+func (r *Relay) pingWatchedRelays() {
+	for _, v := range r.voters {
+		l := v.link
+		if !r.cfg.Sidecar || l == nil || len(l.notice.GetMembers()) > 0 || owesPing(v) || !r.watches.Uses(watchLink{r, l}) {
+			continue
+		}
+		// The tick is later than this while the sidecar rests, and earlier while it is busy.
+		if r.clock() >= max(l.pingedAt, l.lastHeard())+tickEvery {
+			l.pingedAt = r.clock()
+			l.enqueue(api.Kind_KIND_PING, &api.Request{})
+		}
+	}
+}
+
+// owesPing reports whether nothing has come from v since pingWatchedRelays pinged it.
+func owesPing(v *voter) bool { return v.link != nil && v.link.pingedAt > v.link.lastHeard() }
+
+// stateForWatches is l's state, but no better than Slow while it has left a ping unanswered for long.
+func (r *Relay) stateForWatches(l *link) routing.State {
+	state := l.voter.route.State()
+	if owesPing(l.voter) && r.clock() >= l.pingedAt+l.meter.patience() {
+		return max(state, routing.Slow)
+	}
+	return state
+}
+
 // nextTick returns how long the loop's periodic work can wait. Waking costs a sidecar at rest more than all else that it does.
 func (r *Relay) nextTick() time.Duration {
-	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() {
+	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() && !slices.ContainsFunc(r.voters, owesPing) {
 		return idle.RoundEvery
 	}
 	return tickEvery

@@ -40,6 +40,6 @@ type watchLink struct {
 	l *link
 }
 
-func (w watchLink) State() routing.State        { return w.l.voter.route.State() }
+func (w watchLink) State() routing.State        { return w.r.stateForWatches(w.l) }
 func (w watchLink) Control(c *api.WatchControl) { w.l.enqueue(api.Kind_KIND_WATCH_CONTROL, c) }
 func (w watchLink) Fail(err error)              { w.r.fail(w.l, err) }

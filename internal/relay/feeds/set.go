@@ -149,6 +149,12 @@ func (set *Set) Connected(l Link) {
 	}
 }
 
+// Uses reports whether a link has any feed.
+func (set *Set) Uses(l Link) bool {
+	i := set.indexOf(l)
+	return i >= 0 && set.links[i].feeds.Len() > 0
+}
+
 // IsFragmenting reports whether a response has begun to come by a link, and more fragments of it are to follow.
 func (set *Set) IsFragmenting(l Link) bool {
 	for _, f := range set.linked {
