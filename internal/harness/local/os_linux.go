@@ -1,6 +1,7 @@
 package local
 
 import (
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,7 +28,7 @@ func reserve(port int) (reservation, error) {
 	if err != nil {
 		return reservation{}, err
 	}
-	release := func() { _ = syscall.Close(fd) }
+	release := sync.OnceFunc(func() { _ = syscall.Close(fd) }) // A second close could hit another socket.
 	var bound syscall.Sockaddr
 	if err = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
 		err = syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
