@@ -23,7 +23,11 @@ import (
 func relayTo(t *testing.T, c *local.Cluster, endpoints []string, name string, flags ...string) *local.Relay {
 	r, err := c.StartRelayTo(endpoints, name, flags...)
 	must(t, err)
-	t.Cleanup(r.Close)
+	t.Cleanup(func() {
+		if r.Close(); t.Failed() {
+			t.Logf("log of %s:\n%s", name, r.Log())
+		}
+	})
 	must(t, r.WaitServing(patient(t)))
 	return r
 }

@@ -61,21 +61,8 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		return err
 	}
 	defer stopObserver()
-	nativeServer, etcdServer := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log)
-	nativeServer.TraceWith(observer)
-	etcdServer.TraceWith(observer)
-	nativeServer.RestWith(cfg.Idle)
+	nativeServer, etcdServer := newRelayServers(&cfg, upstream, r, observer, memory)
 	nativeServer.ShareRevocations(keys.clients.Lists)
-	nativeServer.LimitRequests(upstream.RequestBytes)
-	etcdServer.LimitRequests(upstream.RequestBytes)
-	nativeServer.LimitUnsent(memory.UnsentBytes)
-	nativeServer.LimitFrames(memory.FrameBytes)
-	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
-	etcdServer.ShareHeap(heap.IsWanted)
-	if upstream.Sidecar {
-		etcdServer.KeepClients()
-	}
-	gateway.AddProbes(etcdServer.Probes(), r)
 	stopMetrics, err := serveMetricsURLs(cfg.Log, cfg.ListenMetricsURLs, keys.clients, relayDiagnostics(r, etcdServer, observer, cfg.EnablePprof))
 	if err != nil {
 		nativeServer.Close()
@@ -93,7 +80,9 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	wg.Go(func() { r.Run(relaying) })
 	wg.Go(func() {
 		defer stop()
-		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log, idle: cfg.Idle, sidecar: upstream.Sidecar}
+		steward := relaySteward{
+			name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log, idle: cfg.Idle, sidecar: upstream.Sidecar,
+		}
 		steward.run(ctx)
 		nativeServer.Close()
 		etcdServer.Close()
@@ -104,6 +93,24 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, heap.Crowded, nil, nativeServer, etcdServer, httpServer)
 	stopMetrics() // A relay that takes no more clients must not look ready.
 	return nil
+}
+
+func newRelayServers(cfg *Config, upstream relay.Config, r *relay.Relay, observer *explain.Observer, memory budget.RelayPlan) (*native.Server, *etcdapi.Server) {
+	nativeServer, etcdServer := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log)
+	nativeServer.TraceWith(observer)
+	etcdServer.TraceWith(observer)
+	nativeServer.RestWith(cfg.Idle)
+	nativeServer.LimitRequests(upstream.RequestBytes)
+	etcdServer.LimitRequests(upstream.RequestBytes)
+	nativeServer.LimitUnsent(memory.UnsentBytes)
+	nativeServer.LimitFrames(memory.FrameBytes)
+	etcdServer.LimitMemory(memory.MessageBytes, memory.CallBytes)
+	etcdServer.ShareHeap(heap.IsWanted)
+	if upstream.Sidecar {
+		etcdServer.KeepClients()
+	}
+	gateway.AddProbes(etcdServer.Probes(), r)
+	return nativeServer, etcdServer
 }
 
 // checkRelayExposure looks at the listeners that other machines can reach.
