@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -202,6 +203,29 @@ func TestTheAuditLogHasAdministrativeChanges(t *testing.T) {
 		fmt.Sprintf("MoveLeader root ok to=%x", next),
 	} {
 		file.await(t, want)
+	}
+}
+
+// B2040. The first command lacks its second --user, so its login is taken for the user whose quota it is.
+func TestTheAuditLogHasNoPasswordThatWasGivenForAName(t *testing.T) {
+	t.Parallel()
+	c, file := startAudited(t)
+	ctx, root := patient(t), c.login(clientv3.New, "root", c.Endpoints()...)
+	steadyhand(t, "quota", "set", "--user", "root:SECRET", "--rate", "5", "--endpoints", c.Endpoints()[0])
+	file.await(t, `QuotaSet denied rate=5 user=root:\...`)
+	says(t, "a login for a name", client.RemoveQuota(ctx, c.login(client.New, "root", c.Endpoints()...), &api.Quota{User: []byte("root:SECRET")}), "no quota")
+	file.await(t, `QuotaRemove root failed user=root:\...`)
+	says(t, "a login for a name", failure(root.UserGrantRole(ctx, "a:SECRET", "a")), "not found")
+	file.await(t, `UserGrantRole root failed role=a user=a:\...`)
+
+	must(t, failure(root.UserAdd(ctx, "system:node", "SECRET")))
+	file.await(t, "UserAdd root ok user=system:node")
+	says(t, "a missing role", failure(root.UserGrantRole(ctx, "system:node", "nobody")), "not found")
+	file.await(t, "UserGrantRole root failed role=nobody user=system:node")
+
+	text, err := os.ReadFile(string(file))
+	if must(t, err); strings.Contains(string(text), "SECRET") {
+		t.Errorf("the log has a password:\n%s", text)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -166,6 +167,11 @@ func (a *Auditor) answered(p *pending, answer service.Answer) {
 	}
 	if outcome == OK {
 		line.Revision = feeds.RevisionOf(answer.Body)
+	} else if name, _, cut := strings.Cut(line.Details["user"], ":"); cut && a.existingUser(line.Details["user"]) == "" {
+		line.Details["user"] = name + `:\...` // It may be a NAME:PASSWORD that was given where a name belongs.
+		if outcome == Failed {
+			answer.Err = errors.New(status.Code(answer.Err).String()) // The message may quote it.
+		}
 	}
 	if p.changes != nil {
 		if line.Changes = p.changes.resolve(c.Op, answer.Body, outcome == OK); len(line.Changes) == 0 {
