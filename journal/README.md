@@ -188,6 +188,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
 - [check-of-standbys](check-of-standbys.md): an attempt to break swaps, the reads of standbys, and seconded reads.
+- [check-of-the-fourth-version](check-of-the-fourth-version.md): the promises of the owners, the waiting room, swaps, quotas and the audit log, against recorded histories.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
 - [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
@@ -785,8 +786,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1940](bugs/b1940-newcomer-unaware-of-its-vote.md): a write rested on a newcomer that did not know of its vote, and old disks lost it.
 - [B1950](bugs/b1950-old-disk-taken-for-a-second-cluster.md): after many swaps, a very old disk could stop the intact members.
 - [B1960](bugs/b1960-replaced-log-taken-for-an-old-disk.md): a log whose end had just been replaced was taken for an old copy.
-- [B1950](bugs/b1950-old-disk-taken-for-a-second-cluster.md), open: after many swaps, an old disk is taken for a second cluster.
 - [B2040](bugs/b2040-password-in-the-audit-log.md): a login that was given in place of a name put its password in the audit log.
+- [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
