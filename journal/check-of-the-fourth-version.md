@@ -26,8 +26,8 @@ The machine's load average was 20 to 115, so nothing here is a timing.
 | A call that the waiting room reports as not applied never is. | Overload | 65 surges of up to 5,000 calls a second, on slow disks or narrow links, beside faults. 122,660 puts were refused, 55,343 timed out and 68,353 were cancelled, all with no `UnknownOutcomeError`. | Held: none appeared. |
 | Calls that wait are applied once and in real-time order, although fresh ones go first. | Overload | The 126,226 puts and 107,275 reads of those surges that were answered. A third of the unknown outcomes were retried by identity. | Held. |
 | No call is refused before its deadline. | Overload | 142,025 refusals in those surges. | Held. |
-| The disk's owner and small disks cost no answer, and replicas recover. | Disks | Three runs on disks of 110 to 400 MiB and 40 MB a second, one with the rate stated. In some, another program took the room, or the rate fell to 2 or 6 MB a second. 35 writes met a full disk. | Held. One recovery took 41 s. |
-| The link's owner loses and reorders nothing. | Overload | One run with `--link-mbit=40`, where work waited for the link in 288 of 532 samples. Two with a shaper of 80 to 300 Mbit/s that all shared. | Held. The shaped run that was sampled never showed a measured rate. |
+| The disk's owner and small disks cost no answer, and replicas recover. | Disks | Three runs on disks of 110 to 400 MiB and 40 MB a second, one with the rate stated. In some, another program took the room, or the rate fell to 2 or 6 MB a second. 35 writes met a full disk. | Held. The longest recovery took 22 s. |
+| The link's owner loses and reorders nothing. | Overload | One run with `--link-mbit=40`, where work waited for the link in 288 of 532 samples. Two with a shaper of 80 to 300 Mbit/s that all shared. | Held. One recovery amid surges took 41 s. The shaped run that was sampled never showed a measured rate. |
 | All of the above holds amid swaps, and each swap ends. | Operations | 109 swaps among three or five voters, 11 of them unasked, and some with users. 129 episodes of faults, 98 of them just after a swap was accepted: kills of some or all, power cuts, and old or empty disks beside partitions. | Held. None was abandoned. |
 | A prefix never passes its quota, and only a call that would pass it is refused. | Quotas | 86,871 changes and 1,364 refusals, against the usage at each revision. | Held. |
 | `quota list` is exact and linearizable. | Quotas | 7,547 lists, beside expiries and large deletes. Only one was seen while being counted. | Held. |
@@ -71,7 +71,7 @@ These outside scripts had not run whole on this code.
 
 On the busy machine, with no delay on the links, standbys got a verdict as they joined and kept it: "behind" by 8 to 27 ms, and "cpu", in turn. The voters beside them were mostly healthy.
 So every swap was refused in two runs, and for the first 85 s of a third. With a delay of about a millisecond, which earns a leeway, swaps went ahead.
-A standby is allowed nothing for its extra hop, which may be the cause. The simulator's busy and noisy machines did swap, so no bug was opened.
+A standby is allowed nothing for its extra hop, which may be the cause. The simulator's busy and noisy machines did swap, so this check opened no bug. It was passed on, as B2000.
 
 ## Not checked
 
