@@ -42,7 +42,8 @@ type Vitals struct {
 	FarClients  int64  `protobuf:"varint,945,opt,name=far_clients,json=farClients,proto3" json:"far_clients,omitempty"`
 	Build       *Build `protobuf:"bytes,495,opt,name=build,proto3" json:"build,omitempty"`
 	// It takes peers beyond loopback without TLS, and its operator has not declared that network trusted. Its peers then refuse `auth enable`.
-	OpenPeerPort  bool `protobuf:"varint,140,opt,name=open_peer_port,json=openPeerPort,proto3" json:"open_peer_port,omitempty"`
+	OpenPeerPort  bool           `protobuf:"varint,140,opt,name=open_peer_port,json=openPeerPort,proto3" json:"open_peer_port,omitempty"`
+	Archive       *ArchiveVitals `protobuf:"bytes,280,opt,name=archive,proto3" json:"archive,omitempty"` // absent unless an archiver has reported to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +181,13 @@ func (x *Vitals) GetOpenPeerPort() bool {
 		return x.OpenPeerPort
 	}
 	return false
+}
+
+func (x *Vitals) GetArchive() *ArchiveVitals {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // A Build describes the program that a replica runs.
@@ -537,7 +545,7 @@ var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xf4\x03\n" +
+	"\x10api/vitals.proto\x12\x0esteadyhand.api\x1a\x11api/archive.proto\"\xae\x04\n" +
 	"\x06Vitals\x12\x18\n" +
 	"\aclients\x18\x01 \x01(\rR\aclients\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x1a\n" +
@@ -557,7 +565,8 @@ const file_api_vitals_proto_rawDesc = "" +
 	"\vfar_clients\x18\xb1\a \x01(\x03R\n" +
 	"farClients\x12,\n" +
 	"\x05build\x18\xef\x03 \x01(\v2\x15.steadyhand.api.BuildR\x05build\x12%\n" +
-	"\x0eopen_peer_port\x18\x8c\x01 \x01(\bR\fopenPeerPort\"i\n" +
+	"\x0eopen_peer_port\x18\x8c\x01 \x01(\bR\fopenPeerPort\x128\n" +
+	"\aarchive\x18\x98\x02 \x01(\v2\x1d.steadyhand.api.ArchiveVitalsR\aarchive\"i\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
@@ -604,21 +613,23 @@ func file_api_vitals_proto_rawDescGZIP() []byte {
 
 var file_api_vitals_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_vitals_proto_goTypes = []any{
-	(*Vitals)(nil),      // 0: steadyhand.api.Vitals
-	(*Build)(nil),       // 1: steadyhand.api.Build
-	(*RoundTrip)(nil),   // 2: steadyhand.api.RoundTrip
-	(*Observation)(nil), // 3: steadyhand.api.Observation
-	(*RelayReport)(nil), // 4: steadyhand.api.RelayReport
+	(*Vitals)(nil),        // 0: steadyhand.api.Vitals
+	(*Build)(nil),         // 1: steadyhand.api.Build
+	(*RoundTrip)(nil),     // 2: steadyhand.api.RoundTrip
+	(*Observation)(nil),   // 3: steadyhand.api.Observation
+	(*RelayReport)(nil),   // 4: steadyhand.api.RelayReport
+	(*ArchiveVitals)(nil), // 5: steadyhand.api.ArchiveVitals
 }
 var file_api_vitals_proto_depIdxs = []int32{
 	2, // 0: steadyhand.api.Vitals.round_trips:type_name -> steadyhand.api.RoundTrip
 	1, // 1: steadyhand.api.Vitals.build:type_name -> steadyhand.api.Build
-	0, // 2: steadyhand.api.Observation.vitals:type_name -> steadyhand.api.Vitals
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: steadyhand.api.Vitals.archive:type_name -> steadyhand.api.ArchiveVitals
+	0, // 3: steadyhand.api.Observation.vitals:type_name -> steadyhand.api.Vitals
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_vitals_proto_init() }
@@ -626,6 +637,7 @@ func file_api_vitals_proto_init() {
 	if File_api_vitals_proto != nil {
 		return
 	}
+	file_api_archive_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -666,3 +666,8 @@ These verdicts are model-labelled, by a reader that wrote none of the changes, u
 | The sixteenth reading's restorations | Stricter. They add cases, a count and a check of every acknowledgement. |
 
 The restorations and new tests of earlier readings, which say that they had no separate review, were not read again.
+## Backups in S3
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAURLIsRefusedWhereverABackupsPathIsExpected` | It makes the same calls with `gs://`, and requires the same refusal. With `s3://` it still requires that of the four paths that must be local. The other four must ask for an endpoint. None may make the data folder. | `snapshot save`, `verify`, `restore` and `export` now take a backup in S3. |

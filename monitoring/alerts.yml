@@ -149,6 +149,15 @@ groups:
           summary: "Scheduled backups on {{ $labels.instance }} fail, hang or are overdue"
           description: steadyhand status says why.
 
+      - alert: SteadyhandArchiveBehind
+        # The archiver reports to every replica, so one that is cut off from it raises nothing.
+        expr: max by (job) (steadyhand_archive_overdue) == 1 and time() - max by (job) (steadyhand_archive_newest_timestamp_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive's newest restorable moment is over a minute old
+          description: A disaster would lose all that came since. The log of steadyhand archive says why, if it is running.
+
       - alert: SteadyhandReplicaNotServing
         expr: steadyhand_serving == 0 or up{job=~".*steadyhand.*"} == 0
         for: 5m

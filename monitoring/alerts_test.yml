@@ -142,6 +142,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="SteadyhandBackupsFailing", instance="a"}', value: 1}
 
+  - name: one cluster's archiver has stopped, and another's cannot reach one replica
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_archive_overdue{job="stopped", instance="a"}', values: 0x4 1x15}
+      - {series: 'steadyhand_archive_newest_timestamp_seconds{job="stopped", instance="a"}', values: 1x20}
+      - {series: 'steadyhand_archive_overdue{job="running", instance="b"}', values: 0x4 1x15}
+      - {series: 'steadyhand_archive_newest_timestamp_seconds{job="running", instance="b"}', values: 1x20}
+      - {series: 'steadyhand_archive_overdue{job="running", instance="c"}', values: 0x20}
+      - {series: 'steadyhand_archive_newest_timestamp_seconds{job="running", instance="c"}', values: 0+15x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SteadyhandArchiveBehind", job="stopped"}', value: 1}
+
   - name: a prefix nears its quota of keys, one user's calls are refused, and another's are only delayed
     interval: 15s
     input_series:

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,7 +98,7 @@ func TestARestartedReplicaThatHasNoBackupSavesOneAtOnce(t *testing.T) {
 
 func TestAURLIsRefusedWhereverABackupsPathIsExpected(t *testing.T) {
 	t.Parallel()
-	const url = "s3://bucket/backups"
+	const url = "gs://bucket/backups"
 	folder := filepath.Join(t.TempDir(), "data")
 	for _, args := range [][]string{
 		{"serve", "--backup-dir", url, "--data-dir", folder, "--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0"},
@@ -109,7 +110,13 @@ func TestAURLIsRefusedWhereverABackupsPathIsExpected(t *testing.T) {
 		{"snapshot", "export", "file", url},
 		{"snapshot", "salvage", url, "--data-dir", folder},
 	} {
-		mustRefuse(t, "s3://... is a URL", args...)
+		mustRefuse(t, "gs://... is a URL", args...)
+		want := "s3://... is a URL"
+		if args[2] == url && slices.Contains([]string{"save", "verify", "restore", "export"}, args[1]) {
+			want = "set AWS_ENDPOINT_URL"
+		}
+		args[slices.Index(args, url)] = "s3://bucket/backups"
+		mustRefuse(t, want, args...)
 	}
 	if _, err := os.Stat(folder); err == nil {
 		t.Error("a refused command made the data folder")

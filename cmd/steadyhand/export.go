@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrystone/steadyhand/internal/backup/etcdexport"
-	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/node"
 )
 
@@ -18,6 +17,7 @@ const etcdDefaultQuota = 2 << 30
 
 func exportCommand() *cobra.Command {
 	var asJSON, keepRevisions bool
+	var identity string
 	cmd := &cobra.Command{
 		Use:   "export BACKUP FILE",
 		Short: "Turn a backup into a snapshot of etcd",
@@ -33,7 +33,7 @@ func exportCommand() *cobra.Command {
 			}
 			st, closeStore := node.NewOfflineStore()
 			defer closeStore()
-			loaded, err := loadBackup(cmd, from, st, func(snapshot.Origin) error { return nil })
+			loaded, err := loadBackup(cmd, from, identity, st, func(uint64) error { return nil })
 			if err == nil && !keepRevisions {
 				err = st.MakeShortJump(time.Now().UnixMicro())
 			}
@@ -53,6 +53,7 @@ func exportCommand() *cobra.Command {
 			return loaded.print(cmd, asJSON, "Wrote "+to+", for `etcdutl snapshot restore`")
 		},
 	}
+	registerIdentity(cmd, &identity)
 	cmd.Flags().BoolVar(&keepRevisions, "keep-revisions", false, keepRevisionsHelp)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd

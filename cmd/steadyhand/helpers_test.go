@@ -29,6 +29,11 @@ func TestMain(m *testing.M) {
 	if endpoint := os.Getenv(workerVariable); endpoint != "" {
 		holdLockForever(endpoint)
 	}
+	for _, variable := range os.Environ() { // No test may reach its user's object store.
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			os.Unsetenv(name)
+		}
+	}
 	localtest.Main(m)
 }
 

@@ -51,7 +51,7 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 }
 
 // found makes the data folder from whatever load puts in the store.
-func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clusterID uint64) (snapshot.Origin, error)) error {
+func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clusterID uint64) (backup, error)) error {
 	if f.bump < 0 {
 		return errors.New("--bump-revision must not be negative")
 	}
@@ -63,7 +63,7 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	defer founding.Close()
 	st, closeStore := node.NewOfflineStore()
 	defer closeStore()
-	origin, err := load(st, founding.ClusterID())
+	loaded, err := load(st, founding.ClusterID())
 	if err == nil {
 		err = f.planRevisions(st)
 	}
@@ -78,7 +78,8 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	if bar.Close(); err != nil {
 		return err
 	}
-	return backup{origin, snapshot.Summarize(st)}.print(cmd, f.asJSON,
+	loaded.Summary = snapshot.Summarize(st)
+	return loaded.print(cmd, f.asJSON,
 		fmt.Sprintf("Made %s, for %s of the new cluster %x", f.cfg.DataDir, f.cfg.Name, founding.ClusterID()))
 }
 
@@ -108,25 +109,41 @@ func (f *foundingFlags) planRevisions(st *store.Store) error {
 
 func restoreCommand() *cobra.Command {
 	var f foundingFlags
+	var moment momentFlags
 	cmd := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Make the data folder of a new cluster's member from a backup",
-		Long:  "Check a backup, and make from it the data folder of one member of a new cluster.\n" + foundingHelp,
-		Args:  cobra.ExactArgs(1),
+		Use:   "restore {FILE | --from URL}",
+		Short: "Make the data folder of a new cluster's member from a backup, or from an archive",
+		Long: "Check a backup, or replay an archive to one moment, and make from it the data folder of one member of\n" +
+			"a new cluster. FILE may be in S3. While an archiver runs its newest moment moves, so give --revision.\n" + foundingHelp + "\n\n" + s3Help,
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return f.found(cmd, func(st *store.Store, clusterID uint64) (snapshot.Origin, error) {
-				loaded, err := loadBackup(cmd, args[0], st, func(from snapshot.Origin) error {
-					if from.ClusterID == clusterID {
+			given := cmd.Flags().Changed
+			if given("from") == (len(args) == 1) {
+				return errors.New("give either a backup's FILE, or an archive with --from")
+			} else if !given("from") && (given("at") || given("revision") || given("history")) {
+				return errors.New("--at, --revision and --history need an archive, with --from: a backup has only one moment")
+			}
+			return f.found(cmd, func(st *store.Store, clusterID uint64) (backup, error) {
+				accept := func(from uint64) error {
+					if from == clusterID {
 						return errors.New("these flags describe the very cluster that the backup came from, whose surviving members " +
 							"could overwrite what is restored: choose a new --initial-cluster-token")
 					}
 					return nil
-				})
-				return loaded.Origin, err
+				}
+				if len(args) == 1 {
+					return loadBackup(cmd, args[0], moment.identity, st, accept)
+				}
+				history, at, err := moment.load(cmd, st, accept)
+				if err != nil {
+					return backup{}, err
+				}
+				return backup{Origin: snapshot.Origin{ClusterID: history.Head.ClusterID}, History: fmt.Sprintf("%x", history.ID), Moment: at.Time}, nil
 			})
 		},
 	}
 	f.register(cmd)
+	moment.register(cmd)
 	return cmd
 }
 
@@ -144,9 +161,9 @@ func importCommand() *cobra.Command {
 			if historyBytes <= 0 {
 				return errors.New("--history-bytes must be positive")
 			}
-			return f.found(cmd, func(st *store.Store, _ uint64) (snapshot.Origin, error) {
+			return f.found(cmd, func(st *store.Store, _ uint64) (backup, error) {
 				st.LimitHistory(int64(historyBytes))
-				return snapshot.Origin{}, loadEtcd(cmd, args[0], st, skipSum)
+				return backup{}, loadEtcd(cmd, args[0], st, skipSum)
 			})
 		},
 	}

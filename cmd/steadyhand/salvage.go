@@ -65,7 +65,7 @@ whose results may differ from what their clients were told are listed. See docs/
 			if err != nil {
 				return err
 			}
-			return salvaged{backup{origin, summary}, report}.print(cmd, asJSON, args[0])
+			return salvaged{backup{Origin: origin, Summary: summary}, report}.print(cmd, asJSON, args[0])
 		},
 	}
 	cmd.Flags().StringArrayVar(&request.Folders, "data-dir", nil, "a stopped member's data folder, or a copy of it; repeat it for each")

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/backup/bucket"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
@@ -38,9 +41,15 @@ func init() {
 // standardOutput is the FILE that has `snapshot save` write to a pipe.
 const standardOutput = "-"
 
-// localFiles checks the arguments of a command, which are all backups.
+// localFiles checks the arguments of a command, which are all backups. Only the first of some commands may be in S3.
 func localFiles(cmd *cobra.Command, paths []string) error {
-	for _, path := range paths {
+	for i, path := range paths {
+		if i == 0 && bucket.IsS3(path) && slices.Contains([]string{"save", "verify", "restore", "export"}, cmd.Name()) {
+			if _, _, err := locateFile(path); err != nil {
+				return err
+			}
+			continue
+		}
 		if path == standardOutput && cmd.Name() != "save" {
 			return errors.New("only snapshot save takes - as a file; for a file of that name, write ./-")
 		}
@@ -51,10 +60,23 @@ func localFiles(cmd *cobra.Command, paths []string) error {
 	return nil
 }
 
+// locateFile returns the bucket that a backup in S3 is in, and its name there.
+func locateFile(url string) (_ bucket.Bucket, name string, _ error) {
+	folder, name := path.Split(url)
+	if name == "" || !bucket.IsS3(strings.TrimSuffix(folder, "/")) {
+		return nil, "", errors.New("a backup in S3 is s3://BUCKET/NAME")
+	}
+	b, err := bucket.Open(folder, os.Getenv)
+	return b, name, err
+}
+
 // A backup is what the commands say of one.
 type backup struct {
 	snapshot.Origin
 	snapshot.Summary
+	// These say where in an archive it is from, if it is.
+	History string    `json:"history,omitempty"`
+	Moment  time.Time `json:"moment,omitzero"`
 }
 
 func (b backup) print(cmd *cobra.Command, asJSON bool, outcome string) error {
@@ -62,7 +84,9 @@ func (b backup) print(cmd *cobra.Command, asJSON bool, outcome string) error {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(b)
 	}
 	text := outcome + "\n"
-	if b.ClusterID != 0 {
+	if b.History != "" {
+		text += fmt.Sprintf("  as of       %s, in history %s of cluster %x\n", b.Moment.Format(time.RFC3339Nano), b.History, b.ClusterID)
+	} else if b.ClusterID != 0 {
 		text += fmt.Sprintf("  taken       %s, from %s of cluster %x (%s)\n", b.Began.Format(time.RFC3339), b.Member, b.ClusterID, b.Version)
 	}
 	text += fmt.Sprintf("  revision    %d\n  contents    %d bytes of keys and values, %d leases\n  keys' hash  %d\n", b.Revision, b.Bytes, b.Leases, b.KeysHash)
@@ -75,6 +99,7 @@ func (b backup) print(cmd *cobra.Command, asJSON bool, outcome string) error {
 
 func saveCommand() *cobra.Command {
 	var s saver
+	var recipients []string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "save FILE",
@@ -85,10 +110,16 @@ It comes from a healthy follower if the endpoints have one, at a pace that leave
 undisturbed. If that replica fails, the next is asked. FILE appears only once it is whole.
 
 If FILE is -, the backup goes to standard output, and its description to standard error. No other
-replica is asked once that has begun, and it is whole only if the exit status is 0.`,
+replica is asked once that has begun, and it is whole only if the exit status is 0.
+
+FILE may be in S3.
+` + s3Help,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if err := s.target.check(); err != nil {
+				return err
+			}
+			if s.keys, err = bucket.NewKeys(recipients, ""); err != nil {
 				return err
 			}
 			s.stdout, s.stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
@@ -104,6 +135,7 @@ replica is asked once that has begun, and it is whole only if the exit status is
 		},
 	}
 	s.target.register(cmd, 2*time.Second)
+	registerRecipients(cmd, &recipients)
 	cmd.Flags().BoolVar(&s.allowStale, "allow-stale", false, "save even from a replica that has no quorum, and so may lack the latest writes")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd
@@ -112,28 +144,36 @@ replica is asked once that has begun, and it is whole only if the exit status is
 type saver struct {
 	target     clusterFlags
 	allowStale bool
+	keys       bucket.Keys
 	stdout     io.Writer
 	stderr     io.Writer
 }
 
 func (s *saver) save(ctx context.Context, path string) (saved backup, err error) {
+	piped := pipe{out: s.stdout}
+	store := func(write func(io.Writer) error) error { return snapshot.WriteFile(path, write) }
+	if path == standardOutput {
+		store = func(write func(io.Writer) error) error { return write(&piped) }
+	} else if bucket.IsS3(path) {
+		b, name, err := locateFile(path)
+		if err != nil {
+			return saved, err
+		}
+		store = func(write func(io.Writer) error) error { return b.Upload(ctx, name, write) }
+	}
 	sources, err := s.sources(ctx)
 	for i, endpoint := range sources {
 		if i > 0 {
 			fmt.Fprintf(s.stderr, "%v; trying %s\n", err, endpoint)
 		}
-		write := func(file io.Writer) (err error) {
-			if saved, err = s.fetch(ctx, endpoint, file); err != nil {
-				err = fmt.Errorf("saving from %s: %w", endpoint, err)
-			}
-			return err
-		}
-		piped := pipe{out: s.stdout}
-		if path == standardOutput {
-			err = write(&piped)
-		} else {
-			err = snapshot.WriteFile(path, write)
-		}
+		err = store(func(file io.Writer) error {
+			return s.keys.Encrypt(file, func(plain io.Writer) (err error) {
+				if saved, err = s.fetch(ctx, endpoint, plain); err != nil {
+					err = fmt.Errorf("saving from %s: %w", endpoint, err)
+				}
+				return err
+			})
+		})
 		// No other replica can help with this machine's own files, or with a pipe that has part of a backup.
 		if err == nil || piped.begun || ctx.Err() != nil || errors.As(err, new(*os.PathError)) || errors.As(err, new(*os.LinkError)) {
 			break
@@ -236,7 +276,7 @@ func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ b
 	}
 	bar.expect(in.Origin.EstimatedBytes)
 	summary, err := in.Check()
-	return backup{in.Origin, summary}, err
+	return backup{Origin: in.Origin, Summary: summary}, err
 }
 
 type readerFunc func([]byte) (int, error)
@@ -245,6 +285,7 @@ func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
 
 func verifyCommand() *cobra.Command {
 	var asJSON bool
+	var identity string
 	cmd := &cobra.Command{
 		Use:     "verify FILE",
 		Aliases: []string{"status"},
@@ -254,25 +295,34 @@ func verifyCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			st, closeStore := node.NewOfflineStore()
 			defer closeStore()
-			loaded, err := loadBackup(cmd, args[0], st, func(snapshot.Origin) error { return nil })
+			loaded, err := loadBackup(cmd, args[0], identity, st, func(uint64) error { return nil })
 			if err != nil {
 				return err
 			}
 			return loaded.print(cmd, asJSON, args[0]+" is sound")
 		},
 	}
+	registerIdentity(cmd, &identity)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd
 }
 
-// loadBackup fills an empty store, unless accept refuses the backup at first sight.
-func loadBackup(cmd *cobra.Command, path string, st *store.Store, accept func(snapshot.Origin) error) (b backup, err error) {
+// loadBackup fills an empty store, unless accept refuses the cluster that the backup is of.
+func loadBackup(cmd *cobra.Command, path, identityFile string, st *store.Store, accept func(clusterID uint64) error) (b backup, err error) {
+	keys, err := bucket.NewKeys(nil, identityFile)
+	if err != nil {
+		return b, err
+	}
 	err = readFile(cmd, path, "checking", func(file io.Reader, _ int64) error {
-		in, err := snapshot.NewReader(file)
+		plain, err := keys.Decrypt(file)
 		if err != nil {
 			return err
 		}
-		if err := accept(in.Origin); err != nil {
+		in, err := snapshot.NewReader(plain)
+		if err != nil {
+			return err
+		}
+		if err := accept(in.Origin.ClusterID); err != nil {
 			return err
 		}
 		b.Origin = in.Origin
@@ -284,20 +334,27 @@ func loadBackup(cmd *cobra.Command, path string, st *store.Store, accept func(sn
 
 // readFile shows read's progress through a file, and stops it when the command is interrupted.
 func readFile(cmd *cobra.Command, path, doing string, read func(file io.Reader, size int64) error) error {
-	file, err := os.Open(path)
+	file, size, err := openFile(cmd.Context(), path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	defer context.AfterFunc(cmd.Context(), func() { file.Close() })()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	bar := newByteBar(cmd.ErrOrStderr(), doing, info.Size())
+	bar := newByteBar(cmd.ErrOrStderr(), doing, size)
 	defer bar.Close()
-	if err := read(io.TeeReader(file, bar), info.Size()); err != nil {
+	if err := read(io.TeeReader(file, bar), size); err != nil {
 		return fmt.Errorf("%s: %w", path, cmp.Or(cmd.Context().Err(), err))
 	}
 	return nil
+}
+
+func openFile(ctx context.Context, path string) (_ io.ReadCloser, size int64, _ error) {
+	if !bucket.IsS3(path) {
+		return bucket.OpenFile(path)
+	}
+	b, name, err := locateFile(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	return b.Get(ctx, name)
 }

@@ -28,12 +28,13 @@ func init() {
 etcd API         %s
 data folder      %d (reads %d to %d; log %d, checkpoint %d, state %d)
 backup           %d
+archive          %d
 peer protocol    %d
 client protocol  %s
 cluster versions %d to %d
 `, version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH, etcdapi.Version,
 				version.Folder, version.OldestFolder, version.Folder, version.Log, version.Checkpoint, version.State,
-				version.Backup, version.Peer, api.Preface[len(api.Preface)-1:], version.Oldest, version.Newest)
+				version.Backup, version.Archive, version.Peer, api.Preface[len(api.Preface)-1:], version.Oldest, version.Newest)
 			return err
 		},
 	})

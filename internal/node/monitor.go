@@ -127,6 +127,9 @@ func (n *node) shareFigures(ctx context.Context) {
 		if trouble := n.backupTrouble(); trouble != "" {
 			v.Troubles = append(slices.Clip(v.Troubles), trouble)
 		}
+		if v.Archive = n.archiveHealth.Vitals(status.HistoryID, time.Now()); v.Archive.GetOverdue() {
+			v.Troubles = append(slices.Clip(v.Troubles), "the archive is over a minute behind, and the archiver's log says why")
+		}
 		if damage := n.describeDamage(); damage != "" {
 			v.Troubles = append(slices.Clip(v.Troubles), damage)
 		}
@@ -227,6 +230,8 @@ func (n *node) Figures() *service.Figures {
 	f.Age, _ = n.figuresAge()
 	f.PeerTraffic = n.transport.Traffic()
 	f.BackupsFailing, f.BackedUpAt = n.backupTrouble() != "", n.backupHealth.SavedAt()
+	st, _ := n.Status()
+	f.Archive = n.archiveHealth.Vitals(st.HistoryID, time.Now())
 	f.Calls, f.CostlyCalls, f.Stages = n.recorder.Calls(n.auth.Load(), n.now()), n.recorder.CostlyCalls(), n.observer.Figures()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())

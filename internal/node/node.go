@@ -102,12 +102,14 @@ type node struct {
 
 	noInodes atomic.Bool // on the data folder's disk
 
-	backups atomic.Int32 // being sent to clients
-	moving  atomic.Bool  // a client is moving the leader
+	backups    atomic.Int32 // being sent to clients
+	logStreams atomic.Int32 // to archivers
+	moving     atomic.Bool  // a client is moving the leader
 
 	shelfPrepared <-chan error     // how the first try of the folder of backups ended
 	backupFolder  *snapshot.Folder // that try's, and then runBackups's
 	backupHealth  snapshot.Health
+	archiveHealth snapshot.ArchiveHealth
 	firstRun      bool // the data folder was empty, so no earlier run has had a turn to save a backup
 
 	readiness    *readiness

@@ -133,6 +133,9 @@ func cluster(j *job) {
 	if !succeeds("git", "cat-file", "-e", localtest.LastRelease) {
 		j.skip("the roll from the last release needs the repository's history")
 	}
+	if !installed("weed") {
+		j.skip("the tests of S3 need SeaweedFS")
+	}
 	race := fmt.Sprint("-race=", canRace())
 	j.together(
 		func() { j.shardedTest(clusterPackages[0], runtime.GOMAXPROCS(0), race) },

@@ -23,7 +23,8 @@ const (
 	// Twice syncBytes bounds the dirty pages that a log's sync on the same disk may find in its way.
 	syncBytes = 8 << 20
 
-	partSuffix = ".part"
+	// PartSuffix ends the name of a file until WriteFile has finished it.
+	PartSuffix = ".part"
 	nameSuffix = ".snapshot"
 	timeLayout = "20060102T150405Z"
 )
@@ -35,14 +36,14 @@ var urlStart = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 // The error has only the scheme, since the rest may hold a password.
 func CheckPath(path string) error {
 	if start := urlStart.FindString(path); start != "" {
-		return fmt.Errorf("%s... is a URL, and backups are local files: give a path, and copy the file with another tool", start)
+		return fmt.Errorf("%s... is a URL, where only a local path will do", start)
 	}
 	return nil
 }
 
 // WriteFile makes path hold all that write writes, durably, or leaves it as it was.
 func WriteFile(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+partSuffix)
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+PartSuffix)
 	if err != nil {
 		return err
 	}
@@ -138,13 +139,13 @@ func (s Shelf) Prepare() error {
 	if err := vfs.MakeDir(s.Dir); err != nil {
 		return err
 	}
-	probe, err := os.Create(s.path(time.Time{}) + ".0" + partSuffix)
+	probe, err := os.Create(s.path(time.Time{}) + ".0" + PartSuffix)
 	if err != nil {
 		return err
 	}
 	probe.Close()
 	return s.remove(0, func(rest string) bool {
-		return strings.Contains(rest, nameSuffix+".") && strings.HasSuffix(rest, partSuffix)
+		return strings.Contains(rest, nameSuffix+".") && strings.HasSuffix(rest, PartSuffix)
 	})
 }
 

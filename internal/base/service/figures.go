@@ -45,6 +45,7 @@ type Figures struct {
 	// BackupsFailing says that a scheduled backup has failed, hung or is overdue. BackedUpAt is when the newest began, or zero.
 	BackupsFailing bool
 	BackedUpAt     time.Time
+	Archive        *api.ArchiveVitals // nil unless an archiver has reported
 
 	Pending                       int // writes taken and not answered
 	Compacted                     int64

@@ -5,6 +5,8 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // A Maintainer is a Backend that has the state itself, and a part in elections. Its methods
@@ -19,6 +21,13 @@ type Maintainer interface {
 	Snapshot(ctx context.Context, credential []byte, allowStale bool, w io.Writer) error
 	// MoveLeader has this replica, which must lead, hand over to the given member.
 	MoveLeader(ctx context.Context, credential []byte, to uint64) error
+}
+
+// A LogSource is a Backend that has the log itself, and serves api.ArchiveService. Its methods are like a Maintainer's.
+type LogSource interface {
+	// SendLog follows the committed log until it fails. The entries' data is shared, and never changes.
+	SendLog(ctx context.Context, credential []byte, req *api.LogRequest, send func(*api.LogPiece) error) error
+	NoteArchive(ctx context.Context, credential []byte, report *api.ArchiveReport) (*api.ArchiveReportResponse, error)
 }
 
 // An Alarm is one of etcd's alarms.

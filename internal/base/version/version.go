@@ -14,6 +14,7 @@ const (
 	Checkpoint = 1           // a checkpoint file
 	State      = newestState // the chunks in checkpoints, catch-ups and backups; see StateOf
 	Backup     = 1           // a backup file
+	Archive    = 1           // the objects of an archive, and their names
 	Peer       = 9           // the greeting between replicas. What follows it goes by the cluster version.
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was

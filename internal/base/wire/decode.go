@@ -41,6 +41,21 @@ func (d *Decoder) Reset() {
 	d.used = 0
 }
 
+// WithoutTokenSecret returns an encoded entry as it may leave the cluster. Only the rare one that has the secret is copied.
+func WithoutTokenSecret(data []byte) []byte {
+	var e Entry
+	if splitFields(data, entryBatchesField, e.UnmarshalVTUnsafe, func([]byte) error { return nil }) != nil || len(e.TokenSecret) == 0 {
+		return data
+	}
+	e = Entry{}
+	if e.Decode(data) != nil {
+		return nil // That is how it was applied.
+	}
+	e.TokenSecret = nil
+	data, _ = e.MarshalVT() // It cannot fail.
+	return data
+}
+
 // Decode is UnmarshalVTUnsafe, with fewer allocations.
 func (e *Entry) Decode(data []byte) error { return new(Decoder).Entry(data, e) }
 

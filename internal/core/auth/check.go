@@ -35,6 +35,16 @@ func (s *State) Identify(credential []byte) (*User, error) {
 	return s.identifyToken(credential, s.Token)
 }
 
+// IdentifyGenuine is Identify for a credential that once passed it, in this very state. It does not look at a simple token's seal.
+func (s *State) IdentifyGenuine(credential []byte) (*User, error) {
+	if token, ok := api.ParseToken(credential); ok && !token.IsJWT() && s.Enabled() {
+		if u, _ := s.byID.Get(token.User); u != nil {
+			return u, nil
+		}
+	}
+	return s.Identify(credential)
+}
+
 func (s *State) identifyName(name []byte) (*User, error) {
 	if u := s.User(string(name)); u != nil {
 		return u, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/replication/lognotes"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -107,6 +108,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 			commands += r.noteEntryApplied(e)
 		}
 		r.archive.Applied(wal.Position{Index: e.Index, Term: e.Term}, e.Bytes)
+		r.notes.Add(e.Index, lognotes.Note{Revision: e.After.Revision, Hash: e.Hash, At: r.now}, e.BadTokens)
 		logBytes += e.Bytes
 		written += int(e.Written)
 		took += e.Took

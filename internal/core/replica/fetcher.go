@@ -123,6 +123,7 @@ func (h fetcherHost) Fill(piece *wire.Piece) bool {
 func (h fetcherHost) CopyBegan() {
 	h.r.checkpoints.PrepareForCopy()
 	h.r.archive.Forget()
+	h.r.notes.Forget()
 	h.r.updateServing()
 }
 

@@ -48,6 +48,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/direct"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/lognotes"
 	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/replication/proposer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/raftnode"
@@ -138,6 +139,7 @@ type Replica struct {
 	fetcher     fetcher
 	donor       *catchup.Donor
 	archive     *catchup.Archive
+	notes       *lognotes.Notes
 
 	tally         tally
 	leaderChanges uint64
@@ -173,6 +175,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.startCatchUp()
 	r.stateLoop = newStateLoop(&cfg, st)
 	r.summary = r.stateLoop.Summary()
+	r.notes = newLogNotes(&r.limits, st, now)
 	// A donor earns by whole entries, of up to proposer.BatchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()

@@ -21,11 +21,12 @@ type Apply struct {
 	// Awaited are the commands whose whole result a client is waiting for here. See store.AnswerOnly.
 	Awaited []*api.Command
 
-	Outcomes []Outcome // in order; they are appended
-	After    Summary
-	Hash     uint64 // of the state, if the entry has a tick
-	Written  int64  // by how much store.Written grew
-	Took     time.Duration
+	Outcomes  []Outcome // in order; they are appended
+	After     Summary
+	Hash      uint64   // of the state
+	BadTokens []uint32 // as in store.BadTokens
+	Written   int64    // by how much store.Written grew
+	Took      time.Duration
 }
 
 // An Outcome is that of all a batch's renewals, if Renewed is not nil, and otherwise of one of its commands.
@@ -97,8 +98,8 @@ func (a *applier) applyNext() *Apply {
 	})
 	if tick := e.Entry.GetTick(); tick != nil {
 		a.sparedMillis = store.ExpiryLag(tick)
-		e.Hash = a.store.Hash()
 	}
+	e.Hash, e.BadTokens = a.store.Hash(), a.store.BadTokens()
 	e.Written = a.store.Written() - written
 	e.After = summarize(a.store, a.sparedMillis)
 	slot := &a.recent[e.Index%uint64(len(a.recent))]

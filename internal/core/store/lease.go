@@ -110,7 +110,7 @@ func (w *writer) grant(id, ttl int64) error {
 	}
 	w.leases.Grant(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.s.rules >= 3, Chosen: chosen && w.s.rules >= 3}, w.hasKeys(id))
 	if w.s.runs(version.LeaseHolders) {
-		user, _ := w.s.auth.Identify(w.s.running.GetCredential()) // The command was let in by it.
+		user, _ := w.s.callers.identify(w.s.auth, w.s.running.GetCredential()) // The command was let in by it.
 		w.leases.RecordHolder(id, user.Name(), api.HolderOf(w.s.running.GetBody()))
 	}
 	w.out = appendInt(appendInt(appendHeader(w.out, w.s.rev), 2, id), 3, ttl)
@@ -153,7 +153,8 @@ func (s *Store) renewSets(b *wire.Batch) {
 }
 
 func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
-	user, refusal := s.auth.Identify(set.Credential)
+	s.callers.count++
+	user, refusal := s.callers.identify(s.auth, set.Credential)
 	if refusal != nil {
 		return Renewed{Err: refusal}
 	}
@@ -257,6 +258,9 @@ func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
 	lag := ExpiryLag(t)
 	lastSeq := s.nextSeq + maxExpiriesPerTick
 	for id := range expiring {
+		if s.callers.stoppedAt(s.rev) {
+			return
+		}
 		if s.leases.Reprieve(id, t.SilentRelays, lag) {
 			continue
 		}

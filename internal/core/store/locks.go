@@ -19,6 +19,9 @@ func (s *Store) lockRules() lockqueue.Rules {
 
 // tickLocks deletes, in one revision, the keys that a tick evicts. It then looks for the next.
 func (s *Store) tickLocks(t *wire.Tick) {
+	if s.callers.stoppedAt(s.rev) {
+		return
+	}
 	s.writeRev = s.rev + 1
 	for _, turn := range t.MissedTurns {
 		if s.locks.Evict(turn) {

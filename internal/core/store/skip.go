@@ -48,10 +48,14 @@ func (s *Store) omit(c *api.Command) bool {
 
 // command runs the entry's next command. One that is skipped is not even parsed.
 func (s *Store) command(c *api.Command, lent bool) Result {
+	if s.callers.stoppedAt(s.rev) {
+		return Result{}
+	}
 	s.position++
+	s.callers.count++
 	if s.omit(c) || s.skipped.cover(c) {
 		s.skipping = true
-		user, refusal := s.auth.Identify(c.GetCredential())
+		user, refusal := s.callers.identify(s.auth, c.GetCredential())
 		result := s.writeOnce(c, lent, user, refusal)
 		s.skipping = false
 		return result

@@ -109,6 +109,7 @@ type Store struct {
 	hollowUntil int64 // the last revision that replaced a hollow record; see leanexport.go
 	pastReads   uint64
 
+	callers   callers
 	omissions []Omission
 	observer  func(Place, *api.Command)
 	position  uint64 // of the latest command, in its entry
@@ -213,6 +214,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.extendLineage(index, term, mark, e.GetTick())
 	s.index, s.term, s.position = index, term, 0
 	s.rules = e.GetRules()
+	s.callers.beginEntry()
 	s.sessions.BeginEntry(e, s.runs(version.Third))
 	s.observe(0, nil)
 	s.auth = s.sealing().begin(s.auth, e)
@@ -270,7 +272,7 @@ func (s *Store) runCommand(c *api.Command, lent bool) Result {
 }
 
 func (s *Store) run(c *api.Command, lent bool) Result {
-	user, refusal := s.auth.Identify(c.GetCredential())
+	user, refusal := s.callers.identify(s.auth, c.GetCredential())
 	if refusal != nil && s.showsTicket(c) {
 		return s.runAs(nil, c) // It cannot run twice, so it needs no session.
 	}

@@ -139,7 +139,8 @@ type Report struct {
 	// ClusterVersion is zero if the witness has yet to learn it.
 	ClusterVersion uint32 `json:"cluster_version"`
 	// Load is timed inside the replicas, so it leaves out the way to and from the clients.
-	Load Load `json:"load"`
+	Load    Load     `json:"load"`
+	Archive *Archive `json:"archive,omitempty"`
 }
 
 // A Member is one line of a report.
@@ -216,6 +217,7 @@ func Summarize(answers []Answer) *Report {
 	r.explainMembers()
 	r.addSwaps(witness)
 	r.addZones(witness)
+	r.Archive = archiveOf(witness)
 	r.Findings = append(r.Findings, explainStrays(witness, answers)...)
 	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
 	r.addRelays(answers)
@@ -413,6 +415,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(table, "Warning:", warning)
+	}
+	if r.Archive != nil {
+		fmt.Fprintln(table, r.Archive)
 	}
 	for _, finding := range r.Findings {
 		fmt.Fprintln(table, finding)

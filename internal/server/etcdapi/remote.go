@@ -88,7 +88,7 @@ func (g *generation) offer(name string, m method) h2.Method {
 	if name == tunnel.FullMethod { // It counts as a connection, and the native server limits what that holds.
 		cost = 0
 	}
-	few := name == pb.Maintenance_Snapshot_FullMethodName
+	few := name == pb.Maintenance_Snapshot_FullMethodName || name == api.ArchiveLog
 	waits := name == v3lockpb.Lock_Lock_FullMethodName || name == v3electionpb.Election_Campaign_FullMethodName
 	start := func(s *h2.Stream) {
 		go func() {

@@ -72,6 +72,7 @@ func (g *generation) register() {
 		g.add(desc, nil)
 	}
 	g.add(g.authService(), nil)
+	g.add(g.archiveService(), nil)
 	// These two are made of calls to the others.
 	g.add(&v3lockpb.Lock_ServiceDesc, g.lines)
 	g.add(&v3electionpb.Election_ServiceDesc, g.lines)

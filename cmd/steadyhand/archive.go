@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrystone/steadyhand/internal/backup/archive"
+	"github.com/quarrystone/steadyhand/internal/backup/bucket"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+)
+
+func init() {
+	cmd := archiveCommand()
+	cmd.AddCommand(archiveListCommand(), archiveVerifyCommand(), archiveGetCommand())
+	root.AddCommand(cmd)
+}
+
+const s3Help = `s3://BUCKET/PREFIX takes AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY from the
+environment, and AWS_REGION and AWS_SESSION_TOKEN if they are set.`
+
+func registerRecipients(cmd *cobra.Command, recipients *[]string) {
+	cmd.Flags().StringArrayVar(recipients, "encrypt-to", nil, "encrypt to this public key of age; if it is repeated, any of the private keys can decrypt")
+}
+
+func registerIdentity(cmd *cobra.Command, file *string) {
+	cmd.Flags().StringVar(file, "identity", "", "decrypt with the private key in this file, as age-keygen writes it")
+}
+
+func openArchive(url string, recipients []string, identityFile string) (a archive.Archive, err error) {
+	if a.Keys, err = bucket.NewKeys(recipients, identityFile); err == nil {
+		a.Bucket, err = bucket.Open(url, os.Getenv)
+	}
+	return a, err
+}
+
+func archiveCommand() *cobra.Command {
+	var archiver archive.Archiver
+	var to string
+	var recipients []string
+	s := saver{stderr: io.Discard}
+	cmd := &cobra.Command{
+		Use:   "archive --to URL",
+		Short: "Keep backups and the log between them, so that any moment can be restored",
+		Long: `Copy a running cluster's committed log to a folder or to S3, with a backup now and then, until stopped.
+
+It reads from a healthy follower or standby, and the cluster never waits for it. If it falls too far
+behind, it records a gap and takes a new backup. It resumes after a restart, and two may run at once.
+With authentication on, it takes the root role. See docs/backup.md.
+
+` + s3Help,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if min(archiver.FlushEvery, archiver.BackupEvery, archiver.Keep) < 10*time.Millisecond {
+				return errors.New("--flush-interval, --backup-interval and --keep must be at least 10ms")
+			}
+			if err := s.target.check(); err != nil {
+				return err
+			}
+			if archiver.Archive, err = openArchive(to, recipients, ""); err != nil {
+				return err
+			}
+			archiver.Cluster, archiver.Log = s.target.config(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			archiver.Backup = func(ctx context.Context, endpoint string, w io.Writer) (snapshot.Summary, error) {
+				saved, err := s.fetch(ctx, endpoint, w)
+				return saved.Summary, err
+			}
+			return archiver.Run(cmd.Context())
+		},
+	}
+	s.target.register(cmd, time.Second)
+	registerRecipients(cmd, &recipients)
+	flags := cmd.Flags()
+	flags.StringVar(&to, "to", "", "a folder, or s3://BUCKET/PREFIX")
+	flags.DurationVar(&archiver.FlushEvery, "flush-interval", 2*time.Second, "how often the log is stored, and so about how much a disaster loses")
+	flags.DurationVar(&archiver.BackupEvery, "backup-interval", time.Hour, "how often a backup is taken, and so the most log that a restore replays")
+	flags.DurationVar(&archiver.Keep, "keep", 7*24*time.Hour, "how far back every moment stays restorable")
+	_ = cmd.MarkFlagRequired("to")
+	return cmd
+}

@@ -1,0 +1,370 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/backup/bucket"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+)
+
+// This file works out, from the names of an archive's objects, what can be restored and what is missing.
+
+// An Archive is where the objects are, and how they are encrypted.
+type Archive struct {
+	Bucket bucket.Bucket
+	Keys   bucket.Keys
+}
+
+// A History is what an archive has of one.
+type History struct {
+	ID    uint64
+	Head  Head
+	Spans []Span // in order
+	Bytes int64
+
+	headErr  error
+	bases    []base // by index
+	segments []segment
+	gaps     []gap
+	states   map[string]int64 // their sizes, by name
+	parts    []string         // that a writer to a folder has left, or is writing
+	strays   []string
+}
+
+// A Head is the object named newest.
+type Head struct {
+	ClusterID uint64       `json:"cluster_id,string"`
+	Ancestry  api.Ancestry `json:"ancestry"`
+	Newest    Position     `json:"newest"` // zero while nothing is restorable
+}
+
+// A Span is a stretch of a history in which every moment can be restored.
+type Span struct {
+	First, Last Position
+
+	bases    []base
+	segments []segment // enough to go from First to Last
+}
+
+// Backups counts the span's.
+func (s *Span) Backups() int { return len(s.bases) }
+
+func (s *Span) covers(index uint64) bool { return s.First.Index <= index && index <= s.Last.Index }
+
+type base struct {
+	name, state string
+	at          Position
+	starts      bool // no archived log leads to it
+}
+
+type segment struct {
+	bucket.Object
+	after uint64
+	last  Position
+}
+
+type gap struct {
+	name string
+	from Position
+}
+
+// Histories lists the archive, with the history that ends last at the end. It needs no key.
+func (a Archive) Histories(ctx context.Context) (histories []*History, _ error) {
+	folders, err := a.Bucket.List(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		id, err := strconv.ParseUint(strings.TrimSuffix(folder.Name, "/"), 16, 64)
+		if err != nil || folder.Name != folderOf(id) {
+			continue // The archive may share its place.
+		}
+		h, err := a.history(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if h.Bytes > 0 {
+			histories = append(histories, h)
+		}
+	}
+	slices.SortStableFunc(histories, func(a, b *History) int { return a.last().Time.Compare(b.last().Time) })
+	return histories, nil
+}
+
+// history reads the head before the listing, which then has all that the head needs even while an archiver runs.
+func (a Archive) history(ctx context.Context, id uint64) (*History, error) {
+	h := &History{ID: id, states: map[string]int64{}}
+	body, err := a.readMarker(ctx, folderOf(id)+newestName)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		h.headErr = err
+	case err != nil:
+		return nil, err
+	case json.Unmarshal(body, &h.Head) != nil:
+		h.headErr = damage("%s is malformed", folderOf(id)+newestName)
+	}
+	objects, err := a.Bucket.List(ctx, folderOf(id))
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range objects {
+		if h.Bytes += o.Bytes; !h.add(o) {
+			h.strays = append(h.strays, o.Name)
+		}
+	}
+	h.findSpans()
+	return h, nil
+}
+
+// open returns an object's stored bytes.
+func (a Archive) open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	in, _, err := a.Bucket.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damage("%s is missing", name)
+	}
+	return in, err
+}
+
+// read replaces the contents of a buffer with an object's stored bytes.
+func (a Archive) read(ctx context.Context, name string, into *bytes.Buffer) error {
+	in, err := a.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	into.Reset()
+	if _, err := into.ReadFrom(in); err != nil {
+		return fmt.Errorf("reading %s: %w", name, err)
+	}
+	return nil
+}
+
+// readMarker returns the body of an object that is never encrypted.
+func (a Archive) readMarker(ctx context.Context, name string) ([]byte, error) {
+	var data bytes.Buffer
+	if err := a.read(ctx, name, &data); err != nil {
+		return nil, err
+	}
+	return openEnvelope(name, data.Bytes())
+}
+
+func (h *History) add(o bucket.Object) (known bool) {
+	kind, text, _ := strings.Cut(strings.TrimPrefix(o.Name, folderOf(h.ID)), "-")
+	at, rest, err := parsePosition(text)
+	switch {
+	case strings.HasSuffix(o.Name, snapshot.PartSuffix):
+		h.parts = append(h.parts, o.Name)
+	case o.Name == folderOf(h.ID)+newestName:
+	case kind == stateKind:
+		h.states[o.Name] = o.Bytes
+	case err != nil:
+		return false
+	case kind == baseKind || kind == startKind:
+		h.bases = append(h.bases, base{name: o.Name, state: stateName(h.ID, rest), at: at, starts: kind == startKind})
+	case kind == gapKind:
+		h.gaps = append(h.gaps, gap{o.Name, at})
+	case kind == logKind:
+		after, err := strconv.ParseUint(rest, 10, 64)
+		if err != nil {
+			return false
+		}
+		h.segments = append(h.segments, segment{o, after, at})
+	default:
+		return false
+	}
+	return true
+}
+
+func stateName(history uint64, id string) string { return folderOf(history) + stateKind + "-" + id }
+
+func (h *History) findSpans() {
+	slices.SortFunc(h.bases, func(a, b base) int { return cmp.Or(cmp.Compare(a.at.Index, b.at.Index), a.at.Time.Compare(b.at.Time)) })
+	slices.SortStableFunc(h.segments, func(a, b segment) int { return cmp.Compare(a.after, b.after) })
+	unused := h.segments
+	for _, b := range h.bases {
+		if n := len(h.Spans); n == 0 || !h.Spans[n-1].covers(b.at.Index) {
+			span := Span{First: b.at, Last: b.at}
+			unused = span.extend(unused)
+			h.Spans = append(h.Spans, span)
+		}
+		span := &h.Spans[len(h.Spans)-1]
+		span.bases = append(span.bases, b)
+		span.Last = span.Last.seenAt(b.at.Time)
+	}
+	for _, claim := range h.claims() {
+		if span := h.spanAt(claim.Index); span != nil {
+			span.Last = span.Last.seenAt(claim.Time)
+		}
+	}
+}
+
+// extend goes as far as the segments lead, each time by the one that reaches furthest. It returns those that begin beyond that.
+func (s *Span) extend(segments []segment) []segment {
+	for {
+		best := segment{last: s.Last}
+		for ; len(segments) > 0 && segments[0].after <= s.Last.Index; segments = segments[1:] {
+			if segments[0].last.Index > best.last.Index {
+				best = segments[0]
+			}
+		}
+		if best.Name == "" {
+			return segments
+		}
+		s.segments, s.Last = append(s.segments, best), best.last.seenAt(s.Last.Time)
+	}
+}
+
+func (h *History) spanAt(index uint64) *Span {
+	if i := slices.IndexFunc(h.Spans, func(s Span) bool { return s.covers(index) }); i >= 0 {
+		return &h.Spans[i]
+	}
+	return nil
+}
+
+// claims returns the positions that an archiver has said were restorable.
+func (h *History) claims() (claims []Position) {
+	for _, g := range h.gaps {
+		if len(h.Spans) == 0 || g.from.Index >= h.Spans[0].First.Index { // or else it is on its way out, with the backup before it
+			claims = append(claims, g.from)
+		}
+	}
+	return append(claims, h.Head.Newest)
+}
+
+// last is the newest position that is restorable, or should be.
+func (h *History) last() Position {
+	if n := len(h.Spans); n > 0 && h.Spans[n-1].Last.Index >= h.Head.Newest.Index {
+		return h.Spans[n-1].Last
+	}
+	return h.Head.Newest
+}
+
+// checkClaim fails if objects are missing that lead to a position which was once restorable.
+func (h *History) checkClaim(claim Position) error {
+	if claim.Index == 0 || h.spanAt(claim.Index) != nil {
+		return nil
+	}
+	for _, span := range slices.Backward(h.Spans) {
+		if span.Last.Index < claim.Index {
+			return damage("history %x was archived up to %v, but an object is missing after %v", h.ID, claim, span.Last)
+		}
+	}
+	return damage("history %x was archived up to %v, but the backup from before that is missing", h.ID, claim)
+}
+
+// Problems returns what the listing alone shows to be wrong.
+func (h *History) Problems() error {
+	problems := []error{h.headErr}
+	for _, claim := range h.claims() {
+		problems = append(problems, h.checkClaim(claim))
+	}
+	for i := 1; i < len(h.Spans); i++ {
+		if !h.Spans[i].bases[0].starts {
+			problems = append(problems, damage("an object of history %x is missing between %v and %v", h.ID, h.Spans[i-1].Last, h.Spans[i].First))
+		}
+	}
+	for _, b := range h.bases {
+		if _, found := h.states[b.state]; !found {
+			problems = append(problems, damage("%s is missing", b.state))
+		}
+	}
+	for _, name := range h.strays {
+		problems = append(problems, damage("%s is no object of an archive", name))
+	}
+	return errors.Join(problems...)
+}
+
+// related reports whether two histories can be of one cluster, or of its restores. One whose ancestry is not known can be.
+func related(a, b api.Ancestry) bool { return a.MaySucceed(b) || b.MaySucceed(a) }
+
+// A Target is a moment to restore. With neither a time nor a revision, it is the newest.
+type Target struct {
+	History  uint64 // zero unless the operator has chosen one
+	Time     time.Time
+	Revision int64
+}
+
+func (t Target) isNewest() bool { return t.Time.IsZero() && t.Revision == 0 }
+
+// excludes reports whether a position is beyond the target.
+func (t Target) excludes(p Position) bool {
+	return t.Revision != 0 && p.Revision > t.Revision || !t.Time.IsZero() && p.Time.After(t.Time)
+}
+
+func (t Target) isIn(s Span) bool {
+	return !t.excludes(s.First) && t.Revision <= s.Last.Revision && !t.Time.After(s.Last.Time)
+}
+
+// ErrEmpty means that nothing at all can be restored from an archive.
+var ErrEmpty = errors.New("there is no archive here, or it has no whole backup yet")
+
+// locate returns the span that has a target. It never guesses between histories.
+func locate(histories []*History, t Target) (*History, *Span, error) {
+	histories = slices.DeleteFunc(slices.Clone(histories), func(h *History) bool {
+		return t.History != 0 && h.ID != t.History || h.headErr == nil && h.last().Index == 0
+	})
+	switch {
+	case len(histories) == 0 && t.History != 0:
+		return nil, nil, fmt.Errorf("the archive has no backup of history %x; `steadyhand archive list` shows what it has", t.History)
+	case len(histories) == 0:
+		return nil, nil, ErrEmpty
+	}
+	newest := histories[len(histories)-1]
+	for _, h := range histories {
+		if !related(h.Head.Ancestry, newest.Head.Ancestry) {
+			return nil, nil, fmt.Errorf("histories %x and %x are of different clusters: choose one with --history", h.ID, newest.ID)
+		}
+	}
+	if t.isNewest() {
+		return locateNewest(histories)
+	}
+	var found *History
+	var span *Span
+	var problems []error
+	for _, h := range histories {
+		problems = append(problems, h.Problems())
+		if i := slices.IndexFunc(h.Spans, t.isIn); i >= 0 && found != nil {
+			return nil, nil, fmt.Errorf("both histories %x and %x have that moment: choose one with --history", found.ID, h.ID)
+		} else if i >= 0 {
+			found, span = h, &h.Spans[i]
+		}
+	}
+	if found == nil {
+		lacks := fmt.Errorf("the archive does not have that moment; its newest is %v, and `steadyhand archive list` shows the rest", newest.last())
+		return nil, nil, errors.Join(lacks, errors.Join(problems...))
+	}
+	return found, span, nil
+}
+
+func locateNewest(histories []*History) (*History, *Span, error) {
+	newest := histories[len(histories)-1]
+	for _, h := range histories {
+		if h.headErr != nil {
+			return nil, nil, fmt.Errorf("%w\nso its newest moment is not known: give --revision or --at, by what `steadyhand archive list` shows", h.headErr)
+		}
+	}
+	if err := newest.checkClaim(newest.last()); err != nil {
+		return nil, nil, fmt.Errorf("%w\nto restore an earlier moment, give --revision or --at", err)
+	}
+	for _, h := range histories[:len(histories)-1] {
+		if h.last().Time.After(newest.Spans[0].First.Time) {
+			return nil, nil, fmt.Errorf("histories %x and %x ran at the same time: choose one with --history", h.ID, newest.ID)
+		}
+	}
+	return newest, &newest.Spans[len(newest.Spans)-1], nil
+}
