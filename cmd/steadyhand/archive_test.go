@@ -496,8 +496,9 @@ func readLog(ctx context.Context, conn *grpc.ClientConn, req *api.LogRequest) (f
 
 func TestTheSecretOfTokensNeverLeavesAReplica(t *testing.T) {
 	t.Parallel()
-	c, ctx := localtest.StartWith(t, local.Config{Binary: localtest.PreviousBinary(t), Replicas: 1}), patient(t)
+	c := localtest.StartWith(t, local.Config{Binary: localtest.PreviousBinary(t), Replicas: 1})
 	c.Install(0, localtest.Binary(t))
+	ctx := patient(t)
 	must(t, c.Roll(ctx, 0))
 	conn := connectGRPC(t, c.Endpoints()[0])
 	start, _, err := readLog(ctx, conn, new(api.LogRequest))
