@@ -7,7 +7,11 @@ const { Etcd3, GRPCUnavailableError, isRecoverableError } = require('etcd3');
 const [queue, endpoints] = process.argv.slice(2);
 const hosts = endpoints.split(',');
 const direct = hosts.length > 1;
-const grpcOptions = direct ? { 'grpc.keepalive_time_ms': 1000, 'grpc.keepalive_timeout_ms': 1000 } : {};
+const grpcOptions = !direct ? {} : {
+  'grpc.keepalive_time_ms': 1000,
+  'grpc.keepalive_timeout_ms': 1000,
+  'grpc.max_reconnect_backoff_ms': 2000,
+};
 const slow = new Set();
 const etcd = new Etcd3({
   hosts,

@@ -13,6 +13,7 @@ if "," in endpoints:  # with no relay
         }),
         "grpc.keepalive_time_ms": 1000,
         "grpc.keepalive_timeout_ms": 1000,
+        "grpc.max_reconnect_backoff_ms": 2000,
         "grpc.http2.max_pings_without_data": 0,
     }
 host, port = endpoints.rsplit(":", 1)  # The library joins them again.

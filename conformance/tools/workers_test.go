@@ -98,7 +98,8 @@ func relayOnSocket(t *testing.T, replicas []string) string {
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	endpoint := "unix://" + filepath.Join(dir, "s")
-	relay := tool{t: t, command: []string{localtest.Binary(t), "relay"}}.start("--endpoints", strings.Join(replicas, ","), "--listen-client-urls", endpoint)
+	relay := tool{t: t, command: []string{localtest.Binary(t), "relay", "--sidecar"}}.
+		start("--endpoints", strings.Join(replicas, ","), "--listen-client-urls", endpoint)
 	for relay.nextLine() {
 		if strings.Contains(relay.lines.Text(), "relaying") {
 			return endpoint

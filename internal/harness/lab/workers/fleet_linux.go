@@ -104,12 +104,13 @@ func tierName(i int) string { return fmt.Sprint("tier", i+1) }
 func (f *Fleet) logPath(name string) string { return filepath.Join(f.Logs, name+".log") }
 
 // startRelay returns once the relay knows of a leader.
-func (f *Fleet) startRelay(ctx context.Context, name, url string, upstream []string) (*supervise.Process, error) {
+func (f *Fleet) startRelay(ctx context.Context, name, url string, upstream []string, flags ...string) (*supervise.Process, error) {
 	log, err := os.Create(f.logPath(name))
 	if err != nil {
 		return nil, err
 	}
-	p, err := f.start(log, f.Program, "relay", "--name", name, "--listen-client-urls", url, "--endpoints", strings.Join(upstream, ","))
+	argv := []string{f.Program, "relay", "--name", name, "--listen-client-urls", url, "--endpoints", strings.Join(upstream, ",")}
+	p, err := f.start(log, append(argv, flags...)...)
 	for ; err == nil; time.Sleep(pollInterval) {
 		if status, _ := client.Inspect(ctx, url, nil); status.GetLeader() != 0 {
 			return p, nil
@@ -134,7 +135,7 @@ func (f *Fleet) addWorker(ctx context.Context, command, upstream []string) error
 	endpoints := strings.ReplaceAll(strings.Join(upstream, ","), "http://", "")
 	if !f.Scenario.Workers.Direct {
 		endpoints = "unix://" + filepath.Join(f.Sockets, w.name+".sock")
-		if _, err := f.startRelay(ctx, w.name+"-relay", endpoints, upstream); err != nil {
+		if _, err := f.startRelay(ctx, w.name+"-relay", endpoints, upstream, "--sidecar"); err != nil {
 			return err
 		}
 	}
