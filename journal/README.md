@@ -118,6 +118,8 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 - [fleet-leases](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
 - [relay-health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
+- [other-languages](other-languages.md): a health service and channel settings for Python and Node, and their scenarios.
+- [test-package](test-package.md): a test runs its own program again as each replica.
 - [lists-and-mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
 - [caches-traced](caches-traced.md): why lists and calls of etcd's client were slow, and a quicker round for pages that gained nothing.
 
