@@ -12,7 +12,8 @@ const grpcOptions = !direct ? {} : {
   'grpc.keepalive_timeout_ms': 1000,
   'grpc.max_reconnect_backoff_ms': 2000,
 };
-const slow = new Set();
+const slow = new Set(), failedAt = new Map();
+const avoided = host => slow.has(host) || Date.now() - failedAt.get(host) < 10000;
 const etcd = new Etcd3({
   hosts,
   grpcOptions,
@@ -21,8 +22,13 @@ const etcd = new Etcd3({
     global: { execute: call => call() }, // By default the library repeats writes unasked.
     host: host => ({
       execute: async call => {
-        if (slow.has(host) && slow.size < hosts.length) throw new Error(`${host} is slow`);
-        return call();
+        if (avoided(host) && !hosts.every(avoided)) throw new Error(`${host} is avoided`);
+        try {
+          return await call();
+        } catch (error) {
+          if (isRecoverableError(error)) failedAt.set(host, Date.now());
+          throw error;
+        }
       },
     }),
   },
@@ -56,10 +62,12 @@ async function main() {
   const lock = `/locks/${queue}`, prefix = `/jobs/${queue}/`;
   if (direct) hosts.forEach(followHealth);
 
-  let lease; // The library renews it.
-  const id = await retry(() => (lease = etcd.lease(10)).grant());
-  lease.on('keepaliveFailed', error => console.log('failed', error.message));
-  lease.on('lost', () => { console.log('lost the lease'); process.exit(1); });
+  let lease; // The library's own renewals would wait a whole TTL for a silent replica.
+  const id = await retry(() => (lease = etcd.lease(10, { autoKeepAlive: false })).grant());
+  const keepAlive = async () => {
+    for (;; await sleep(2000)) await retry(() => lease.keepaliveOnce({ deadline: Date.now() + 2000 }));
+  };
+  keepAlive().finally(() => { console.log('lost the lease'); process.exit(1); });
 
   const tryLock = async () => {
     await etcd.if(lock, 'Create', '==', 0).then(etcd.put(lock).value(id).lease(id)).commit();

@@ -18,6 +18,8 @@ if "," in endpoints:  # with no relay
     }
 host, port = endpoints.rsplit(":", 1)  # The library joins them again.
 etcd = etcd3.client(host, port, timeout=3, grpc_options=options.items())
+# Renewals take their own turns among the endpoints, so that a retry goes to the next.
+renewer = etcd3.client(host, port, timeout=2, grpc_options=options.items())
 txn = etcd.transactions
 
 
@@ -65,7 +67,7 @@ def work():
 
 
 lock, prefix = f"/locks/{queue}", f"/jobs/{queue}/"
-lease = retry(lambda: etcd.lease(10))
+lease = retry(lambda: renewer.lease(10))
 threading.Thread(target=keep_alive, daemon=True).start()
 while not retry(try_lock):
     time.sleep(1)
