@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -31,18 +32,23 @@ func requireClients(t *testing.T) {
 	}
 }
 
-// Each freeze outlasts the workers' leases. The run itself fails if a lock or a job is lost. Nothing is asserted about speed.
-func TestTheExampleWorkersOutlastFrozenReplicasAndRelays(t *testing.T) {
+// Each fault outlasts the workers' leases. The run itself fails if a lock or a job is lost. Nothing is asserted about speed.
+func TestTheExampleWorkersOutlastSilentReplicasAndRelays(t *testing.T) {
 	requireClients(t)
 	const commands = `"commands": [["/usr/bin/python3", "` + examples + `worker.py"], ["node", "` + examples + `worker.js"]]`
 	const frozen = `"seconds": 16, "faults": [{"at_s": 2, "for_s": 13, "kind": "pause", "target": "leader", "count": 2}]`
 	for name, path := range map[string]string{
-		"direct": withWorkers(t, commands+`, "direct": true`, frozen),
-		"tier":   withWorkers(t, commands+`, "tier": 2, "freezes": [{"at_s": 2, "for_s": 13}]`, frozen+`, "must_not_fail": true`),
+		"direct":  withWorkers(t, commands+`, "direct": true`, frozen),
+		"cut off": withWorkers(t, commands+`, "direct": true`, strings.Replace(frozen, "pause", "partition", 1)),
+		"tier":    withWorkers(t, commands+`, "tier": 2, "freezes": [{"at_s": 2, "for_s": 13}]`, frozen+`, "must_not_fail": true`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if r, out := runLab(t, path); r.Workers.Jobs < 200 || r.LeaderChanges == 0 {
+			r, out := runLab(t, path)
+			if why := r.Faults[0].Skipped; why != "" {
+				t.Skip(why)
+			}
+			if r.Workers.Jobs < 200 || r.LeaderChanges == 0 {
 				t.Errorf("the run proves too little\n%s", out)
 			}
 		})
