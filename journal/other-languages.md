@@ -35,9 +35,9 @@ A watch that comes back stays, so a client with nowhere else does not loop. We c
 
 **A wrong guess.** The first version spared connections that were `Proxied`, since a proxy's connection has other clients' watches. The unit test passed, and so did Node.
 But `Proxied` means "not gRPC for Go", so Python's watches never moved. The lab showed it: three of the four Python workers finished their jobs in step with the CPU quota's 100 ms period.
-That run measures the ending of watches by itself. The others had it for both languages.
+So that run and the next show what ending watches gains by itself. Both were on a busy machine.
 
-| 5% of a core on two replicas, from the fault's second to its twelfth second | Jobs' p99 in each second |
+| 5% of a core on two replicas, seconds 2 to 12 of the fault | Jobs' p99 in each second |
 |---|---|
 | Python's calls move, and its watches stay | 285 to 1,490 ms |
 | Its watches move too | 48 to 146 ms |
@@ -53,6 +53,16 @@ That run measures the ending of watches by itself. The others had it for both la
 - **Java.** jetcd is on Maven Central, which CI cannot reach, and neither Debian nor conda-forge has it. So its worker has been parsed by `javac`, and never compiled or run.
   The version of jetcd's source that we read has no way to give a service config, and gRPC for Java pings at most every 10 s. So the page offers it only a relay.
 
+## Replicas that are cut off
+
+A cut-off replica answers pings and passes the health check, so neither setting helps. With the leader and a follower partitioned for 18 s, four of eight direct workers lost their locks.
+Python's two threads shared one round robin, and every renewal fell to a cut-off replica. Node's library waits a whole TTL before it gives up on a stream of renewals.
+
+Each renewal now has a deadline of 2 s. Python's have a channel of their own, and Node avoids a host for 10 s after a failure. In the same scenario no lock was then lost, and the lab's test has this case.
+The jobs still crawl: their p99 was 13 s, since two of Python's calls in five wait out their deadline. Only failing the check when cut off would mend that, and we keep to a minority.
+
+With 20% of packets lost, direct workers left in 3 s. But after 10 s of that the verdict on one replica lapsed for 2.3 s, so they came back, and p99 rose to 2.3 s. The check is only as steady as the verdict.
+
 ## The scenarios
 
 The lab does not instrument the workers. It writes jobs on a Poisson schedule, and times each until the worker prints that it is done. So the files that it runs are the page's, byte for byte.
@@ -60,5 +70,3 @@ At the end it checks that each lock's key is the one that the worker first made,
 
 A worker does one job at a time. In the first run, with a load average of 109 on 32 cores, 40 jobs a second were more than it could do. The healthy p99 was 7.3 s, and two faults "recovered" at once by comparison.
 So the scenarios also limit the healthy p99, to 50 ms.
-
-@RESULTS
