@@ -67,7 +67,7 @@ func startS3(t *testing.T) *daemon {
 
 // newAgeKey returns a public key, and the file that has its private key.
 func newAgeKey(t *testing.T) (public, file string) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	must(t, err)
 	file = filepath.Join(t.TempDir(), "key")
 	must(t, os.WriteFile(file, []byte(key.String()+"\n"), 0o600))

@@ -105,6 +105,26 @@ func (n *node) takeFigures(now time.Duration) {
 	}
 }
 
+// addTroubles fills in what an operator should know, beyond the figures.
+func (n *node) addTroubles(v *api.Vitals, status *service.Status) {
+	v.Waiting, v.Troubles = waitingFor(status), status.Troubles
+	if v.OpenPeerPort = n.openPeerPort != ""; v.OpenPeerPort && status.AuthEnabled {
+		v.Troubles = append(slices.Clip(v.Troubles), "authentication is on and its peer port has no TLS, so it will not start again without --trust-peer-network")
+	}
+	if n.noInodes.Load() {
+		v.Troubles = append(slices.Clip(v.Troubles), "the disk has no inodes left, so it can neither write a checkpoint nor restart")
+	}
+	if trouble := n.backupTrouble(); trouble != "" {
+		v.Troubles = append(slices.Clip(v.Troubles), trouble)
+	}
+	if v.Archive = n.archiveHealth.Vitals(status.HistoryID, time.Now()); v.Archive.GetOverdue() {
+		v.Troubles = append(slices.Clip(v.Troubles), "the archive is over a minute behind, and the archiver's log says why")
+	}
+	if damage := n.describeDamage(); damage != "" {
+		v.Troubles = append(slices.Clip(v.Troubles), damage)
+	}
+}
+
 // shareFigures completes each snapshot and passes it on, until ctx ends.
 func (n *node) shareFigures(ctx context.Context) {
 	type snapshot struct {
@@ -117,22 +137,7 @@ func (n *node) shareFigures(ctx context.Context) {
 	var shared *api.Vitals
 	broken := brokenInvariants{log: n.log}
 	share := func(v *api.Vitals, status *service.Status) {
-		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
-		if v.OpenPeerPort = n.openPeerPort != ""; v.OpenPeerPort && status.AuthEnabled {
-			v.Troubles = append(slices.Clip(v.Troubles), "authentication is on and its peer port has no TLS, so it will not start again without --trust-peer-network")
-		}
-		if n.noInodes.Load() {
-			v.Troubles = append(slices.Clip(v.Troubles), "the disk has no inodes left, so it can neither write a checkpoint nor restart")
-		}
-		if trouble := n.backupTrouble(); trouble != "" {
-			v.Troubles = append(slices.Clip(v.Troubles), trouble)
-		}
-		if v.Archive = n.archiveHealth.Vitals(status.HistoryID, time.Now()); v.Archive.GetOverdue() {
-			v.Troubles = append(slices.Clip(v.Troubles), "the archive is over a minute behind, and the archiver's log says why")
-		}
-		if damage := n.describeDamage(); damage != "" {
-			v.Troubles = append(slices.Clip(v.Troubles), damage)
-		}
+		n.addTroubles(v, status)
 		if broken.trouble != "" {
 			v.Troubles = append(slices.Clip(v.Troubles), broken.trouble)
 		}
