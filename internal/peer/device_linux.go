@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/api/dial"
 )
 
 const (
@@ -27,7 +29,9 @@ func deviceTowards(to netip.Addr) uint32 {
 	request[1] = byte(8 * len(address))
 	request = binary.NativeEndian.AppendUint16(request, uint16(unix.SizeofRtAttr+len(address)))
 	request = binary.NativeEndian.AppendUint16(request, unix.RTA_DST)
-	reply, ok := askKernel(unix.RTM_GETROUTE, append(request, address...))
+	var kernel rtnetlink
+	defer kernel.close()
+	reply, ok := kernel.ask(unix.RTM_GETROUTE, append(request, address...))
 	var route unix.RtMsg
 	if _, err := binary.Decode(reply.Data, binary.NativeEndian, &route); !ok || err != nil || route.Type != unix.RTN_UNICAST {
 		return 0
@@ -42,10 +46,10 @@ func deviceTowards(to netip.Addr) uint32 {
 }
 
 // deviceSent returns how many bytes a device has ever sent, with their headers, for all processes.
-func deviceSent(device uint32) (bytes uint64, ok bool) {
+func (k *rtnetlink) deviceSent(device uint32) (bytes uint64, ok bool) {
 	request := binary.NativeEndian.AppendUint32(make([]byte, 4), device) // struct if_stats_msg
 	request = binary.NativeEndian.AppendUint32(request, 1)               // Only IFLA_STATS_LINK_64.
-	reply, ok := askKernel(unix.RTM_GETSTATS, request)
+	reply, ok := k.ask(unix.RTM_GETSTATS, request)
 	at := len(request) + unix.SizeofRtAttr + sentBytesOffset
 	if !ok || len(reply.Data) < at+8 {
 		return 0, false
@@ -53,23 +57,37 @@ func deviceSent(device uint32) (bytes uint64, ok bool) {
 	return binary.NativeEndian.Uint64(reply.Data[at:]), true
 }
 
-// askKernel makes one request of rtnetlink, which has answered by the time that the request is written.
-func askKernel(kind uint16, body []byte) (reply syscall.NetlinkMessage, ok bool) {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
-	if err != nil {
-		return reply, false
+// An rtnetlink asks the kernel about routes and devices. It keeps its socket, since opening one costs more than a request.
+// The zero value is ready, and must be closed.
+type rtnetlink struct {
+	socket *int
+	buffer [1024]byte
+}
+
+func (k *rtnetlink) close() {
+	if k.socket != nil {
+		_ = unix.Close(*k.socket)
+		k.socket = nil
 	}
-	defer func() { _ = unix.Close(fd) }()
+}
+
+// ask makes one request, which the kernel has answered by the time that it is written. The reply lasts until the next request.
+func (k *rtnetlink) ask(kind uint16, body []byte) (reply syscall.NetlinkMessage, ok bool) {
+	if k.socket == nil {
+		fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+		if err != nil {
+			return reply, false
+		}
+		k.socket = &fd
+	}
 	header := unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST}
-	buffer, _ := binary.Append(make([]byte, 0, 1024), binary.NativeEndian, header)
-	if _, err := unix.Write(fd, append(buffer, body...)); err != nil {
-		return reply, false
+	request, _ := binary.Append(k.buffer[:0], binary.NativeEndian, header)
+	dial.Send(uintptr(*k.socket), append(request, body...))
+	n, errno := dial.Transfer(unix.SYS_RECVFROM, uintptr(*k.socket), k.buffer[:], 0)
+	if errno != 0 {
+		k.close() // so that a late reply is not taken for the next one
 	}
-	n, err := unix.Read(fd, buffer[:cap(buffer)])
-	if err != nil {
-		return reply, false
-	}
-	replies, err := syscall.ParseNetlinkMessage(buffer[:n])
+	replies, err := syscall.ParseNetlinkMessage(k.buffer[:n])
 	if err != nil || len(replies) == 0 || replies[0].Header.Type == unix.NLMSG_ERROR {
 		return reply, false
 	}

@@ -13,14 +13,16 @@ func TestADeviceCountsWhatItSends(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = socket.Close() }()
-	before, _ := deviceSent(loopback)
+	var kernel rtnetlink
+	defer kernel.close()
+	before, _ := kernel.deviceSent(loopback)
 	if _, err := socket.WriteTo(make([]byte, size), socket.LocalAddr()); err != nil {
 		t.Fatal(err)
 	}
-	if after, ok := deviceSent(loopback); !ok || after < before+size {
+	if after, ok := kernel.deviceSent(loopback); !ok || after < before+size {
 		t.Errorf("the count went from %d to %d, and ok is %v", before, after, ok)
 	}
-	if _, ok := deviceSent(1 << 30); ok {
+	if _, ok := kernel.deviceSent(1 << 30); ok {
 		t.Error("a device that does not exist has a count")
 	}
 }
@@ -34,7 +36,9 @@ func TestAPeerOnThisMachineUsesNoLink(t *testing.T) {
 }
 
 func BenchmarkDeviceSent(b *testing.B) {
+	var kernel rtnetlink
+	defer kernel.close()
 	for b.Loop() {
-		deviceSent(1)
+		kernel.deviceSent(1)
 	}
 }

@@ -8,4 +8,8 @@ const packetOverhead = 0
 
 func deviceTowards(netip.Addr) uint32 { return 0 }
 
-func deviceSent(uint32) (bytes uint64, ok bool) { return 0, false }
+type rtnetlink struct{}
+
+func (*rtnetlink) close() {}
+
+func (*rtnetlink) deviceSent(uint32) (bytes uint64, ok bool) { return 0, false }

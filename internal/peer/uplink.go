@@ -82,6 +82,8 @@ func (w *uplinkWatch) run(ctx context.Context) {
 	var connections []*linkowner.Connection
 	var delivered uint64
 	var devices deviceCounts
+	var kernel rtnetlink
+	defer kernel.close()
 	waiting := map[uint64]bool{} // by peer
 	for {
 		select {
@@ -105,7 +107,7 @@ func (w *uplinkWatch) run(ctx context.Context) {
 				waiting[s.peer] = true
 			}
 		}
-		sample.Load = w.owner.Look(devices.left(sockets), connections)
+		sample.Load = w.owner.Look(devices.left(&kernel, sockets), connections)
 		sample.Waiting = len(waiting)
 		clear(waiting)
 		delivered = sample.Delivered
@@ -120,13 +122,13 @@ func (w *uplinkWatch) run(ctx context.Context) {
 type deviceCounts map[uint32]uint64
 
 // left returns what the devices that lead to peers have sent since the last look.
-func (d *deviceCounts) left(sockets []*watchedSocket) (bytes int64) {
+func (d *deviceCounts) left(kernel *rtnetlink, sockets []*watchedSocket) (bytes int64) {
 	before, now := *d, deviceCounts{}
 	for _, s := range sockets {
 		if _, read := now[s.device]; read || s.device == 0 {
 			continue
 		}
-		if sent, ok := deviceSent(s.device); ok {
+		if sent, ok := kernel.deviceSent(s.device); ok {
 			now[s.device] = sent
 			if last, known := before[s.device]; known && sent > last {
 				bytes += int64(sent - last)
