@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
@@ -42,9 +43,13 @@ func (t *task) joinsBatch() bool { return t.call != nil && !t.call.Repeat && t.k
 
 // A backlog holds clients' tasks for the loop, which takes them in turn and only as many as it has
 // time for. It is apart from the inbox, so peers' messages wait neither behind them nor for their room.
+//
+// While a poller reads what has gathered, the loop is neither woken nor given tasks, unless they are pressing. So they make one batch.
 type backlog struct {
 	ready  queue.Signal // the backlog is no longer empty
-	urgent queue.Signal // it has a task that would not just wait for a batch, or a whole lot
+	urgent queue.Signal // it has a task that would not just wait for a batch, or a whole lot, or gathered calls
+
+	gathered atomic.Bool // since the loop last asked
 
 	// Only the goroutine that calls next uses these.
 	lot  [lotCalls]task
@@ -55,6 +60,9 @@ type backlog struct {
 	ordinary *share.Ledger
 	renewals *share.Ledger // apart, since other calls can fill their room while the loop is held up
 	closed   bool
+	cadence  cadence
+	filling  int  // pollers that are reading what has gathered
+	pressing bool // a task would not just wait for a batch, or there has been a whole lot, since it was last empty
 }
 
 func newBacklog(ordinaryBytes, renewalBytes int) *backlog {
@@ -92,13 +100,22 @@ func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 		t.claim = claim
 	}
 	b.tasks.Push(h, t)
-	if b.tasks.Len() == 1 {
+	if t.call != nil {
+		b.cadence.note(t.kind, t.at)
+	}
+	switch {
+	case !t.joinsBatch() || b.tasks.Len() >= lotCalls || b.ordinary.Total() >= lotBytes:
+		b.pressing = true
+		b.wake()
+	case b.tasks.Len() == 1 && b.filling == 0:
 		b.ready.Raise()
 	}
-	if !t.joinsBatch() || b.tasks.Len() >= lotCalls || b.ordinary.Total() >= lotBytes {
-		b.urgent.Raise()
-	}
 	return true
+}
+
+func (b *backlog) wake() {
+	b.ready.Raise()
+	b.urgent.Raise()
 }
 
 // next removes the task whose turn it is, if there is any. Whoever stops before it reports false cannot wait for ready.
@@ -137,8 +154,12 @@ func (b *backlog) takeLot() {
 	if b.tasks.Len() == 0 {
 		b.ready.Clear()
 		b.urgent.Clear()
+		b.pressing = false
 	}
 	b.left = b.lot[:0]
+	if b.filling > 0 && !b.pressing && !b.closed {
+		return
+	}
 	var bytes int64
 	for b.tasks.Len() > 0 && len(b.left) < lotCalls && bytes < lotBytes {
 		t := b.tasks.Pop()

@@ -20,6 +20,8 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	etcdServer.TraceWith(n.observer)
 	nativeServer.SendBy(n.link)
 	etcdServer.SendBy(n.link)
+	nativeServer.GatherFor(gatherer{n.backlog, n.now})
+	etcdServer.GatherFor(gatherer{n.backlog, n.now})
 	nativeServer.RestWith(n.cfg.Idle)
 	nativeServer.GateHedges(&n.hedges, n.now)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)

@@ -63,7 +63,7 @@ func (n *node) loop(ctx context.Context) error {
 		}
 		n.transport.Flush() // so that no acknowledgement waits for clients' tasks
 		more := n.runTasks(n.now)
-		next := n.replica.Step(n.now())
+		next := n.step()
 		n.transport.Flush()
 		n.publishAuth()
 		changed := n.replica.StatusChanged()
@@ -111,6 +111,14 @@ func (n *node) loop(ctx context.Context) error {
 			stop, stopBy = nil, n.now()+handOverTime
 		}
 	}
+}
+
+// step must follow the taking of clients' tasks, so that none which has gathered is taken unannounced.
+func (n *node) step() (next time.Duration) {
+	if n.backlog.gathered.Swap(false) {
+		n.replica.CallsGathered()
+	}
+	return n.replica.Step(n.now())
 }
 
 // Waking the loop costs as much as ten calls do. So it sleeps through whatever could only wait for a step that is already planned.

@@ -182,6 +182,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.founds, n.named, n.trusted = s.founds, s.named, s.trusted
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
+	n.backlog.cadence.period = 2 * cfg.Budget.Limits.BatchSpacing
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
 	n.auditor = s.audit.Auditor(audited{n}, request.Limits(cfg.Budget.Requests))

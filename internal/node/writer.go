@@ -20,9 +20,9 @@ import (
 
 const (
 	fullDiskRetry = 250 * time.Millisecond
-	prepareEvery  = 20 * time.Millisecond
-	sweepEvery    = 20 * time.Millisecond
-	measureEvery  = time.Second
+	// upkeepEvery is the pause between two steps of making spare segments, or of freeing old checkpoints.
+	upkeepEvery  = 20 * time.Millisecond
+	measureEvery = time.Second
 )
 
 // A writer does the replica's disk work: the log, the log's spare segments, checkpoints and scrubbing,
@@ -152,7 +152,7 @@ func (w *writer) whenRoom(ctx context.Context, write func() error) error {
 
 func (w *writer) prepareSegments(ctx context.Context) {
 	for {
-		pause := prepareEvery
+		pause := upkeepEvery
 		if w.files.Log.Prepare() != nil { // if it matters, the log's next write fails too
 			pause = fullDiskRetry
 		}
@@ -221,7 +221,7 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 	var sweep <-chan time.Time
 	for {
 		if sweep == nil && chain.Unswept() {
-			sweep = time.After(sweepEvery)
+			sweep = time.After(upkeepEvery)
 		}
 		select {
 		case <-ctx.Done():

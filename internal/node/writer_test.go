@@ -34,7 +34,7 @@ func TestAnIdleWriterFreesAReplacedChainInSteps(t *testing.T) {
 		const oldBytes = 8 << 20
 		w.WriteChunk(checkpointer.Chunk{Begin: true, Base: true, Data: make([]byte, oldBytes), Commit: &checkpoint.Meta{Index: 1}})
 		w.WriteChunk(checkpointer.Chunk{Begin: true, Base: true, Data: []byte("new"), Commit: &checkpoint.Meta{Index: 2}})
-		time.Sleep(sweepEvery)
+		time.Sleep(upkeepEvery)
 		synctest.Wait()
 		if used := mem.Used(); used < oldBytes/2 || used > oldBytes {
 			t.Errorf("after one step the folder has %d bytes, and the old chain had %d", used, oldBytes)

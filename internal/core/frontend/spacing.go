@@ -32,5 +32,8 @@ func (s *spacing) askedRound(calls int, now time.Duration) {
 	}
 }
 
+// EndSpacing lets the next batch and the next round go at once. It is for an owner that spaces the calls itself.
+func (f *Frontend) EndSpacing() { f.spacing = spacing{least: f.spacing.least} }
+
 // GathersUntil returns when the next batch or round can go, if calls are coming faster than that. Otherwise the time has passed.
 func (f *Frontend) GathersUntil() time.Duration { return f.spacing.crowdedUntil }

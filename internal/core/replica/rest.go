@@ -10,6 +10,9 @@ func (r *Replica) CallsCanWait() bool { return r.rest.calls }
 // BatchesCanWait is the same for peers' messages with a batch, or a copy of one.
 func (r *Replica) BatchesCanWait() bool { return r.rest.batches }
 
+// CallsGathered says that the calls just submitted have waited for one another already, so the next Step may forward them.
+func (r *Replica) CallsGathered() { r.frontend.EndSpacing() }
+
 // planRest ends a Step. It asks for another by the time that whatever waits is of use.
 func (r *Replica) planRest() {
 	r.rest.calls = !r.due(r.frontend.GathersUntil())

@@ -23,6 +23,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 const (
@@ -124,6 +125,9 @@ func (s *Server) LimitStreams(n int) {
 
 // SendBy has responses wait for their turn on the replica's link. Call it before ServeConn.
 func (s *Server) SendBy(link *egress.Link) { s.limits.Link = link }
+
+// GatherFor leaves requests unread for as long as g says that they would only wait. Call it before ServeConn.
+func (s *Server) GatherFor(g poll.Gatherer) { s.limits.Gatherer = g }
 
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
 // Received is what has been read from it already. Closed, unless nil, is called at its end.

@@ -86,6 +86,8 @@ type Limits struct {
 	WriteStall time.Duration
 	// Link, unless nil, gives each write to another machine its turn.
 	Link *egress.Link
+	// Gatherer, unless nil, says when input may be left to gather.
+	Gatherer poll.Gatherer
 }
 
 // A Socket is a connection from which some bytes may have been read already.
@@ -142,6 +144,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		conns: map[*conn]struct{}{}, drained: make(chan struct{}), unsettled: unsettled{conns: map[*conn]struct{}{}},
 	}
 	s.shards.SendBy(limits.Link)
+	s.shards.GatherFor(limits.Gatherer)
 	s.control = newControlLimit(limits.Bytes)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)

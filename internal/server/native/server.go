@@ -121,6 +121,9 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 // SendBy has answers and events wait for their turn on the replica's link. Call it before ServeConn.
 func (s *Server) SendBy(link *egress.Link) { s.shards.SendBy(link) }
 
+// GatherFor leaves requests unread for as long as g says that they would only wait. Call it before ServeConn.
+func (s *Server) GatherFor(g poll.Gatherer) { s.shards.GatherFor(g) }
+
 // GateHedges has the server decline the hedges that gate does not admit. The caller tells the gate of its
 // peers' messages, by the same clock; without that, every hedge is run. Call it before ServeConn.
 func (s *Server) GateHedges(gate *hedge.Gate, clock func() time.Duration) {

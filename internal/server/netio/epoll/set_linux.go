@@ -16,32 +16,34 @@ const (
 	// A set is crowded while it has crowdSockets, and for crowdMemory afterwards, since a crowd that leaves is apt to return.
 	crowdSockets = 4096
 	crowdMemory  = 10 * time.Second
-	// gatherTime is how long a crowded set lets input gather between two rounds (journal/crowds.md).
+	// gatherTime is how long a crowded set rests between two rounds (journal/crowds.md).
 	gatherTime = 2 * time.Millisecond
-	// longestWait is how long a thread that waits in the kernel may be unaware of Close.
-	longestWait = 100 * time.Millisecond
 )
 
-// A Set is an epoll instance. Its methods are safe for concurrent use.
+// A Set is an epoll instance. Its methods but Rest and Rested are safe for concurrent use.
 //
-// Waking a thread costs several times as much as a small request, and the sender of the packet pays too. So a crowded set
-// is not woken by packets for as long as they keep coming: it is unknown to the runtime's poller, and looks at intervals.
+// Waking a thread costs several times as much as a small request, and the sender of the packet pays too. So a set may rest
+// after a round: no packet wakes it, and a timer does. The runtime's poller watches a second instance, which has the timer
+// and, except during a rest, the sockets' instance. The timer is the kernel's, since the runtime's are a millisecond late.
 //
 // Invariants:
-//   - Unless it is crowded, a ready socket is reported at once.
-//   - Otherwise it waits for gatherTime at most, and not at all while there is a backlog.
+//   - Unless it is resting, a ready socket is reported at once.
+//   - It rests only after a round that had sockets and left no backlog, and only if it is crowded or was told to.
 type Set struct {
 	size    atomic.Int64
 	closed  atomic.Bool
 	running sync.Mutex
+	polled  *os.File // of waker
 
-	mu     sync.RWMutex
-	fd     int      // -1 once it is closed
-	polled *os.File // the same instance, while the runtime's poller has it
+	mu                    sync.RWMutex
+	sockets, waker, timer int // sockets is -1 once they are closed
 
 	// Run's.
-	events [MaxReady]unix.EpollEvent
-	more   bool
+	events       [MaxReady]unix.EpollEvent
+	rest         time.Duration
+	resting      bool
+	rested       bool // before the round in hand
+	crowdedUntil time.Time
 }
 
 // A ServeFunc is given one round's ready sockets. It reports whether it has left some work, and is then called again at once,
@@ -50,12 +52,31 @@ type ServeFunc func(ready []unix.EpollEvent) (more bool)
 
 // New returns an empty set, which must be closed.
 func New() (*Set, error) {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+	s := &Set{sockets: -1, waker: -1, timer: -1}
+	if err := s.open(); err != nil {
+		_, _, _ = unix.Close(s.sockets), unix.Close(s.waker), unix.Close(s.timer)
+		return nil, os.NewSyscallError("epoll", err)
 	}
-	_ = unix.SetNonblock(fd, true) // which is what makes the runtime poll a file
-	return &Set{fd: fd}, nil
+	s.polled = os.NewFile(uintptr(s.waker), "epoll")
+	return s, nil
+}
+
+func (s *Set) open() (err error) {
+	if s.sockets, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if s.waker, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if s.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err != nil {
+		return err
+	}
+	for _, fd := range []int{s.sockets, s.timer} {
+		if err := control(s.waker, unix.EPOLL_CTL_ADD, int32(fd), unix.EPOLLIN); err != nil {
+			return err
+		}
+	}
+	return unix.SetNonblock(s.waker, true) // which is what makes the runtime poll a file
 }
 
 // Add has a socket reported. It must stay open until Remove.
@@ -74,12 +95,18 @@ func (s *Set) Remove(socket int32) { _ = s.control(unix.EPOLL_CTL_DEL, socket, 0
 func (s *Set) control(op uintptr, socket int32, events uint32, growth int64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	event := unix.EpollEvent{Events: events, Fd: socket}
-	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(s.fd), op, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
-	if errno != 0 {
-		return os.NewSyscallError("epoll_ctl", errno)
+	if err := control(s.sockets, op, socket, events); err != nil {
+		return os.NewSyscallError("epoll_ctl", err)
 	}
 	s.size.Add(growth)
+	return nil
+}
+
+func control(instance int, op uintptr, fd int32, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: fd}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(instance), op, uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+		return errno
+	}
 	return nil
 }
 
@@ -87,76 +114,70 @@ func (s *Set) control(op uintptr, socket int32, events uint32, growth int64) err
 func (s *Set) Run(serve ServeFunc) {
 	s.running.Lock()
 	defer s.running.Unlock()
-	for !s.closed.Load() {
-		s.runPromptly(serve)
-		s.runGathering(serve)
-	}
-}
-
-func (s *Set) hasCrowd() bool { return s.size.Load() >= crowdSockets }
-
-// runPromptly returns once there is a crowd, or at once if the process has no descriptor to spare.
-func (s *Set) runPromptly(serve ServeFunc) {
-	duplicate, err := unix.FcntlInt(uintptr(s.fd), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	file := os.NewFile(uintptr(duplicate), "epoll")
-	defer file.Close()
-	s.mu.Lock()
-	s.polled = file
-	s.mu.Unlock()
-	control, _ := file.SyscallConn() // It fails only for a nil file.
-	_ = control.Read(func(uintptr) (done bool) {
-		for !s.closed.Load() && !s.hasCrowd() {
-			if !s.round(serve, s.look()) {
-				return false
-			}
-		}
-		return true
+	polled, _ := s.polled.SyscallConn() // It fails only for a nil file.
+	_ = polled.Read(func(uintptr) (done bool) {
+		s.setRest(s.serveAll(serve))
+		return s.closed.Load()
 	})
 }
 
-// runGathering makes one round at least, and returns once the set is no longer crowded.
-func (s *Set) runGathering(serve ServeFunc) {
-	var crowdedUntil time.Time
-	for !s.closed.Load() {
-		if !s.round(serve, s.look()) {
-			s.round(serve, s.wait())
+// Rest may be called by a ServeFunc. It asks that the next round come only after so long, unless this one leaves a backlog.
+func (s *Set) Rest(d time.Duration) { s.rest = d }
+
+// Rested may be called by a ServeFunc. It reports whether this round is the first after a rest.
+func (s *Set) Rested() bool { return s.rested }
+
+// serveAll makes rounds until one finds nothing, or the set should rest. It returns for how long.
+func (s *Set) serveAll(serve ServeFunc) (rest time.Duration) {
+	s.rested = s.resting
+	for more := false; !s.closed.Load(); s.rested = false {
+		ready := s.look()
+		if ready == 0 && !more {
+			break
 		}
-		if s.hasCrowd() {
-			crowdedUntil = time.Now().Add(crowdMemory)
-		} else if time.Now().After(crowdedUntil) {
-			return
+		s.rest = 0
+		more = serve(s.events[:ready]) || ready == MaxReady
+		if s.isCrowded() {
+			s.rest = max(s.rest, gatherTime)
 		}
-		if !s.more {
-			time.Sleep(gatherTime)
+		if !more && s.rest > 0 {
+			return s.rest
 		}
 	}
+	return 0
 }
 
-// round serves so many events, and reports whether there was anything to do.
-func (s *Set) round(serve ServeFunc, ready int) bool {
-	if ready == 0 && !s.more {
-		return false
+func (s *Set) isCrowded() bool {
+	if s.size.Load() >= crowdSockets {
+		s.crowdedUntil = time.Now().Add(crowdMemory)
 	}
-	s.more = serve(s.events[:ready]) || ready == MaxReady
-	return true
+	return time.Until(s.crowdedUntil) > 0
+}
+
+// setRest has the timer wake the set after d, or if that is zero has the sockets wake it. No call here can fail.
+func (s *Set) setRest(d time.Duration) {
+	resting := d > 0
+	if resting || s.resting { // Setting the timer also clears its last expiry.
+		after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0)
+	}
+	switch {
+	case resting == s.resting:
+	case resting:
+		_ = control(s.waker, unix.EPOLL_CTL_MOD, int32(s.sockets), 0)
+	default:
+		_ = control(s.waker, unix.EPOLL_CTL_MOD, int32(s.sockets), unix.EPOLLIN) // which wakes it if any has become ready
+	}
+	s.resting = resting
 }
 
 // look returns how many events there are now.
 func (s *Set) look() int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.fd), uintptr(unsafe.Pointer(&s.events)), MaxReady, 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.sockets), uintptr(unsafe.Pointer(&s.events)), MaxReady, 0, 0, 0)
 	if errno != 0 { // With no timeout it is never interrupted.
 		return 0
 	}
 	return int(n)
-}
-
-// wait is look, once there are any or longestWait has passed.
-func (s *Set) wait() int {
-	n, _ := unix.EpollWait(s.fd, s.events[:], int(longestWait.Milliseconds()))
-	return max(n, 0)
 }
 
 // Close waits until Run has stopped serving. It may be called many times.
@@ -164,14 +185,11 @@ func (s *Set) Close() {
 	if s.closed.Swap(true) {
 		return
 	}
-	s.mu.RLock()
-	_ = s.polled.SetReadDeadline(time.Unix(1, 0)) // It may be nil, or closed.
-	s.mu.RUnlock()
-
+	_ = s.polled.SetReadDeadline(time.Unix(1, 0))
 	s.running.Lock()
 	defer s.running.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = unix.Close(s.fd)
-	s.fd = -1
+	_, _, _ = s.polled.Close(), unix.Close(s.timer), unix.Close(s.sockets)
+	s.sockets = -1
 }

@@ -52,3 +52,47 @@ func TestOnlyACrowdWithoutABacklogIsLeftToGather(t *testing.T) {
 		t.Errorf("a lone socket took %v", took)
 	}
 }
+
+func TestARestingSetIsWokenByItsTimerAndThenBySockets(t *testing.T) {
+	const rest = 30 * time.Millisecond
+	s, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var pipe [2]int
+	_ = unix.Pipe(pipe[:])
+	defer func() { _, _ = unix.Close(pipe[0]), unix.Close(pipe[1]) }()
+	if err := s.Add(int32(pipe[0]), unix.EPOLLIN); err != nil {
+		t.Fatal(err)
+	}
+	rested := make(chan bool, 1)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer s.Close()
+	running.Go(func() {
+		s.Run(func([]unix.EpollEvent) bool {
+			var asked [1]byte
+			if _, _ = unix.Read(pipe[0], asked[:]); asked[0] == 'r' {
+				s.Rest(rest)
+			}
+			rested <- s.Rested()
+			return false
+		})
+	})
+	send := func(text string) bool {
+		_, _ = unix.Write(pipe[1], []byte(text))
+		return <-rested
+	}
+	began := time.Now()
+	if send("r") {
+		t.Error("the first round followed a rest")
+	}
+	if followed := send("-"); !followed || time.Since(began) < rest {
+		t.Errorf("a rest of %v ended after %v, and Rested was %v", rest, time.Since(began), followed)
+	}
+	if send("r") {
+		t.Error("it rested unasked")
+	}
+	time.Sleep(2 * rest) // This rest ends with nothing to read.
+	send("-")
+}

@@ -42,6 +42,7 @@ type Poller[C any] struct {
 	closed   atomic.Bool
 	behind   atomic.Bool // see swampedSockets
 	elastic  atomic.Bool
+	gatherer Gatherer // may be nil
 	epoch    time.Time
 	deferred []entry[C] // its goroutine's; oldest first
 
@@ -72,6 +73,13 @@ func New[C any](receive func(C, Input)) *Poller[C] {
 func (p *Poller[C]) ReadLessWhenSlow(on bool) {
 	if p != nil {
 		p.elastic.Store(on)
+	}
+}
+
+// gatherFor must come before Run.
+func (p *Poller[C]) gatherFor(g Gatherer) {
+	if p != nil {
+		p.gatherer = g
 	}
 }
 
@@ -147,7 +155,11 @@ func (p *Poller[C]) Run() {
 		began := time.Now()
 		r.filled = false
 		r.dater.beginRound()
-		p.serve(events, r)
+		if p.gatherer == nil {
+			p.serve(events, r)
+		} else {
+			p.serveAndRest(events, r)
+		}
 		if p.elastic.Load() {
 			r.resize(time.Since(began))
 		} else {
@@ -161,6 +173,15 @@ func (p *Poller[C]) Run() {
 	for len(p.deferred) > 0 {
 		p.takeDeferred()
 	}
+}
+
+func (p *Poller[C]) serveAndRest(events []unix.EpollEvent, r *reader) {
+	if p.sockets.Rested() {
+		p.gatherer.BeginGathered()
+		defer p.gatherer.EndGathered()
+	}
+	p.serve(events, r)
+	p.sockets.Rest(p.gatherer.Rest())
 }
 
 func (p *Poller[C]) isBehind() bool { return p != nil && p.behind.Load() }

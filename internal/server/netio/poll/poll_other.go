@@ -13,6 +13,7 @@ func (*Poller[C]) Remove(*Socket)          {}
 func (*Poller[C]) Mute(*Socket, bool)      {}
 func (*Poller[C]) ReadLessWhenSlow(bool)   {}
 func (*Poller[C]) isBehind() bool          { return false }
+func (*Poller[C]) gatherFor(Gatherer)      {}
 func (*Poller[C]) Run()                    {}
 func (*Poller[C]) Close()                  {}
 

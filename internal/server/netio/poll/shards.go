@@ -36,6 +36,7 @@ type Shards[C any] struct {
 	mu             sync.Mutex
 	shards         []shard[C] // the second half send by the link
 	link           *egress.Link
+	gatherer       Gatherer
 	assigned       [2]int // to each half
 	elastic        bool
 	stoppedReading bool
@@ -60,6 +61,9 @@ func NewShards[C any](count int, receive func(C, Input), newFlush func() FlushFu
 // so that clients on this machine wait behind none of them. Call it before Assign.
 func (s *Shards[C]) SendBy(link *egress.Link) { s.link = link }
 
+// GatherFor has the pollers rest when g says so. Call it before Assign.
+func (s *Shards[C]) GatherFor(g Gatherer) { s.gatherer = g }
+
 // Assign gives a new connection to the next shard in turn. Socket may be nil, and so may the poller.
 func (s *Shards[C]) Assign(socket *Socket) (*Poller[C], *Flusher[C]) {
 	s.mu.Lock()
@@ -82,6 +86,7 @@ func (s *Shards[C]) Assign(socket *Socket) (*Poller[C], *Flusher[C]) {
 	if needsPoller && !s.stoppedReading {
 		next.poller = New(s.receive)
 		next.poller.ReadLessWhenSlow(s.elastic)
+		next.poller.gatherFor(s.gatherer)
 		next.flusher.poller.Store(next.poller)
 		s.reading.Go(next.poller.Run)
 	}
