@@ -39,15 +39,25 @@ func (pl *Planner) Observe(v group.View, overloaded bool) {
 	}
 	pl.zone.observe(v, elapsed, v.Now < s.overloadEnds)
 	for _, m := range v.Roster().Members {
-		verdict, t := v.Health.Verdict(m.Id), s.of(v, m.Id)
+		fault, t := faultOf(v, m.Id), s.of(v, m.Id)
 		_, quiet := v.Health.Spell(m.Id, v.Now)
 		// Load can make any replica look slow, but not silent.
-		if verdict.Resource != health.None && quiet < lately && (v.Now >= s.overloadEnds || verdict.Resource == health.Silent) {
+		if fault != health.None && quiet < lately && (v.Now >= s.overloadEnds || fault == health.Silent) {
 			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))
 		} else {
 			*t = max(*t-elapsed, 0)
 		}
 	}
+}
+
+// faultOf is the verdict against a member, as far as swaps go. A standby gets its entries at second hand, so a little lag may be
+// its feeder's. That still sends its clients elsewhere. But the leader feeds it for a swap, and then sees whether it keeps up.
+func faultOf(v group.View, id uint64) health.Resource {
+	verdict := v.Health.Verdict(id)
+	if verdict.Resource == health.Behind && verdict.Delay < standbyLag && members.Find(v.Roster(), id).GetStandby() {
+		return health.None
+	}
+	return verdict.Resource
 }
 
 // generalOverload reports whether the load is too much for most of the voters that have no verdict.

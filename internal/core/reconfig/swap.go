@@ -155,7 +155,7 @@ func (pl *Planner) readyStandbys(v group.View) func(voter uint64) []uint64 {
 	return func(voter uint64) []uint64 {
 		var near, far, suspects []uint64
 		for _, id := range members.Standbys(roster) {
-			fit := isActive(v, id) && !v.Health.Slow(id)
+			fit := isActive(v, id) && faultOf(v, id) == health.None
 			switch p := v.Peer(id); {
 			case !fit || p != nil && (p.Report.Unfit || v.LagOf(p.Report.Applied) >= standbyLag):
 			case pl.isSuspect(v, id):

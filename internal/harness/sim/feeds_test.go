@@ -221,3 +221,25 @@ func TestNoCallStallsWhileAStandbyAndAVoterChangePlaces(t *testing.T) {
 		}
 	}
 }
+
+// B2000. Every follower's way to the standby is narrow, so each entry takes 30 ms.
+func TestAStandbyWhoseFeedIsALittleLateStillTakesAVote(t *testing.T) {
+	t.Parallel()
+	c, standbys := withStandbys(t, 3, 1)
+	m, slow := standbys[0], followers(c)[0]
+	for _, from := range c.Machines {
+		c.Link(from, m).BulkBytesASecond = 40_000
+	}
+	var write func()
+	write = func() {
+		offer(c, c.Leader(), service.Call{Command: putOf(1, 1000)})
+		c.After(50*ms, write)
+	}
+	write()
+	c.Run(5 * time.Second)
+	if verdict := c.Leader().Status().Members[m.index].Slow; verdict != "behind" {
+		t.Fatalf("the verdict on the standby is %q", verdict)
+	}
+	slow.Fsync = 200 * ms
+	awaitStandby(t, c, slow)
+}
