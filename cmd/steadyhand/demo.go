@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/demo"
 )
 
@@ -33,10 +34,14 @@ It needs no privileges and no set-up. Ctrl-C ends the replicas and deletes their
 			if cfg.Rate < 0 || cfg.Rate > maxRate {
 				return fmt.Errorf("--rate must be from 0 to %d", maxRate)
 			}
+			if cfg.Standbys < 0 || cfg.Standbys > members.MaxStandbys {
+				return fmt.Errorf("--standbys must be from 0 to %d", members.MaxStandbys)
+			}
 			return runDemo(cmd.Context(), cfg, cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().IntVar(&cfg.Rate, "rate", 500, "commands a second of background load, under /demo/")
+	cmd.Flags().IntVar(&cfg.Standbys, "standbys", 0, "further replicas, each of which takes the vote of one that stays slow for 3 s")
 	cmd.AddCommand(replica)
 	return cmd
 }
@@ -57,7 +62,7 @@ func runDemo(ctx context.Context, cfg demo.Config, out io.Writer) (err error) {
 	} else if err != nil {
 		return err
 	}
-	describeDemo(out, d, cfg.Binary)
+	describeDemo(out, d, cfg)
 	<-ctx.Done()
 	if err = d.Stop(); err == nil {
 		fmt.Fprintln(out, "\nThe replicas have been stopped and their data deleted.")
@@ -65,10 +70,13 @@ func runDemo(ctx context.Context, cfg demo.Config, out io.Writer) (err error) {
 	return err
 }
 
-func describeDemo(out io.Writer, d *demo.Demo, binary string) {
+func describeDemo(out io.Writer, d *demo.Demo, cfg demo.Config) {
 	cluster := d.Cluster
 	fmt.Fprint(out, "Five replicas are serving:\n\n")
 	for i, endpoint := range cluster.Endpoints() {
+		if i == len(cluster.Endpoints())-cfg.Standbys {
+			fmt.Fprint(out, "\nA standby takes the vote of any that stays slow:\n\n")
+		}
 		role := ""
 		if i == d.Leader {
 			role = "  (leader)"
@@ -93,5 +101,5 @@ See who leads and who is slow:
   %[2]s status --watch
 
 Press Ctrl-C to stop the replicas and delete their data.
-`, strings.Join(cluster.Endpoints(), ","), binary, d.URL)
+`, strings.Join(cluster.Endpoints(), ","), cfg.Binary, d.URL)
 }

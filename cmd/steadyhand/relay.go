@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
+	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -31,6 +33,9 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 With --sidecar it runs on a worker's own machine, as that worker's only endpoint, and does the failover for it.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := cmd.Flags().Set("zone", cmp.Or(upstream.Zone, os.Getenv("ETCD_ZONE"))); err != nil {
+				return err
+			}
 			if err := logging.open(&cfg); err != nil {
 				return err
 			}
@@ -58,7 +63,7 @@ With --sidecar it runs on a worker's own machine, as that worker's only endpoint
 	f.StringSliceVar(&upstream.Endpoints, "endpoints", nil, "the client URLs of the replicas, or of other relays")
 	f.BoolVar(&upstream.Sidecar, "sidecar", false, "run beside a worker: stay small, hold two connections as a client does, and never send a client away")
 	f.StringVar(&cfg.Name, "name", "", "what status and the console call this relay (default: its host's name and its first port)")
-	f.Var((*zoneFlag)(&upstream.Zone), "zone", "the zone that this relay is in, whose replicas it prefers and whose clients prefer it")
+	f.Var((*zoneFlag)(&upstream.Zone), "zone", "the zone that this relay is in, whose replicas it prefers and whose clients prefer it (default: $ETCD_ZONE)")
 	f.StringVar(&files.TrustedCAFile, "cacert", "", "verify the replicas' certificates with this CA bundle")
 	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it")
 	f.StringVar(&files.KeyFile, "key", "", "the key of --cert")

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +31,7 @@ func init() { root.AddCommand(serveCommand(node.Run)) }
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var cfg node.Config
 	var wishes budget.Wishes
-	var httpURLs []string
+	var httpURLs, standbys []string
 	var logging logFlags
 	var clusterState, retentionMode, retention string
 	cmd := &cobra.Command{
@@ -49,6 +50,9 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
 			cfg.Existing, cfg.StateGiven = clusterState == "existing", cmd.Flags().Changed("initial-cluster-state")
+			if err := joinIfStandby(&cfg, standbys); err != nil {
+				return err
+			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
@@ -82,6 +86,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	defer etcdflags.Complete(f) // last, since it supplies only what is missing
 	memberFlags(f, &cfg)
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
+	f.StringSliceVar(&standbys, "initial-standbys", nil, "the names of replicas that share these flags, but are no founders, and wait for \"member add --standby\"")
 	budgetFlags(f, &wishes)
 	retentionFlags(f, &retentionMode, &retention)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
@@ -98,6 +103,21 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	auditFlags(f, &cfg.Audit)
 	logging.register(f)
 	return cmd
+}
+
+// joinIfStandby gives a replica that is among the standbys the flags of one that was added. So all of a cluster's can have the same.
+func joinIfStandby(cfg *node.Config, standbys []string) error {
+	if !slices.Contains(standbys, cfg.Name) {
+		return nil
+	}
+	if cfg.InitialCluster == "" || len(cfg.InitialAdvertisePeerURLs) == 0 || strings.Contains(","+cfg.InitialCluster, ","+cfg.Name+"=") {
+		return errors.New("a replica in --initial-standbys needs --initial-advertise-peer-urls, and an --initial-cluster that names only the founders")
+	}
+	for _, url := range cfg.InitialAdvertisePeerURLs {
+		cfg.InitialCluster += "," + cfg.Name + "=" + url
+	}
+	cfg.Existing, cfg.StateGiven = true, true
+	return nil
 }
 
 // diskTrustFlags say how a replica tells whether its data folder is sound and current.

@@ -122,3 +122,9 @@ func TestAStandbyIsReplacedByAStandbyAndCanReplaceAVoter(t *testing.T) {
 		t.Errorf("the members are:\n%s", list)
 	}
 }
+
+func TestAnInitialStandbyMustNotBeAFounder(t *testing.T) {
+	flags := []string{"serve", "--data-dir", t.TempDir(), "--name", "b", "--initial-standbys", "b,c", "--initial-advertise-peer-urls", "http://127.0.0.1:2"}
+	mustRefuse(t, "names only the founders", flags...)
+	mustRefuse(t, "names only the founders", append(flags, "--initial-cluster", "a=http://127.0.0.1:1,b=http://127.0.0.1:2")...)
+}

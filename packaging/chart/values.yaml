@@ -4,6 +4,8 @@ imagePullSecrets: []
 
 # 3, 5 or 7, or 1 for development. Five stay fast with two slow or dead. It cannot be changed after the install.
 replicas: 5
+# Up to 4 more pods, which take the votes of slow ones: see docs/standbys.md. It can be raised later, but not lowered.
+standbys: 0
 # Helm founds the cluster only at the install. Set this to forbid even that. A tool that renders every update
 # as an install, as `helm template` does, should set it once the cluster has served.
 founded: false

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,8 @@ func TestTheChartRefusesBadValues(t *testing.T) {
 	for values, want := range map[string]string{
 		"image=":                           "set image",
 		"replicas=2":                       "replicas",
+		"standbys=5":                       "standbys",
+		"replicas=1,standbys=1":            "three replicas",
 		"replicaCount=3":                   "replicaCount",
 		"relays.count=-1":                  "count",
 		"resources.limits.memory=null":     "memory",
@@ -211,6 +214,45 @@ func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {
 	}
 	start(t, replicas...)
 	expectWaiting(t, replicas...)
+}
+
+func TestTheChartsStandbyTakesAVoteInItsZone(t *testing.T) {
+	_, given := secrets(t)
+	n, all := newNetwork(t), render(t, withTLS+",replicas=3,standbys=1,tls.clientCertAuth=true,tls.relayCommonName=steadyhand")
+	replicas, relays := podsOf(t, all, "steadyhand-replica", given), podsOf(t, all, "steadyhand-relay", given)
+	pod := find(t, all, "Job", "steadyhand-add-3-1").Spec.Template.Spec
+	job := pod.container(t, "adding", "", pod.volumes(t, given))
+	n.add(t, slices.Concat(replicas, relays, []*container{job})...)
+	start(t, slices.Concat(replicas, relays)...)
+	awaitReady(t, replicas[:3]...)
+	expectWaiting(t, replicas[3])
+	start(t, job)
+	adding := job.running
+	job.running = nil // It ends by itself.
+	must(t, adding.Wait())
+	awaitReady(t, replicas[3])
+
+	statusHas := func(pattern string) {
+		t.Helper()
+		eventually(t, pattern, func() error {
+			if out, _ := exec.Command("runc", "exec", replicas[1].id(), "steadyhand", "status").CombinedOutput(); !regexp.MustCompile(pattern).Match(out) {
+				return errors.New(string(out))
+			}
+			return nil
+		})
+	}
+	statusHas(`(?s)standby [^\n]* zone-0\n.*steadyhand-relay-1 [^\n]* zone-1\n`)
+	replicas[1].await(t, "member", "swaps", "--delay=1s")
+	must(t, replicas[0].stop(t, "TERM"))
+	statusHas("steadyhand-replica-3 took the vote of steadyhand-replica-0")
+
+	t.Log("The new voter loses its volume, and rejoins with the same flags.")
+	start(t, replicas[0])
+	must(t, replicas[3].stop(t, "TERM"))
+	replicas[3].empty(t, dataVolume)
+	replicas[3].empty(t, runtimeVolume)
+	start(t, replicas[3])
+	awaitReady(t, replicas...)
 }
 
 func TestAnUpgradeFoundsNothing(t *testing.T) {

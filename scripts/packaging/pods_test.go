@@ -154,6 +154,8 @@ func (p podSpec) container(t *testing.T, name, host string, volumes map[string]s
 	for _, v := range spec.Env {
 		if v.From["fieldRef"]["fieldPath"] == "metadata.name" {
 			v.Value = name
+		} else if v.From["fieldRef"]["fieldPath"] == "metadata.labels['topology.kubernetes.io/zone']" {
+			v.Value = fmt.Sprint("zone-", (name[len(name)-1]-'0')%3) // Pods are spread by their numbers.
 		} else if v.From["configMapKeyRef"]["optional"] == "true" {
 			continue // No hook has run.
 		}

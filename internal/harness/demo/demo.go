@@ -13,6 +13,12 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/faults"
 	"github.com/quarrystone/steadyhand/internal/node"
@@ -47,9 +53,10 @@ var buttons = map[string]struct {
 // Config describes a demo.
 type Config struct {
 	// Binary, given Command and then the flags of `serve`, runs a replica by calling RunReplica.
-	Binary  string
-	Command []string
-	Rate    int // commands a second of background load; zero for none
+	Binary   string
+	Command  []string
+	Rate     int // commands a second of background load; zero for none
+	Standbys int
 }
 
 // A Demo is running until Stop.
@@ -73,12 +80,17 @@ func Start(ctx context.Context, cfg Config) (_ *Demo, err error) {
 			err = errors.Join(err, d.Stop())
 		}
 	}()
-	d.Cluster, err = faults.Start(local.Config{Binary: cfg.Binary, Command: cfg.Command, Replicas: replicas, FirstPort: firstPort, Metrics: true})
+	d.Cluster, err = faults.Start(local.Config{
+		Binary: cfg.Binary, Command: cfg.Command, Replicas: replicas, Standbys: cfg.Standbys, FirstPort: firstPort, Metrics: true,
+	})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if err := d.addStandbys(ctx); err != nil {
+		return nil, fmt.Errorf("adding the standbys: %w", err)
+	}
 	if err := d.Cluster.WaitServing(ctx); err != nil {
 		return nil, err
 	}
@@ -89,6 +101,26 @@ func Start(ctx context.Context, cfg Config) (_ *Demo, err error) {
 		return nil, err
 	}
 	return d, d.serve(running)
+}
+
+// addStandbys also shortens the delay before a swap to a tenth, since a visitor is watching.
+func (d *Demo) addStandbys(ctx context.Context) error {
+	endpoints := d.Cluster.Endpoints()
+	if len(endpoints) == replicas {
+		return nil
+	}
+	cli, err := client.New(clientv3.Config{Endpoints: endpoints[:replicas], Logger: zap.NewNop()})
+	if err != nil {
+		return err
+	}
+	defer cli.Close()
+	for i := replicas; i < len(endpoints); i++ {
+		if _, err := client.AddStandby(ctx, cli, []string{d.Cluster.PeerURL(i)}); err != nil {
+			return err
+		}
+	}
+	_, err = client.Swap(ctx, cli, &api.SwapRequest{DelayMs: members.DefaultSwapDelay.Milliseconds() / 10})
+	return err
 }
 
 // observe starts the load, and keeps the board up to date. It looks from outside, so the console

@@ -25,6 +25,8 @@ const pollInterval = 20 * time.Millisecond
 type Config struct {
 	Binary   string // the steadyhand program
 	Replicas int
+	// Standbys are further replicas, which wait until they are added.
+	Standbys int
 	// Dir holds the data folders and logs. If it is empty a temporary folder is used, which
 	// Stop removes.
 	Dir string
@@ -77,9 +79,9 @@ func Start(cfg Config) (_ *Cluster, err error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	ports := 2 * cfg.Replicas
+	ports := 2 * (cfg.Replicas + cfg.Standbys)
 	if cfg.Metrics {
-		ports += cfg.Replicas
+		ports += cfg.Replicas + cfg.Standbys
 	}
 	if c.ports, err = reservePorts(ports, cfg.FirstPort); err != nil {
 		return nil, err
@@ -111,7 +113,8 @@ func (c *Cluster) plan(cfg Config) error {
 		scheme = "https://"
 	}
 	var members []string
-	for i := range cfg.Replicas {
+	all := cfg.Replicas + cfg.Standbys
+	for i := range all {
 		name := fmt.Sprintf("r%d", i+1)
 		r := &replica{
 			name:     name,
@@ -137,12 +140,16 @@ func (c *Cluster) plan(cfg Config) error {
 			"--listen-peer-urls", listenPeerURL, "--initial-advertise-peer-urls", peerURL,
 		)
 		if cfg.Metrics {
-			r.metricsURL = "http://" + c.ports[2*cfg.Replicas+i].address()
+			r.metricsURL = "http://" + c.ports[2*all+i].address()
 			r.args = append(r.args, "--listen-metrics-urls", r.metricsURL)
 		}
 		r.peerURL = peerURL
 		c.replicas = append(c.replicas, r)
-		members = append(members, name+"="+peerURL)
+		if i < cfg.Replicas {
+			members = append(members, name+"="+peerURL)
+		} else {
+			r.args = append(r.args, "--initial-standbys", name)
+		}
 	}
 	for _, r := range c.replicas {
 		r.args = append(append(r.args, "--initial-cluster", strings.Join(members, ",")), cfg.Flags...)

@@ -28,8 +28,8 @@ type demo struct {
 
 var replicaLine = regexp.MustCompile(`(127\.0\.0\.1:\d+)  pid (\d+)`)
 
-func startDemo(t *testing.T) *demo {
-	d := &demo{cmd: exec.CommandContext(t.Context(), localtest.Binary(t), "demo"), tmp: t.TempDir()}
+func startDemo(t *testing.T, standbys int) *demo {
+	d := &demo{cmd: exec.CommandContext(t.Context(), localtest.Binary(t), "demo", "--standbys", strconv.Itoa(standbys)), tmp: t.TempDir()}
 	d.cmd.Env = append(os.Environ(), "TMPDIR="+d.tmp)
 	d.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // as a shell would
 	d.cmd.Stderr = os.Stderr
@@ -42,7 +42,7 @@ func startDemo(t *testing.T) *demo {
 			d.endpoints, d.pids = append(d.endpoints, m[1]), append(d.pids, pid)
 		}
 	}
-	if len(d.pids) != 5 {
+	if len(d.pids) != 5+standbys {
 		t.Fatalf("the demo listed %d replicas", len(d.pids))
 	}
 	return d
@@ -53,7 +53,7 @@ func TestDemoServesAndCtrlCLeavesNothing(t *testing.T) {
 	if l, err := net.Listen("tcp", "127.0.0.1:2379"); err == nil {
 		defer l.Close()
 	}
-	d := startDemo(t)
+	d := startDemo(t, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err := connect(t, d.endpoints...).Put(ctx, "greeting", "hello")
@@ -76,11 +76,27 @@ func TestDemoServesAndCtrlCLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestTheDemoShowsASwap(t *testing.T) {
+	d := startDemo(t, 2)
+	must(t, syscall.Kill(d.pids[0], syscall.SIGSTOP))
+	swapped := regexp.MustCompile(`r\d took the vote of r1, because r1 was slow`)
+	for giveUp := time.Now().Add(2 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		said, _ := exec.Command(localtest.Binary(t), "status", "--endpoints", d.endpoints[6]).CombinedOutput()
+		if swapped.Match(said) {
+			break
+		} else if time.Now().After(giveUp) {
+			t.Fatalf("the status is:\n%s", said)
+		}
+	}
+	must(t, syscall.Kill(-d.cmd.Process.Pid, syscall.SIGINT))
+	must(t, d.cmd.Wait())
+}
+
 func TestReplicasDieWithTheirParent(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can arrange that")
 	}
-	d := startDemo(t)
+	d := startDemo(t, 0)
 	must(t, d.cmd.Process.Kill())
 	d.cmd.Wait()
 	giveUp := time.Now().Add(time.Minute)

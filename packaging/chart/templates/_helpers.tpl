@@ -18,6 +18,25 @@ http{{ if .Values.tls.secret }}s{{ end }}
 {{- if and (not .Values.founded) (or .Release.IsInstall (and $set (not $served))) }}true{{ end }}
 {{- end }}
 
+{{/* Any of these may come to vote, so they are one StatefulSet, of which only one pod is updated or evicted at a time. */}}
+{{- define "steadyhand.pods" -}}
+{{ add .Values.replicas (.Values.standbys | default 0) }}
+{{- end }}
+
+{{/* The arguments that add the pod of some number as a standby. This takes a list of the chart's context and that number. */}}
+{{- define "steadyhand.addStandby" -}}
+{{- $replica := list (first .) "replica" }}
+{{- $pod := print (include "steadyhand.set" $replica) "-" (last .) -}}
+member add {{ $pod }} --standby --peer-urls={{ include "steadyhand.scheme" (first .) }}://{{ $pod }}.{{ include "steadyhand.domain" $replica }}:2380
+{{- end }}
+
+{{/* From Kubernetes 1.35 a pod has its node's zone as a label. Otherwise this is empty. Unlike --zone, it lets an older image start. */}}
+{{- define "steadyhand.zoneEnv" -}}
+- name: ETCD_ZONE
+  valueFrom:
+    fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+{{- end }}
+
 {{- define "steadyhand.commandEnv" -}}
 - name: ETCDCTL_ENDPOINTS
   value: {{ include "steadyhand.endpoints" (list . "replica") }}
@@ -43,7 +62,7 @@ http{{ if .Values.tls.secret }}s{{ end }}
 
 {{- define "steadyhand.endpoints" -}}
 {{- $top := first . }}
-{{- $count := ternary $top.Values.replicas $top.Values.relays.count (eq (last .) "replica") }}
+{{- $count := ternary (include "steadyhand.pods" $top) $top.Values.relays.count (eq (last .) "replica") }}
 {{- range $i := until (int $count) }}
 {{- if $i }},{{ end }}
 {{- include "steadyhand.scheme" $top }}://{{ include "steadyhand.set" $ }}-{{ $i }}.{{ include "steadyhand.domain" $ }}:2379
@@ -97,6 +116,26 @@ securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* A container of a Job, but for its arguments. */}}
+{{- define "steadyhand.command" -}}
+{{ include "steadyhand.container" . }}
+env: {{- include "steadyhand.commandEnv" (first .) | nindent 2 }}
+resources: {limits: {cpu: 100m, memory: 128Mi}}
+{{- if (first .).Values.tls.secret }}
+volumeMounts:
+  - {name: tls, mountPath: /etc/steadyhand/tls, readOnly: true}
+{{- end }}
+{{- end }}
+
+{{/* The volumes of such a Job. This takes the chart's context. */}}
+{{- define "steadyhand.commandVolumes" }}
+{{- with .Values.tls.secret -}}
+volumes:
+  - name: tls
+    secret: {secretName: {{ quote . }}}
+{{- end }}
 {{- end }}
 
 {{/* Before Kubernetes 1.37, a rolling update of parallel pods replaces a ready one while another is down. This takes the chart's context. */}}

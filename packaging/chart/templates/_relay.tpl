@@ -34,6 +34,7 @@ containers:
       - name: POD_NAME
         valueFrom:
           fieldRef: {fieldPath: metadata.name}
+      {{- include "steadyhand.zoneEnv" . | nindent 6 }}
     ports:
       - {name: client, containerPort: 2379}
       - {name: metrics, containerPort: 2381}

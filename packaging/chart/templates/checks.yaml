@@ -6,6 +6,9 @@
 {{- if ne (empty $tls.secret) (empty $tls.peerSecret) }}
 {{- fail "give both tls.secret and tls.peerSecret, or neither" }}
 {{- end }}
+{{- if and .Values.standbys (eq (int .Values.replicas) 1) }}
+{{- fail "standbys need three replicas or more" }}
+{{- end }}
 {{- if and $tls.clientCertAuth (not $tls.secret) }}
 {{- fail "tls.clientCertAuth needs tls.secret" }}
 {{- end }}
@@ -27,6 +30,9 @@
 {{- $members := get .metadata.annotations "steadyhand/members" }}
 {{- if ne $members (toString $.Values.replicas) }}
 {{- fail (printf "replicas must stay %s: the chart does not add or remove members" $members) }}
+{{- end }}
+{{- if lt (include "steadyhand.pods" $ | int) (get .metadata.annotations "steadyhand/pods" | int) }}
+{{- fail "standbys cannot be lowered: the last pods may be voters by now" }}
 {{- end }}
 {{- if ne (get .metadata.annotations "steadyhand/scheme") (include "steadyhand.scheme" $) }}
 {{- fail "TLS cannot be turned on or off after the install: the peers would not reach each other" }}

@@ -53,15 +53,7 @@ spec:
     spec: {{- include "steadyhand.pod" (list $top "replica") | nindent 6 }}
       restartPolicy: OnFailure
       containers:
-        - {{ include "steadyhand.container" . | indent 10 | trim }}
+        - {{ include "steadyhand.command" . | indent 10 | trim }}
           args: [wait{{ if $forRelays }}, "--endpoints={{ include "steadyhand.endpoints" (list $top "relay") }}"{{ end }}]
-          env: {{- include "steadyhand.commandEnv" $top | nindent 12 }}
-          resources: {limits: {cpu: 100m, memory: 128Mi}}
-      {{- with $top.Values.tls.secret }}
-          volumeMounts:
-            - {name: tls, mountPath: /etc/steadyhand/tls, readOnly: true}
-      volumes:
-        - name: tls
-          secret: {secretName: {{ quote . }}}
-      {{- end }}
+      {{- include "steadyhand.commandVolumes" $top | nindent 6 }}
 {{- end }}

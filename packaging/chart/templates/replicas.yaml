@@ -12,16 +12,21 @@
 {{- range until (int .Values.replicas) }}
 {{- $pod := printf "%s-%d" $set . }}
 {{- $members = append $members (print $pod "=" (replace "$(POD_NAME)" $pod $peerURL)) }}
+{{- end }}
+{{- $standbys := list }}
+{{- range untilStep (int .Values.replicas) (include "steadyhand.pods" . | int) 1 }}
+{{- $standbys = append $standbys (printf "%s-%d" $set .) }}
 {{- end -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "steadyhand.metadata" $replica | nindent 2 }}
   annotations:
     steadyhand/members: {{ quote .Values.replicas }}
+    steadyhand/pods: {{ include "steadyhand.pods" . | quote }}
     steadyhand/scheme: {{ $scheme }}
     steadyhand/token: {{ quote $token }}
 spec:
-  replicas: {{ .Values.replicas }}
+  replicas: {{ include "steadyhand.pods" . }}
   serviceName: {{ $set }}
   # At the founding, and after most pods were lost, none is ready until all have started.
   podManagementPolicy: Parallel
@@ -61,6 +66,9 @@ spec:
             - --advertise-client-urls={{ $scheme }}://$(POD_NAME).{{ $domain }}:2379
             - --initial-advertise-peer-urls={{ $peerURL }}
             - --initial-cluster={{ join "," $members }}
+            {{- with $standbys }}
+            - --initial-standbys={{ join "," . }}
+            {{- end }}
             {{- if not $founds }}
             - --initial-cluster-state=existing
             {{- end }}
@@ -86,6 +94,7 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            {{- include "steadyhand.zoneEnv" . | nindent 12 }}
             {{- if $founds }}
             - name: ETCD_INITIAL_CLUSTER_STATE
               valueFrom:
