@@ -20,6 +20,7 @@ const dialTimeout = 2 * time.Second
 // A client stands for the Go client. Package routing decides when its calls go, where they go and which
 // connections it holds, as it does there.
 type client struct {
+	zone   string
 	load   *Load
 	id     uint64
 	router *routing.Router[*endpoint]
@@ -59,12 +60,15 @@ type call struct {
 
 func newClient(l *Load, id uint64) *client {
 	c := &client{load: l, id: id, planAt: routing.Never, fillAt: routing.Never, calls: map[uint64]*call{}}
-	c.router = routing.New[*endpoint](routing.Config{Connections: routing.LeastConnections, DialTimeout: dialTimeout}, l.rand)
+	if zones := l.cfg.Zones; zones != nil {
+		c.zone = zones[int(id)%len(zones)]
+	}
+	c.router = routing.New[*endpoint](routing.Config{Connections: routing.LeastConnections, DialTimeout: dialTimeout, Zone: c.zone}, l.rand)
 	machines := l.cluster.Machines
 	leader := slices.Index(machines, l.cluster.Leader())
 	for i := range machines {
 		if l.cfg.Pinned == 0 || i == (leader+int(id)%l.cfg.Pinned)%len(machines) {
-			c.router.Add(&endpoint{index: i})
+			c.router.Locate(c.router.Add(&endpoint{index: i}), machines[i].Zone)
 		}
 	}
 	c.plan()
@@ -243,6 +247,9 @@ func (c *client) send(k *call, to *route) {
 	}, hedge)
 	k.sent = true
 	c.load.copies[to.Value.index] += c.load.scale
+	if c.zone != "" && c.zone == c.load.cluster.Machines[to.Value.index].Zone {
+		c.load.InZone += c.load.scale
+	}
 }
 
 func (c *client) declined(k *call, by *route) {

@@ -45,6 +45,8 @@ type Config struct {
 	// Pinned, if not zero, gives each client one endpoint, among so many from the leader on. Like etcd's
 	// clients, it then has no way round a replica that is late.
 	Pinned int
+	// Zones are dealt out among the clients, which know those of the machines.
+	Zones []string
 	// Retries has a caller whose call fails make it again at once, for as long as any of its Timeout is left.
 	Retries bool
 }
@@ -70,6 +72,8 @@ func (cfg Config) RateAt(at time.Duration) float64 {
 type Load struct {
 	// Sheet has the simulated commands, of which there are fewer than real ones by the scale.
 	Sheet score.Sheet
+	// InZone counts the copies of calls that went to a machine in their client's zone.
+	InZone int
 
 	cfg     Config
 	scale   int

@@ -34,6 +34,7 @@ type Second struct {
 	Cores     [replicas]float64
 	SentBytes [replicas]float64
 	Copies    [replicas]int // of calls, from clients
+	InZone    int           // those copies that stayed in their clients' zones
 	Dropped   int           // segments, by full cards
 	Behind    []bool        // at its end, each machine that lacked over a second of entries
 	Pending   int           // writes that the replicas held at its end

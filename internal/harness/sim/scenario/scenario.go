@@ -46,6 +46,8 @@ type Scenario struct {
 	// Standbys are further machines, which may take votes. SwapDelay, if not zero, is how long a voter must first have been slow.
 	Standbys  int
 	SwapDelay time.Duration
+	// ZoneNames are as in sim.Config.Zones.
+	ZoneNames []string
 }
 
 // Machines describes the hardware between faults. It is the same for every replica.
@@ -97,7 +99,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	s.Scale = cmp.Or(s.Scale, DefaultScale)
 	var violation error
 	c := sim.New(sim.Config{
-		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Spares: s.Standbys,
+		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Spares: s.Standbys, Zones: s.ZoneNames,
 		Limits: limits(s.Scale, s.Machines), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel, StatedLink: s.Machines.LinkMbit * 1e6 / 8},
@@ -214,6 +216,7 @@ func (r *run) playSecond(clients *load.Load) {
 	}
 	second.Leader, second.Swaps = r.index(r.leader), r.cluster.Swaps()
 	second.Verdicts = len(slow)
+	second.InZone, clients.InZone = clients.InZone, 0
 	r.Seconds = append(r.Seconds, second)
 }
 

@@ -84,3 +84,23 @@ func TestTwoHalfSlowReplicasInABurstInNoisyZonesAreLeftBehind(t *testing.T) {
 		})
 	}
 }
+
+// The two replicas of one zone go slow together, and with them the first choice of all the clients there.
+func TestClientsThatPreferTheirZoneLeaveItWhenItIsSlow(t *testing.T) {
+	t.Parallel()
+	for _, f := range []Fault{{Kind: Freeze}, {Kind: Delay, Amount: 20}} {
+		f.Target = Seated
+		other := f
+		other.Seat = A
+		s := Steady("named zones, "+f.String(), Zones(), Mixed(30_000), f, other)
+		s.ZoneNames, s.Load.Zones = []string{"a", "a", "b", "b", "c"}, []string{"a", "b", "c"}
+		play(t, s, func(t *testing.T, r *Result) {
+			if recovers(second)(t, r); s.ZoneNames[r.Victims[0]] != s.ZoneNames[r.Victims[1]] {
+				t.Errorf("the slow machines, %v, were not in one zone", r.Victims)
+			}
+			if share := float64(r.Seconds[2].InZone) / s.Load.Rate; share < 0.95 {
+				t.Errorf("only %.2f of the calls stayed in their zones", share)
+			}
+		})
+	}
+}
