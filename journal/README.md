@@ -55,6 +55,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 - [donor-race](donor-race.md): a late piece is asked of rivals too, and nothing is given up by the clock.
+- [zones](zones.md): a zone only breaks ties, no swap gives one a quorum, and the lead returns to its zone after a wait that doubles.
 - [feeding](feeding.md): a standby is a laggard that never catches up. Whole entries filled its feeder's link.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
@@ -793,5 +794,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
+- [B2000](bugs/b2000-late-feed-bars-a-swap.md): a standby whose feed was a little late could never take a vote.
 - [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.
