@@ -46,11 +46,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if clusterState != "new" && clusterState != "existing" {
-				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
-			}
-			cfg.Existing, cfg.StateGiven = clusterState == "existing", cmd.Flags().Changed("initial-cluster-state")
-			if err := joinIfStandby(&cfg, standbys); err != nil {
+			cfg.StateGiven = cmd.Flags().Changed("initial-cluster-state")
+			if err := settleFounding(&cfg, clusterState, standbys); err != nil {
 				return err
 			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
@@ -105,9 +102,13 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	return cmd
 }
 
-// joinIfStandby gives a replica that is among the standbys the flags of one that was added. So all of a cluster's can have the same.
-func joinIfStandby(cfg *node.Config, standbys []string) error {
-	if !slices.Contains(standbys, cfg.Name) {
+// settleFounding decides whether a replica may found its cluster. One that is among the standbys gets the flags of a member
+// that was added, so that all can be started with the same.
+func settleFounding(cfg *node.Config, state string, standbys []string) error {
+	if state != "new" && state != "existing" {
+		return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", state)
+	}
+	if cfg.Existing = state == "existing"; !slices.Contains(standbys, cfg.Name) {
 		return nil
 	}
 	if cfg.InitialCluster == "" || len(cfg.InitialAdvertisePeerURLs) == 0 || strings.Contains(","+cfg.InitialCluster, ","+cfg.Name+"=") {
