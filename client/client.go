@@ -3,7 +3,7 @@
 // Replace clientv3.New with New and no other code changes, etcd's concurrency and namespace
 // packages included. What is gained:
 //
-//   - A slow replica goes unnoticed. A client keeps two connections, or more when it is busy. It sends a
+//   - A slow replica goes unnoticed. A client keeps two connections, or more with TLS or when it is busy. It sends a
 //     late command to a second replica, and avoids one that loses that race or that the cluster judges
 //     slow; see package routing. Watches and keep-alives move too. A renewal that is held up behind the
 //     client's other traffic goes round it, on connections of its own.

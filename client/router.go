@@ -69,6 +69,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 	r.ctx, r.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(cfg.Context, context.Background())))
 	r.policy = routing.New[*endpoint](routing.Config{
 		Connections: routing.LeastConnections,
+		Spare:       slices.ContainsFunc(cfg.Endpoints, func(name string) bool { return addressOf(name, &cfg).tls != nil }),
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
 		Zone:        opts.zone,
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))

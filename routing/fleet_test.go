@@ -121,11 +121,14 @@ func (f *fleet) exponential(mean time.Duration) time.Duration { return scale(mea
 
 // newFleet returns a fleet that has been running for three seconds.
 func newFleet(clients int, callsASecond float64) *fleet {
+	return newFleetWith(Config{Connections: 2, DialTimeout: 2 * time.Second}, clients, callsASecond)
+}
+
+func newFleetWith(config Config, clients int, callsASecond float64) *fleet {
 	f := &fleet{rng: rand.New(rand.NewPCG(1, 2)), stall: always}
 	for i := range f.servers {
 		f.servers[i].runs = always
 	}
-	config := Config{Connections: 2, DialTimeout: 2 * time.Second}
 	for range clients {
 		c := &fleetClient{fleet: f, router: New[int](config, f.rng), plannedAt: Never}
 		for i := range replicas {

@@ -206,11 +206,21 @@ func (r *Router[T]) needsSpare() bool {
 	return r.unansweredSince != Never && !slices.ContainsFunc(r.connected, responds)
 }
 
-// needed returns how many healthy connections are worth dialling for. A spare is not once any replica has responded:
-// it is kept for a while, and takes the place of one that is found slow.
+// lacksSpare reports whether a spare is worth a dial. One that is held in advance may be slow, and is not replaced
+// during a verdict: either way a fault is known, and the other connections allow for one more.
+func (r *Router[T]) lacksSpare() bool {
+	if !r.config.Spare {
+		return r.needsSpare()
+	}
+	held := len(r.connected) > r.config.Connections && r.connected[r.config.Connections].state <= Slow
+	return !held && (r.needsSpare() || len(r.verdicts) == 0)
+}
+
+// needed returns how many healthy connections are worth dialling for. A spare that was dialled for a late call
+// is kept for a while, and takes the place of one that is found slow.
 func (r *Router[T]) needed() int {
 	extra := int(r.rate / callsPerConnection)
-	if r.needsSpare() {
+	if r.lacksSpare() {
 		extra = max(extra, 1)
 	}
 	return r.config.Connections + extra
@@ -228,6 +238,9 @@ func (r *Router[T]) wanted(now time.Duration) int {
 	}
 	if extra := r.needed() - r.config.Connections; extra > 0 && extra >= r.extra || now >= r.extraUntil {
 		r.extra, r.extraUntil = extra, now+extraLifetime
+	}
+	if r.config.Spare {
+		r.extra = max(r.extra, 1)
 	}
 	return min(r.config.Connections+r.extra, len(r.endpoints))
 }

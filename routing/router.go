@@ -9,7 +9,7 @@
 //     call, so a stall that all share counts against none. Penalties decay, and the calls come back.
 //   - The cluster's verdicts arrive in notices. They cover idle clients, and faults too mild to cause a hedge.
 //   - A client that has a zone prefers the healthy endpoints there (zones.go).
-//   - A client holds two connections, more when it is busy, and one more when none of them responds.
+//   - A client holds two healthy connections, and more when it is busy. It dials a spare in advance, or else when none responds.
 //
 // The owner reports what happens with [Router.Noticed], [Router.Heard], [Router.Lost] and [Router.Answered],
 // asks [Router.Route] where to send each call, and carries out a [Router.Plan] whenever [Router.Due] has come.
@@ -38,6 +38,10 @@ const LeastConnections = 2
 type Config struct {
 	// Connections is the least number to hold, if there are that many endpoints.
 	Connections int
+	// Spare holds one more, so that two replicas can go slow together and leave no call waiting for a dial. It is for TLS,
+	// where a fleet's handshakes would otherwise come just when it and the replicas have a backlog. A plain dial costs too
+	// little to be worth half again as many connections (journal/gate.md).
+	Spare bool
 	// DialTimeout is how long a dial has to bring its first notice, unless the last did not.
 	DialTimeout time.Duration
 	// Zone, unless empty, is the one whose endpoints are preferred.

@@ -63,7 +63,9 @@ func newClient(l *Load, id uint64) *client {
 	if zones := l.cfg.Zones; zones != nil {
 		c.zone = zones[int(id)%len(zones)]
 	}
-	c.router = routing.New[*endpoint](routing.Config{Connections: routing.LeastConnections, DialTimeout: dialTimeout, Zone: c.zone}, l.rand)
+	c.router = routing.New[*endpoint](routing.Config{
+		Connections: routing.LeastConnections, Spare: l.cfg.Spare, DialTimeout: dialTimeout, Zone: c.zone,
+	}, l.rand)
 	machines := l.cluster.Machines
 	leader := slices.Index(machines, l.cluster.Leader())
 	for i := range machines {

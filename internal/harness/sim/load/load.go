@@ -49,6 +49,8 @@ type Config struct {
 	Zones []string
 	// Retries has a caller whose call fails make it again at once, for as long as any of its Timeout is left.
 	Retries bool
+	// Spare has clients hold a further connection, as those with TLS do.
+	Spare bool
 }
 
 // A Burst multiplies the rate for a time, by a factor that moves steadily from From to To.

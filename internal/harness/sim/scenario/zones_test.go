@@ -104,3 +104,10 @@ func TestClientsThatPreferTheirZoneLeaveItWhenItIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsWithSparesLeaveTwoSlowReplicasBehind(t *testing.T) {
+	t.Parallel()
+	s := briefly(Steady("spares", Zones(), Mixed(30_000), Fault{Kind: Loss, Amount: 10}, Fault{Target: Follower, Kind: Quota, Amount: 0.05}))
+	s.Load.Spare = true
+	play(t, s, recovers(second/4))
+}

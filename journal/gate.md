@@ -1,0 +1,89 @@
+# The gate: where its time goes
+
+The gate is the referee's `two-slow` in three zones, with round trips of 2 ms, TLS, links of 1 Gbit/s and disks of 125 MB/s. It has 3,000 clients and 60,000 commands a second.
+Three pairs of faults come 30 s apart: slow syncs, a starved leader beside a lossy follower, and the reverse. Each recovery must take at most 1,000 ms, and p99 must settle within 25 ms, ten times in a row.
+[The first runs with the owners](gate-with-the-owners.md) left open whether those helped.
+
+**Recoveries were missed because of TLS handshakes, and a client with TLS now holds a third connection in advance.** Neither owner, nor the waiting room, was found to do harm.
+
+All runs were on a virtual machine of 32 cores that ran nothing else, with three cores for each replica. Times are in ms. A run is void if over one core was stolen, or the machine stopped for over 2,000 ms.
+These runs had the referee's trace on, which costs the replicas a little. Most were shorter copies of the workload, on another seed, and all are listed. No run had a wrong answer, a lost lease or a crash.
+
+## First runs
+
+| Program | Workload | Stolen cores | Healthy p50; p99 | Failed | Recoveries | Settled p99 |
+|---|---|--:|---|--:|---|---|
+| `dd9a6d4a` | no fault | 0.42 | 18; 53 | 0 | | |
+| `7a51bb65` | no fault | 0.15 | 12; 26 | 0 | | |
+| `dd9a6d4a`, void | faults of 9 s | 5.6 | 13; 39 | 273,816 | never, never, never | 205, 150, never |
+| `7a51bb65`, void | the gate | 1.9 | 13; 27 | 16 | 0, 300, never | 28, 23, 113 |
+| `7a51bb65`, void | faults of 9 s | 3.1 | 20; 378 | 0 | never, 4,150, 5,900 | 516, 48, 79 |
+
+In the second run a write spent 12.2 ms in its replica on average: `sync` 4.5, `leader` 4.0, `quorum` 1.6, `apply` 1.0, `frontend` 0.6 and `answer` 0.4. A read spent 5.5, of which `quorum` was 3.2.
+The `client` stage was 0.2 ms or less, so the waiting room has no part in a healthy call. In the slow log that stage is long because a hedge counts the wait for its first copy.
+
+## The start of a fault
+
+The leader was replaced 60 to 120 ms into each fault. Yet p99 took up to 1,300 ms to return, while the replicas accepted up to 10,000 connections a second and the generators sent up to 125 ms late.
+
+A client held two connections. One in ten therefore has only slow replicas when two fail, and one in three if an earlier fault has left it on the other three.
+Those dial at once, with mutual TLS, when the clients and the replicas both have a backlog. Answers to pings are then late, so other clients dial too. Every client that lost one connection replaces it within 1.5 s as well.
+
+| Clients | Starved leader: recovery; settled | Lossy leader, 20 s later | Dials in the first half second of each |
+|---|---|---|---|
+| As they were | 450; 19 | **1,300**; 38 | 1,500; over 3,000 |
+| Replacements spread over 8 s | 350; 22 | 950; 24 | 1,400; 2,600 |
+| And a third connection, given up during a verdict | 300; 40 | **1,300**; 26 | 390; over 3,100 |
+
+So a third connection is not enough if it is lost in the first fault, or if a late ping still causes a dial. The next runs had only the lossy leader, on a fresh fleet.
+
+| Clients | Recovery | Settled p99 | Dials in the first half second |
+|---|---|---|---|
+| As they were | 300 | 26 | 1,340 |
+| Replacements over 8 s, and two hedge delays more before a late ping causes a dial | 250, 350, 250 | 25, 24, 21 | 550, 870, 760 |
+| **Three connections, and no dial for a late ping** | **100, 100** | 20, 22 | 40, 40 |
+| The same, with no hedges from the budget | 200 | 24 | 40 |
+
+Some of those runs also had the wider spacing or the fewer processors of the next section, which did not show in the recovery.
+
+**The rule** is `routing.Config.Spare`. With two faults to survive, a client needs three connections, of which two should be healthy. A slow one is kept, since it may mend before the next fault.
+Nothing is dialled for the spare during a verdict, since one fault is then known. Replacements keep their 1.5 s, because only three clients in ten now need one.
+
+**Only clients with TLS hold it.** A plain dial is a few packets, and a large fleet would pay with half again as many connections. Plain clients were not timed with a spare on real replicas.
+In the simulator, where a dial is cheap, 66 of the 73 tests ran with it for all clients. It took p99 in `frozen-near-capacity` over its limit of 25 ms on two seeds of three, to 27 on the first, probably by third copies.
+It also moved two marginal overloads out of their known misses, and `stall` failed up to 550 commands on two seeds of eight. The one of those that was traced was a race in an election:
+as a frozen majority thawed, one follower's higher term deposed the leader, and the others ignored its vote and waited for their timeout of a second. That is not fixed.
+
+TLS resumption was not tried. Tickets are off so that revoked certificates stay out, and a first connection to a replica would have none.
+
+## The ordinary path
+
+Switches were turned every 1.5 s within one run, so that each met the same host. The figure is the median p99 of windows of 100 ms, with no fault. [The switches](data/gate-experiments.patch) are for timing only: the overlapping syncs are not safe.
+
+| Switch | Run 1 | Run 2 | Run 3 | A replica's cores |
+|---|--:|--:|--:|--:|
+| None | 29.4 | 23.7 | 18.9 | 2.05 to 2.09 |
+| Up to three syncs at once | 31.2 | 23.3 | | 2.03 |
+| And an entry every 0.8 or 1.2 ms | 29.8 | 22.5 | | 2.04 |
+| Those entries alone | 30.1 | 25.4 | | 2.09 |
+| An entry waits up to 5 ms for the last sync, and not 2 | 29.5 | 22.5 | | 2.04 |
+| Batches 0.4 ms apart, and not 0.8 | 28.9 | | | 2.14 |
+| Batches 1.6 ms apart | 26.3 | 20.6 | | 1.92 |
+| No timer slack | 28.3 | 20.1 | | 2.06 |
+| A kernel time slice of 0.1 ms | 29.5 | 21.0 | | 2.10 |
+| Three Go processors, and not five | 29.3 | 22.1 | | 1.92 |
+| Eight | 30.8 | | | 2.10 |
+| `SCHED_BATCH` | 27.3 | | | 1.99 |
+| No checkpoints | | | 16.9 | 2.07 |
+| Checkpoints at 30 MB/s | | | 20.6 | 2.08 |
+| That, and batches 1.6 ms apart | | | 19.1 | 1.94 |
+| Those two, and three processors; `SCHED_BATCH`; three syncs at once | | | 18.2; 17.4; 16.6 | 1.85 to 1.89 |
+
+Syncs became quicker part of the way through run 2, which flatters its later rows, from the 1.6 ms on.
+
+- **The time of a sync matters most, and it is mostly the rig's.** With 1 ms added to each, a sync took 5 ms in run 1, the first on a machine whose memory had never been touched. Later runs had 2.0 to 3.5.
+  In run 3 it rose from 2.0 to 3.0, probably when the log ran out of used segments: a sync in new space needs ext4's journal. The disks never came near their 3,000 writes a second.
+- **A slower checkpoint did not help,** though none at all did. It also returns segments later.
+- **Collections set the settled p99.** Each replica collects every 3.5 s, and marks for about 38 ms of processor time. With two slow, the other three make one such pause a second for everybody.
+  Of the 21 worst windows of seven faults, which had a p99 of 26 to 47, 15 had a collection, as about a fifth of all windows do. Half of the live objects are the state of TLS connections, and nearly half of those are clients' parsed certificates.
+- A replica uses about 2.05 cores whether it takes 12,000 calls a second or 20,000, so much of its cost does not depend on its own calls.
