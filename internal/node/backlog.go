@@ -160,6 +160,7 @@ func (b *backlog) takeLot() {
 	if b.filling > 0 && !b.pressing && !b.closed {
 		return
 	}
+	prefetch.Each(b.tasks.Upcoming(make([]*task, 0, lotCalls)))
 	var bytes int64
 	for b.tasks.Len() > 0 && len(b.left) < lotCalls && bytes < lotBytes {
 		t := b.tasks.Pop()

@@ -39,27 +39,10 @@ func (f *Frontend) findSent(number uint64) (i int, awaited bool) {
 	return slices.BinarySearchFunc(f.sent, number, func(s sentBatch, number uint64) int { return cmp.Compare(s.number, number) })
 }
 
-// prefetchSent asks for a window of a batch's calls, from the given one on. They have left the cache during their way through the log,
-// and each is three objects in a chain. In three passes, the processor waits for each link of all the chains at once.
+// prefetchSent asks for a window of a batch's calls, from the given one on. They have left the cache during their way through the log.
 func (f *Frontend) prefetchSent(number uint64, from int) {
-	i, awaited := f.findSent(number)
-	if !awaited || from >= len(f.sent[i].calls) {
-		return
-	}
-	calls := f.sent[i].calls[from:]
-	calls = calls[:min(len(calls), prefetch.Window)]
-	for _, c := range calls {
-		prefetch.Value(c)
-	}
-	for _, c := range calls {
-		if !answered(c) {
-			prefetch.Value(c.Call)
-		}
-	}
-	for _, c := range calls {
-		if !answered(c) {
-			prefetch.Value(c.Command)
-		}
+	if i, awaited := f.findSent(number); awaited && from < len(f.sent[i].calls) {
+		prefetchCalls(f.sent[i].calls[from:])
 	}
 }
 
@@ -96,7 +79,10 @@ func (f *Frontend) forward() {
 	free, born := f.cfg.BatchBytes, f.view.LatestApplied
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
 		most := min(free, f.room(class))
-		for bytes[class] < most && f.waiting[class].len() > 0 {
+		for i := 0; bytes[class] < most && f.waiting[class].len() > 0; i++ {
+			if i%prefetch.Window == 0 {
+				f.waiting[class].prefetch()
+			}
 			c := f.waiting[class].pop()
 			if class == admission.Ordinary && !c.forwarded && f.admission.TooLate(f.view.Now-c.takenAt, c.deadline-f.view.Now) {
 				c.deadline = f.view.Now

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 )
 
@@ -41,6 +42,23 @@ type call struct {
 }
 
 func answered(c *call) bool { return c.Call == nil }
+
+// prefetchCalls asks for the first window of some calls. Each is three objects in a chain.
+// In three passes, the processor waits for each link of all the chains at once.
+func prefetchCalls(calls []*call) {
+	calls = calls[:min(len(calls), prefetch.Window)]
+	prefetch.Each(calls)
+	for _, c := range calls {
+		if !answered(c) {
+			prefetch.Value(c.Call)
+		}
+	}
+	for _, c := range calls {
+		if !answered(c) {
+			prefetch.Value(c.Command)
+		}
+	}
+}
 
 // CallBytes is the memory that a call is charged for.
 func CallBytes(c *service.Call) int { return len(c.Command.Body) + callOverhead }

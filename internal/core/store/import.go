@@ -209,7 +209,7 @@ func (m *Importer) addRecords(records []importedRecord) (added int, err error) {
 		for i := range window {
 			r := &window[i]
 			if i+1 < len(window) {
-				prefetch.Slice(window[i+1].value, prefetchBodyBytes)
+				prefetch.Slice(window[i+1].value, prefetch.BodyBytes)
 			}
 			if r.Seq < s.nextSeq {
 				continue

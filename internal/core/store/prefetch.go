@@ -13,14 +13,6 @@ import (
 // after another. Asking for each of those loads for several commands at a time lets the
 // processor wait for them together. None of this changes any state.
 
-const (
-	// prefetchBodyBytes is as much of a request or a value as is asked for. The processor notices a
-	// longer copy by itself.
-	prefetchBodyBytes = 1280
-	// valuesAhead is how early a value is asked for. A whole window's values are more than the processor can wait for at once.
-	valuesAhead = 2
-)
-
 // prefetchCommands brings into the cache the sessions and first keys of some commands, starting
 // after skip commands of the first batch. It returns how many.
 func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
@@ -67,19 +59,8 @@ func (s *Store) PrefetchReads(reads []*api.Command) {
 	s.table.byHash.PrefetchKeys(hashes)
 	for _, key := range keys {
 		if r := s.table.live(s.table.find(key)); r != nil {
-			prefetch.Slice(r.Value(), prefetchBodyBytes)
+			prefetch.Slice(r.Value(), prefetch.BodyBytes)
 		}
-	}
-}
-
-// prefetchBodies asks for the body of a command that comes soon after the ith of a batch, and at a batch's start for those before it.
-func prefetchBodies(commands []*api.Command, i int) {
-	from := i + valuesAhead
-	if i == 0 {
-		from = 0
-	}
-	for j := from; j <= i+valuesAhead && j < len(commands); j++ {
-		prefetch.Slice(commands[j].GetBody(), prefetchBodyBytes)
 	}
 }
 
@@ -95,8 +76,8 @@ func (r *readAhead) reach(t *table, seq uint64) {
 	if r.next == r.count {
 		r.refill(t, seq)
 	}
-	if i := r.next + valuesAhead; i < r.count {
-		prefetch.Slice(t.record(r.records[i]).Value(), prefetchBodyBytes)
+	if i := r.next + prefetch.BodiesAhead; i < r.count {
+		prefetch.Slice(t.record(r.records[i]).Value(), prefetch.BodyBytes)
 	}
 	r.next++
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
@@ -232,7 +233,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 				prefetched = s.prefetchCommands(e.Batches[j:], i)
 			}
 			prefetched--
-			prefetchBodies(b.Commands, i)
+			prefetch.Bodies(b.Commands, i, func(c **api.Command) []byte { return (*c).GetBody() })
 			result := s.command(c, c.GetSession() == b.Incarnation)
 			if done != nil {
 				done(b, i, result)

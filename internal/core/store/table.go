@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/idmap"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
@@ -226,7 +227,7 @@ func (t *table) addRecord(r *record, value []byte) {
 	t.longestValue = max(t.longestValue, int64(len(value)))
 	e.Head = index.NewRecord(&t.arena, r, value)
 	t.bySeq.Add(e.Head)
-	t.arena.PrefetchNext(e.Head, prefetchBodyBytes)
+	t.arena.PrefetchNext(e.Head, prefetch.BodyBytes)
 }
 
 func (t *table) removeRecord(r ref) {
