@@ -77,7 +77,7 @@ func (d *Decoder) Batch(data EncodedBatch) (*Batch, error) {
 			d.grow(min(left/(len(encoded)+1), commandsAtOnce)) // The rest are taken to be as large as this one.
 		}
 		left -= len(encoded) + 1
-		prefetchAhead(encoded)
+		prefetch.LaterField(encoded)
 		d.used++
 		return d.commands[d.used-1].UnmarshalVTUnsafe(encoded)
 	})
@@ -92,16 +92,6 @@ func (d *Decoder) grow(n int) {
 	d.commands = slices.Grow(d.commands, n)
 	for i := range more {
 		d.commands = append(d.commands, &more[i])
-	}
-}
-
-// prefetchAhead asks for the place where a later command will end and the next begin, if they are as long as this one.
-// Each command's length lies beyond the last one's body, so the decoder would otherwise wait for memory once for each in turn.
-func prefetchAhead(command []byte) {
-	const commandsAhead, cacheLine = 8, 64
-	framed := 1 + protowire.SizeBytes(len(command))
-	if at := commandsAhead*framed - cacheLine; framed > cacheLine && at < cap(command) {
-		prefetch.Slice(command[at:cap(command)], 2*cacheLine)
 	}
 }
 

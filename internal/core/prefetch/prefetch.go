@@ -1,7 +1,11 @@
 // Package prefetch asks for memory to be brought into the cache, and does not wait for it.
 package prefetch
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 const (
 	// Window is for how many commands or records the same load is asked at a time.
@@ -37,5 +41,15 @@ func Bodies[T any](items []T, i int, body func(*T) []byte) {
 	}
 	for j := from; j <= i+BodiesAhead && j < len(items); j++ {
 		Slice(body(&items[j]), BodyBytes)
+	}
+}
+
+// LaterField is given one of a repeated field's encoded messages, which lies within the whole. It asks for the place where a later one will
+// end and the next begin, if they are as long. Each one's length lies beyond the last one's body, so a decoder would wait for each in turn.
+func LaterField(field []byte) {
+	const fieldsAhead, cacheLine = 8, 64
+	framed := 1 + protowire.SizeBytes(len(field))
+	if at := fieldsAhead*framed - cacheLine; framed > cacheLine && at < cap(field) {
+		Slice(field[at:cap(field)], 2*cacheLine)
 	}
 }

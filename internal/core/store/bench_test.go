@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
@@ -389,4 +390,33 @@ func BenchmarkFullEntries(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(took)/float64(b.N*perEntry), "ns/put")
+}
+
+// BenchmarkBulkLoad applies transactions of 100 puts that are not in the cache, as when a restart replays a load of a million keys.
+func BenchmarkBulkLoad(b *testing.B) {
+	const keys, perTxn = 1_000_000, 100
+	var entries []*wire.Entry
+	for first := 0; first < keys; first += perTxn {
+		var puts []proto.Message
+		for i := range perTxn {
+			puts = append(puts, putOf(keyName(first+i), 1024))
+		}
+		entries = append(entries, entryOf(command(txnOf(puts...))))
+	}
+	s := New()
+	defer s.Close()
+	load := func() {
+		s.Reset() // which keeps its memory
+		for i, e := range entries {
+			s.Apply(uint64(i+1), 1, e, nil)
+		}
+	}
+	load()
+	for b.Loop() {
+		load()
+	}
+	if s.Bytes() < keys*1024 {
+		b.Fatalf("only %d bytes were stored", s.Bytes())
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keys), "ns/put")
 }

@@ -39,6 +39,18 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	return n
 }
 
+// prefetchOperations brings into the cache the keys of the first window of a transaction's operations.
+func (s *Store) prefetchOperations(ops []request.Operation) {
+	if len(ops) == 1 {
+		return
+	}
+	hashes := make([]uint32, min(len(ops), prefetch.Window), prefetch.Window)
+	for i := range hashes {
+		hashes[i] = s.table.byHash.PrefetchBucket(ops[i].Key)
+	}
+	s.table.byHash.PrefetchKeys(hashes)
+}
+
 // PrefetchReads brings into the cache the first keys of at most prefetch.Window reads, with their values.
 func (s *Store) PrefetchReads(reads []*api.Command) {
 	if len(reads) == 1 || !s.Whole() {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -331,6 +332,9 @@ func (s *Store) decide(t *request.Txn, m *meter) (growth int64, err error) {
 	err = m.err()
 	ops := t.Chosen()
 	for i := 0; i < len(ops) && err == nil; i++ {
+		if i%prefetch.Window == 0 {
+			s.prefetchOperations(ops[i:])
+		}
 		var n int64
 		switch o := &ops[i]; o.Kind {
 		case request.OpRange:
@@ -426,6 +430,7 @@ func (w *writer) txn(t *request.Txn) {
 	w.out = appendInt(w.out, 2, boolInt(t.Succeeded))
 	ops := t.Chosen()
 	for i := range ops {
+		prefetch.Bodies(ops, i, func(o *request.Operation) []byte { return o.Value })
 		o := &ops[i]
 		outer := w.nesting.begin(w.out, 3)
 		inner := w.nesting.begin(w.out, o.Kind)

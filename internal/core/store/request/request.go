@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 )
@@ -371,6 +372,7 @@ func (t *Txn) parse(body []byte, room *txnRoom) (err error) {
 		if room.parts--; room.parts < 0 {
 			return rpctypes.ErrGRPCTooManyOps
 		}
+		prefetch.LaterField(f.data)
 		switch f.number {
 		case 1:
 			t.Compares = append(t.Compares, Comparison{})
