@@ -1,4 +1,4 @@
-# Three replicas and a relay on one machine, for development. See docs/deploy.md.
+# Three replicas, a relay and an archiver on one machine, for development. See docs/deploy.md.
 #
 #     STEADYHAND_IMAGE=NAME:TAG docker compose -f packaging/compose.yaml up -d
 name: steadyhand
@@ -44,11 +44,17 @@ services:
     <<: *container
     command: [relay, --name, relay, --listen-client-urls, "http://0.0.0.0:2379", --endpoints, *replicas]
     ports: ["127.0.0.1:2379:2379"]
+  archiver:
+    <<: *container
+    # With authentication on, add --user root:PASSWORD.
+    command: [archive, --to, /var/lib/steadyhand/archive, --keep, 24h, --endpoints, *replicas]
+    volumes: ["archive:/var/lib/steadyhand"]
 
 volumes:
   r1:
   r2:
   r3:
+  archive:
   # The records that tell a restart from an old disk. They last while any replica's container runs.
   runtime:
     driver_opts: {type: tmpfs, device: tmpfs, o: "size=1m,uid=65532,gid=65532,mode=0700"}

@@ -84,3 +84,27 @@ sidecars:
   podAnnotations: {}
   # More flags for `steadyhand relay`.
   extraArgs: []
+
+# Keeps backups and the log between them, so that any moment can be restored. See docs/backup.md.
+archive:
+  # s3://BUCKET/PREFIX. Without it there is no archiver.
+  url: ""
+  # Required with a URL. Its keys become variables: AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
+  # and ETCDCTL_USER, as root:PASSWORD, if authentication is on.
+  secret: ""
+  # A Secret whose ca.crt verifies an https endpoint. The image trusts no CA by itself.
+  caSecret: ""
+  # Public keys of age. With none, the archive is in the clear.
+  encryptTo: []
+  resources:
+    requests:
+      cpu: 100m
+      memory: 128Mi
+    limits:
+      memory: 1Gi
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  podAnnotations: {}
+  # More flags for `steadyhand archive`.
+  extraArgs: []

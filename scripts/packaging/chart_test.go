@@ -32,6 +32,8 @@ const (
 func TestTheChartRefusesBadValues(t *testing.T) {
 	for values, want := range map[string]string{
 		"image=":                           "set image",
+		"archive.url=s3://a":               "needs archive.secret",
+		"archive.secret=a,archive.url=/a":  "url",
 		"replicas=2":                       "replicas",
 		"standbys=5":                       "standbys",
 		"replicas=1,standbys=1":            "three replicas",
@@ -180,6 +182,21 @@ func TestANodesSidecarServesThroughTheRelaysAndOutlastsEach(t *testing.T) {
 		start(t, c)
 	}
 	expectKeys(t, client, len(relays))
+}
+
+// There is no object store here, so a later --to sends the archive to a folder.
+func TestTheChartsArchiverReachesTheReplicasOverTLS(t *testing.T) {
+	const values = withTLS + ",replicas=1,tls.clientCertAuth=true,archive.url=s3://bucket/a,archive.secret=s3,archive.caSecret=clients," +
+		"archive.extraArgs={--to=" + dataVolume + "/archive}"
+	_, given := secrets(t)
+	n := newNetwork(t)
+	replicas, _ := install(t, n, values, given)
+	pod := find(t, render(t, values), "Deployment", "steadyhand-archiver").Spec.Template.Spec
+	archiver := pod.container(t, "archiver", "", pod.volumes(t, given))
+	archiver.mounts = append(archiver.mounts, mount{source: memoryVolume(t, "mode=1777"), target: dataVolume})
+	n.add(t, archiver)
+	start(t, archiver, replicas[0])
+	archiver.await(t, "archive", "verify", "--from="+dataVolume+"/archive")
 }
 
 func TestTheInstallEndsTheFoundingOnceTheClusterServes(t *testing.T) {

@@ -23,7 +23,7 @@ type project struct {
 	}
 }
 
-func (p project) containers(t *testing.T, img image) (replicas []*container, relay *container) {
+func (p project) containers(t *testing.T, img image) (replicas []*container, relay, archiver *container) {
 	volumes := map[string]string{}
 	for name, service := range p.Services {
 		c := &container{name: name, host: name, args: service.Command, memoryBytes: service.MemoryBytes}
@@ -36,13 +36,16 @@ func (p project) containers(t *testing.T, img image) (replicas []*container, rel
 			}
 			c.mounts = append(c.mounts, mount{source: volumes[v.Source], target: v.Target})
 		}
-		if name == "relay" {
+		switch name {
+		case "relay":
 			relay = c
-		} else {
+		case "archiver":
+			archiver = c
+		default:
 			replicas = append(replicas, c)
 		}
 	}
-	return replicas, relay
+	return replicas, relay, archiver
 }
 
 // volume does as Docker does: one on disk takes the owner and mode of the image's folder that it covers.
@@ -61,8 +64,8 @@ func TestTheComposeFilesClusterServesAndRestarts(t *testing.T) {
 	var p project
 	must(t, json.Unmarshal([]byte(expanded), &p))
 	n := newNetwork(t)
-	replicas, relay := p.containers(t, n.image)
-	all := append([]*container{relay}, replicas...)
+	replicas, relay, archiver := p.containers(t, n.image)
+	all := append([]*container{relay, archiver}, replicas...)
 	n.add(t, all...)
 	start(t, all...)
 
@@ -70,6 +73,7 @@ func TestTheComposeFilesClusterServesAndRestarts(t *testing.T) {
 	expectKeys(t, client, 0)
 	replicas[0].awaitHealth(t)
 	must(t, put(t, client, "a"))
+	archiver.await(t, "archive", "verify", "--from=/var/lib/steadyhand/archive")
 	restartMajority(t, replicas)
 	expectKeys(t, client, 1)
 }

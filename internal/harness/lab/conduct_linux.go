@@ -43,6 +43,7 @@ type conductor struct {
 	readings []reading
 	receipts []receipt
 	backups  []*cluster.Backup
+	archive  *cluster.Archive
 }
 
 // Conduct is the child process of Run. It reads its plan from standard input, shows progress
@@ -61,6 +62,7 @@ func Conduct(ctx context.Context) error {
 		return err
 	}
 	c.restore(ctx)
+	c.restoreArchive(ctx)
 	c.line("checking the record")
 	verdict, err := record.Check([]string{path}, record.Clocks{}, checker.History{Exclusive: c.fleet == nil})
 	if err != nil {
@@ -96,6 +98,11 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 	if _, err := c.prepare(ctx, g); err != nil {
 		return err
 	}
+	stopArchive, err := c.startArchive(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopArchive()
 	stopWorkers, err := c.startWorkers(ctx)
 	if err != nil {
 		return err
@@ -104,6 +111,7 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 	if err := c.disturb(ctx, g); err != nil {
 		return err
 	}
+	stopArchive()
 	c.audit(ctx, g)
 	return nil
 }

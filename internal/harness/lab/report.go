@@ -54,6 +54,7 @@ type Result struct {
 	Workers *workers.Tally `json:"workers,omitempty"`
 
 	Backups []Backup `json:"backups,omitempty"`
+	Archive *Archive `json:"archive,omitempty"`
 
 	Expected []Expectation `json:"expected,omitempty"`
 	// GeneratorCores is what the clients used during the load.
@@ -285,6 +286,9 @@ func (r *Result) printFigures(w io.Writer) {
 	}
 	for _, b := range r.Backups {
 		b.print(w)
+	}
+	if r.Archive != nil {
+		r.Archive.print(w)
 	}
 	if r.Received > 0 {
 		fmt.Fprintf(w, "the replicas received %.3f commands for each one offered\n", r.Received)

@@ -31,3 +31,17 @@ type Backup struct {
 func (b Backup) print(w io.Writer) {
 	fmt.Fprintf(w, "a backup of %s was saved in %.1f s, and restored in %.1f s\n", humanize.Bytes(uint64(b.Bytes)), b.Save/1000, b.Restore/1000)
 }
+
+// An Archive was kept throughout the load, and restored after the run.
+type Archive struct {
+	Bytes   int64   `json:"bytes"`
+	Oldest  float64 `json:"oldest"` // that its newest restorable moment ever was
+	Gaps    int     `json:"gaps"`
+	Restore float64 `json:"restore"`
+	Read    float64 `json:"read"` // all its bytes, and nothing more
+}
+
+func (a *Archive) print(w io.Writer) {
+	fmt.Fprintf(w, "an archive of %s was at most %.1f s behind, with %d gaps; restoring it took %.1f s, and reading it %.1f s\n",
+		humanize.Bytes(uint64(a.Bytes)), a.Oldest/1000, a.Gaps, a.Restore/1000, a.Read/1000)
+}

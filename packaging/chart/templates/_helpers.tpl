@@ -49,7 +49,7 @@ member add {{ $pod }} --standby --peer-urls={{ include "steadyhand.scheme" (firs
 {{- end }}
 {{- end }}
 
-{{/* The rest take a list of the chart's context and a component: "replica", "relay", "sidecar", or for the hooks "founding" or "relaying". */}}
+{{/* The rest take a list of the chart's context and a component: "replica", "relay", "sidecar", "archiver", or for the hooks "founding" or "relaying". */}}
 
 {{/* The name of a component's StatefulSet, headless Service and disruption budget. */}}
 {{- define "steadyhand.set" -}}
@@ -94,7 +94,7 @@ spec:
 {{/* What the pods of all components have in common. */}}
 {{- define "steadyhand.pod" -}}
 {{- $values := (first .).Values }}
-{{- $own := get (dict "replica" $values "relay" $values.relays "sidecar" $values.sidecars) (last .) -}}
+{{- $own := get (dict "replica" $values "relay" $values.relays "sidecar" $values.sidecars "archiver" $values.archive) (last .) -}}
 automountServiceAccountToken: false
 # A Service named etcd would set ETCD_* variables, which are flags.
 enableServiceLinks: false

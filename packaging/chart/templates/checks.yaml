@@ -15,6 +15,9 @@
 {{- if and .Values.sidecars.enabled (ne (empty $tls.secret) (empty .Values.sidecars.tlsSecret)) }}
 {{- fail "give both tls.secret and sidecars.tlsSecret, or neither" }}
 {{- end }}
+{{- if and .Values.archive.url (not .Values.archive.secret) }}
+{{- fail "archive.url needs archive.secret" }}
+{{- end }}
 {{- if and $tls.relayCommonName (not $tls.clientCertAuth) }}
 {{- fail "tls.relayCommonName needs tls.clientCertAuth" }}
 {{- end }}

@@ -35,13 +35,18 @@ func (c *Cluster) backUp(ctx context.Context, from *replica) (*Backup, error) {
 // Restore makes a new cluster's data folder from a backup, which checks the state against its hash, and returns how
 // long that took. It is for after Stop, and removes the replicas' data to make room.
 func (c *Cluster) Restore(ctx context.Context, b *Backup) (time.Duration, error) {
+	return c.restore(ctx, b.path, b.path)
+}
+
+// restore makes the folder beside a path, from what the arguments name.
+func (c *Cluster) restore(ctx context.Context, path string, args ...string) (time.Duration, error) {
 	for _, r := range c.replicas {
 		if err := os.RemoveAll(r.volume.Data); err != nil {
 			return 0, err
 		}
 	}
-	began, folder := time.Now(), b.path+".restored"
-	if err := c.snapshot(ctx, "restore", b.path, "--data-dir", folder); err != nil {
+	began, folder := time.Now(), path+".restored"
+	if err := c.snapshot(ctx, append([]string{"restore", "--data-dir", folder}, args...)...); err != nil {
 		return 0, err
 	}
 	took := time.Since(began)

@@ -43,6 +43,8 @@ type Scenario struct {
 	CPULimit  float64 `json:"cpu_limit"`  // percent of one core, for every replica, all the time
 	// ServeFlags are for this program's replicas. Another server's command has its own.
 	ServeFlags []string `json:"serve_flags"`
+	// Archive has an archiver follow the load. Its archive is restored after the run.
+	Archive bool `json:"archive"`
 
 	Clients    int                `json:"clients"`
 	Bare       bool               `json:"bare"` // each client is one connection, without the client library
