@@ -216,14 +216,16 @@ func (x *LogRequest) GetAfter() *LogPosition {
 
 type LogPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These three are only in a stream's first piece.
+	// These two are only in a stream's first piece.
 	Source *LogSource   `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	After  *LogPosition `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Unless zero, the stream has now brought every write that was acknowledged before this time.
 	CurrentUnixMicros int64          `protobuf:"varint,3,opt,name=current_unix_micros,json=currentUnixMicros,proto3" json:"current_unix_micros,omitempty"`
 	Entries           []*LoggedEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Authentication is on. The entries may then hold the tickets of locks, each of which deletes its key without a credential.
+	AuthEnabled   bool `protobuf:"varint,5,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogPiece) Reset() {
@@ -282,6 +284,13 @@ func (x *LogPiece) GetEntries() []*LoggedEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogPiece) GetAuthEnabled() bool {
+	if x != nil {
+		return x.AuthEnabled
+	}
+	return false
 }
 
 // A LogSource says whose log a stream has.
@@ -548,12 +557,13 @@ const file_api_archive_proto_rawDesc = "" +
 	"\n" +
 	"LogRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x121\n" +
-	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\"\xd7\x01\n" +
+	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\"\xfa\x01\n" +
 	"\bLogPiece\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.steadyhand.api.LogSourceR\x06source\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\x12.\n" +
 	"\x13current_unix_micros\x18\x03 \x01(\x03R\x11currentUnixMicros\x125\n" +
-	"\aentries\x18\x04 \x03(\v2\x1b.steadyhand.api.LoggedEntryR\aentries\"`\n" +
+	"\aentries\x18\x04 \x03(\v2\x1b.steadyhand.api.LoggedEntryR\aentries\x12!\n" +
+	"\fauth_enabled\x18\x05 \x01(\bR\vauthEnabled\"`\n" +
 	"\tLogSource\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +

@@ -46,7 +46,7 @@ services:
     ports: ["127.0.0.1:2379:2379"]
   archiver:
     <<: *container
-    # With authentication on, add --user root:PASSWORD.
+    # With authentication on, add --user root:PASSWORD and --encrypt-to.
     command: [archive, --to, /var/lib/steadyhand/archive, --keep, 24h, --endpoints, *replicas]
     volumes: ["archive:/var/lib/steadyhand"]
 

@@ -43,6 +43,7 @@ func archiveCommand() *cobra.Command {
 	var archiver archive.Archiver
 	var to string
 	var recipients []string
+	var allowUnencrypted bool
 	s := saver{stderr: io.Discard}
 	cmd := &cobra.Command{
 		Use:   "archive --to URL",
@@ -51,7 +52,7 @@ func archiveCommand() *cobra.Command {
 
 It reads from a healthy follower or standby, and the cluster never waits for it. If it falls too far
 behind, it records a gap and takes a new backup. It resumes after a restart, and two may run at once.
-With authentication on, it takes the root role. See docs/backup.md.
+With authentication on, it takes the root role and --encrypt-to. See docs/backup.md.
 
 ` + s3Help,
 		Args: cobra.NoArgs,
@@ -66,6 +67,7 @@ With authentication on, it takes the root role. See docs/backup.md.
 				return err
 			}
 			archiver.Cluster, archiver.Log = s.target.config(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			archiver.RefusesAuth = len(recipients) == 0 && !allowUnencrypted
 			archiver.Backup = func(ctx context.Context, endpoint string, w io.Writer) (snapshot.Summary, error) {
 				saved, err := s.fetch(ctx, endpoint, w)
 				return saved.Summary, err
@@ -77,6 +79,7 @@ With authentication on, it takes the root role. See docs/backup.md.
 	registerRecipients(cmd, &recipients)
 	flags := cmd.Flags()
 	flags.StringVar(&to, "to", "", "a folder, or s3://BUCKET/PREFIX")
+	flags.BoolVar(&allowUnencrypted, "allow-unencrypted", false, "do without --encrypt-to even if authentication is on; whoever reads the log can release locks")
 	flags.DurationVar(&archiver.FlushEvery, "flush-interval", 2*time.Second, "how often the log is stored, and so about how much a disaster loses")
 	flags.DurationVar(&archiver.BackupEvery, "backup-interval", time.Hour, "how often a backup is taken, and so the most log that a restore replays")
 	flags.DurationVar(&archiver.Keep, "keep", 7*24*time.Hour, "how far back every moment stays restorable")

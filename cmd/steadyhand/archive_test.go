@@ -523,7 +523,8 @@ func TestOnlyRootArchivesAndNoTokenOutlivesIt(t *testing.T) {
 	t.Parallel()
 	c, root := withPasswords(t, local.Config{Replicas: 1})
 	ctx, url, conn := patient(t), t.TempDir(), connectGRPC(t, c.Endpoints()[0])
-	archiver := startArchiver(t, c, url, "--user=root:secret")
+	mustRefuse(t, "give --encrypt-to", "archive", endpointsFlag(c), "--to", url, "--timeout=5s", "--user=root:secret")
+	archiver := startArchiver(t, c, url, "--user=root:secret", "--allow-unencrypted")
 	awaitArchived(t, url)
 	must(t, failure(root.RoleAdd(ctx, "writer")))
 	must(t, failure(root.RoleGrantPermission(ctx, "writer", "k", "l", clientv3.PermissionType(clientv3.PermReadWrite))))
@@ -572,6 +573,53 @@ func TestOnlyRootArchivesAndNoTokenOutlivesIt(t *testing.T) {
 		says(t, "root's old token", putWith(t, restored, tokens[0]), badToken)
 		conn = connectGRPC(t, restored.Endpoints()[0])
 		must(t, putWith(t, restored, login("worker", "second")))
+	}
+}
+
+func TestAnUnencryptedArchiveEndsWhenAuthenticationBegins(t *testing.T) {
+	t.Parallel()
+	c, root := withPasswords(t, local.Config{Replicas: 1})
+	url, encrypted := t.TempDir(), t.TempDir()
+	public, private := newAgeKey(t)
+	must(t, failure(root.AuthDisable(patient(t))))
+	archiver := startArchiver(t, c, url, "--user=root:secret")
+	awaitArchived(t, url)
+	must(t, failure(root.AuthEnable(patient(t))))
+	must(t, failure(root.Put(patient(t), "key", "confidential")))
+	eventually(t, func() error { return logged(archiver.log(), "give --encrypt-to") })
+	<-archiver.ended
+	mustNotHold(t, url, "confidential")
+	startArchiver(t, c, encrypted, "--user=root:secret", "--encrypt-to", public)
+	awaitArchived(t, encrypted)
+	sameKeys(t, "the archive", archivedKeys(t, encrypted, "--identity", private), everythingAt(t, root, 0))
+}
+
+func TestTheLogComesFromTheDiskButIsNeverKeptForAnArchiver(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 1, "--memory-budget=256MiB") // of which under 10 MB is for the log
+	cli, conn := connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	const keys = 60
+	write := func(halfMegabytes int) (revision int64) {
+		for i := range halfMegabytes {
+			must(t, failure(cli.Put(patient(t), fmt.Sprint(i%keys), strings.Repeat("v", 500_000))))
+		}
+		return revisionNow(t, cli)
+	}
+	write(keys)
+	start, _, err := readLog(patient(t), conn, new(api.LogRequest))
+	must(t, err)
+	from := &api.LogRequest{History: start.Source.History, After: start.After}
+	revision := write(keys / 2)
+	_, entries, err := readLog(patient(t), conn, from)
+	if must(t, err); entries[0].Position.Index != start.After.Index+1 || entries[len(entries)-1].Position.Revision != revision {
+		t.Errorf("after %v came %v to %v", start.After, entries[0].Position, entries[len(entries)-1].Position)
+	}
+
+	unread, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, api.ArchiveLog)
+	must(t, errors.Join(err, unread.SendMsg(from)))
+	write(3 * keys)
+	if _, _, err := readLog(patient(t), conn, from); !errors.Is(err, api.ErrLogGone) {
+		t.Errorf("90 MB later, got %v", err)
 	}
 }
 

@@ -42,7 +42,7 @@ func TestRecordASampleArchive(t *testing.T) {
 		if round == 3 {
 			leaveAGap(t, c, root)
 		}
-		archiver := startArchiver(t, c, url, "--user=root:secret", "--flush-interval=1s", "--backup-interval="+interval)
+		archiver := startArchiver(t, c, url, "--user=root:secret", "--allow-unencrypted", "--flush-interval=1s", "--backup-interval="+interval)
 		awaitArchived(t, url)
 		write(round)
 		archiver.end(syscall.SIGTERM)

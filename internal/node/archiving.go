@@ -50,7 +50,7 @@ func (n *node) SendLog(ctx context.Context, credential []byte, req *api.LogReque
 		if err != nil {
 			return err
 		}
-		piece := &api.LogPiece{Entries: read.Entries}
+		piece := &api.LogPiece{Entries: read.Entries, AuthEnabled: read.AuthEnabled}
 		if first {
 			piece.Source, piece.After = read.Source, read.After
 		}
@@ -90,11 +90,10 @@ func (n *node) readLog(ctx context.Context, req *api.LogRequest, permit func() e
 // sendPiece waits behind all other users of the link. The connection is charged again when it writes, so on a full
 // link an archiver takes only half of what is spare.
 func (n *node) sendPiece(piece *api.LogPiece, send func(*api.LogPiece) error) error {
-	size := piece.SizeVT()
-	if size == 0 {
+	if len(piece.Entries) == 0 && piece.CurrentUnixMicros == 0 {
 		return nil
 	}
-	for size > 0 && n.link.Pacing() {
+	for size := piece.SizeVT(); size > 0 && n.link.Pacing(); {
 		size -= n.link.Take(linkowner.Spare, size)
 	}
 	return send(piece)

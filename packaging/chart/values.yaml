@@ -94,7 +94,7 @@ archive:
   secret: ""
   # A Secret whose ca.crt verifies an https endpoint. The image trusts no CA by itself.
   caSecret: ""
-  # Public keys of age. With none, the archive is in the clear.
+  # Public keys of age. With none the archive is in the clear, which is refused once authentication is on.
   encryptTo: []
   resources:
     requests:

@@ -27,11 +27,16 @@ type Archiver struct {
 	Backup func(ctx context.Context, endpoint string, w io.Writer) (snapshot.Summary, error)
 	// A segment is stored every FlushEvery, and a backup every BackupEvery. Moments stay restorable for Keep.
 	FlushEvery, BackupEvery, Keep time.Duration
-	Log                           *slog.Logger
+	// RefusesAuth has it stop rather than archive a cluster whose authentication is on, as it should without encryption.
+	RefusesAuth bool
+	Log         *slog.Logger
 }
 
 // errForeign means that the cluster's log cannot go into this archive.
 var errForeign = errors.New("give this cluster an archive of its own")
+
+var errNeedsEncryption = errors.New("authentication is on, and whoever could read this archive could release locks that are held: " +
+	"give --encrypt-to, or --allow-unencrypted if only root's holders can read it")
 
 // Run returns nil once ctx has ended. It outlasts failures of the cluster and of the bucket. It gives up if the bucket
 // cannot be listed at the start, if its user is refused, or if the archive is of another cluster.
@@ -43,7 +48,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicas := watchReplicas(ctx, a.Cluster, &api.ArchiveReport{FlushEvery: int64(a.FlushEvery)}, &watching)
+	replicas := a.watchReplicas(ctx, &watching)
 	for {
 		r, err := a.begin(ctx, replicas)
 		if err == nil {
@@ -63,14 +68,14 @@ func (a *Archiver) Run(ctx context.Context) error {
 	}
 }
 
-// isRefusal reports whether the cluster does not take the archiver for root.
+// isRefusal reports whether the cluster does not take the archiver for root, or is too confidential for it.
 func isRefusal(err error) bool {
 	for _, refusal := range []error{rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCAuthFailed} {
 		if errors.Is(err, refusal) || errors.Is(err, rpctypes.Error(refusal)) {
 			return true
 		}
 	}
-	return false
+	return errors.Is(err, errNeedsEncryption)
 }
 
 // begin finds the cluster's history, and where its archive ends.

@@ -16,7 +16,8 @@
 //     their segments overlap, and either's will do.
 //   - Each object holds its own name and a checksum, and each entry the hash of the state that it led to. So a replay
 //     either reaches the very state that the cluster had, or fails.
-//   - No object holds the secret that seals tokens, or a token that the cluster would accept.
+//   - No object holds the secret that seals tokens, or a token that the cluster would accept. Segments do hold
+//     the tickets of locks, which a replay needs.
 package archive
 
 import (

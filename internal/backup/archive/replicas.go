@@ -37,8 +37,9 @@ const (
 
 // A replica is one endpoint. Its methods are safe for concurrent use.
 type replica struct {
-	endpoint string
-	timeout  time.Duration // for an answer, or the next piece
+	endpoint    string
+	timeout     time.Duration // for an answer, or the next piece
+	refusesAuth bool          // as in Archiver
 
 	mu     sync.Mutex
 	client *clientv3.Client // nil until it has been reached
@@ -53,16 +54,16 @@ type replicas struct {
 }
 
 // watchReplicas returns once each has answered or failed. The connections last until ctx ends, and then running does too.
-func watchReplicas(ctx context.Context, cfg clientv3.Config, report *api.ArchiveReport, running *sync.WaitGroup) *replicas {
-	rs := new(replicas)
-	rs.report.Store(report)
+func (a *Archiver) watchReplicas(ctx context.Context, running *sync.WaitGroup) *replicas {
+	rs, cfg := new(replicas), a.Cluster
+	rs.report.Store(&api.ArchiveReport{FlushEvery: int64(a.FlushEvery)})
 	retries := backoff.DefaultConfig
 	retries.MaxDelay = retryEvery
 	cfg.Context = ctx
 	cfg.DialOptions = append(slices.Clip(cfg.DialOptions), grpc.WithConnectParams(grpc.ConnectParams{Backoff: retries, MinConnectTimeout: cfg.DialTimeout}))
 	var asked sync.WaitGroup
 	for _, endpoint := range cfg.Endpoints {
-		r := &replica{endpoint: endpoint, timeout: cfg.DialTimeout, rank: unavailable}
+		r := &replica{endpoint: endpoint, timeout: cfg.DialTimeout, refusesAuth: a.RefusesAuth, rank: unavailable}
 		rs.all = append(rs.all, r)
 		asked.Add(1)
 		running.Go(func() {
@@ -178,7 +179,9 @@ func (r *replica) stream(ctx context.Context, req *api.LogRequest, take func(*ap
 	}
 	for err == nil {
 		piece := new(api.LogPiece)
-		if err = stream.RecvMsg(piece); err == nil {
+		if err = stream.RecvMsg(piece); err == nil && piece.AuthEnabled && r.refusesAuth {
+			err = errNeedsEncryption
+		} else if err == nil {
 			silence.Stop()
 			err = take(piece)
 			silence.Reset(r.timeout)

@@ -32,10 +32,11 @@ func newLogNotes(limits *Limits, st *store.Store, now time.Duration) *lognotes.N
 
 // A LogRead is some consecutive entries. Their data is shared, and is as it was logged.
 type LogRead struct {
-	Source  *api.LogSource
-	After   *api.LogPosition
-	Entries []*api.LoggedEntry
-	Level   bool // no later entry has been applied
+	Source      *api.LogSource
+	After       *api.LogPosition
+	Entries     []*api.LoggedEntry
+	Level       bool // no later entry has been applied
+	AuthEnabled bool // as of the last entry applied
 }
 
 // Read passes done about a batch of the entries that a request asks for, now or as a later event. The replica must have applied
@@ -102,6 +103,7 @@ func (t LogTap) describe(req *api.LogRequest, entries []*raftpb.Entry, started t
 		index := e.GetIndex()
 		read.Entries = append(read.Entries, &api.LoggedEntry{Position: position(index), Term: e.GetTerm(), BadTokens: r.notes.BadTokens(index), Data: e.Data})
 	}
+	read.AuthEnabled = r.summary.Auth.Enabled()
 	read.Level = read.After.Index+uint64(len(entries)) == r.applied()
 	return read, nil
 }
