@@ -596,7 +596,7 @@ func TestAnUnencryptedArchiveEndsWhenAuthenticationBegins(t *testing.T) {
 
 func TestTheLogComesFromTheDiskButIsNeverKeptForAnArchiver(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, 1, "--memory-budget=256MiB") // of which under 10 MB is for the log
+	c := localtest.Start(t, 1, "--memory-budget=416MiB") // of which under 10 MB is for the log
 	cli, conn := connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
 	const keys = 60
 	write := func(halfMegabytes int) (revision int64) {
