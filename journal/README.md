@@ -144,6 +144,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [lineage](lineage.md): histories have identities, so that those parted by a restore or by `accept-risk` are never merged or served as one.
 - [revision-jump](revision-jump.md): a new history begins with a jump in the revision.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
+- [archive](archive.md): the log between backups, why it cannot be replayed alone, and a format with no manifest.
 - [past-pages](past-pages.md): a page at a past revision is counted from the index, less what has been created and deleted since.
 - [retention](retention.md): the leader logs a revision to trim to, by age, size and the lists under way.
 - [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.

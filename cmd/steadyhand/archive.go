@@ -66,6 +66,9 @@ With authentication on, it takes the root role and --encrypt-to. See docs/backup
 			if archiver.Archive, err = openArchive(to, recipients, ""); err != nil {
 				return err
 			}
+			if s.target.mixed(cmd.Context()) {
+				return errMixed
+			}
 			archiver.Cluster, archiver.Log = s.target.config(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			archiver.RefusesAuth = len(recipients) == 0 && !allowUnencrypted
 			archiver.Backup = func(ctx context.Context, endpoint string, w io.Writer) (snapshot.Summary, error) {

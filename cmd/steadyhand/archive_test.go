@@ -401,6 +401,7 @@ func TestHistoriesAreNeverJoined(t *testing.T) {
 	restore := []string{"snapshot", "restore", "--from", url, fmt.Sprint("--revision=", kept.Header.Revision)}
 	restored := localtest.Found(t, 1, func(int) []string { return append(restore, "--keep-revisions") })
 	jumped := localtest.Found(t, 1, func(int) []string { return restore })
+	mustRefuse(t, "different clusters", "archive", endpointsFlag(stranger)+","+restored.Endpoints()[0], "--to", t.TempDir(), "--timeout=1m")
 	if revision := revisionNow(t, connect(t, jumped.Endpoints()...)); revision < 1<<40 {
 		t.Errorf("a restored cluster is at revision %d", revision)
 	}

@@ -91,10 +91,15 @@ func (c *clusterFlags) config(endpoints ...string) clientv3.Config {
 
 // connect returns Steadyhand's client, unless the endpoints belong to several clusters: it would use whichever answered first.
 func (c *clusterFlags) connect(ctx context.Context) (*clientv3.Client, error) {
-	if len(c.endpoints) > 1 && survey.Mixed(survey.Glance(ctx, c.endpoints, c.access(), c.timeout/5)) {
+	if c.mixed(ctx) {
 		return nil, errMixed
 	}
 	return client.New(c.config())
+}
+
+// mixed reports whether the endpoints that answer at once belong to several clusters.
+func (c *clusterFlags) mixed(ctx context.Context) bool {
+	return len(c.endpoints) > 1 && survey.Mixed(survey.Glance(ctx, c.endpoints, c.access(), c.timeout/5))
 }
 
 // callAsRoot gives calls a client and the timeout, and words the cluster's refusal for an operator.

@@ -271,6 +271,16 @@ func TestRetentionKeepsWhatEachKeptMomentNeedsEvenIfItIsCutShort(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsAheadExpiresNothing(t *testing.T) {
+	s := newSample(t)
+	keep := time.Since(s.whole.Spans[0].First.Time) + time.Hour
+	r := &recording{Archiver: &Archiver{Archive: s.Archive, Keep: keep}, source: &api.LogSource{History: s.whole.ID}}
+	r.claimed.Time = time.Now().Add(24 * time.Hour)
+	if r.removeOld(t.Context()); s.onlyHistory().Bytes != s.whole.Bytes {
+		t.Errorf("only these are left: %q", s.onlyHistory().everything())
+	}
+}
+
 func TestOnlyAnEarlierHistoryExpiresAltogether(t *testing.T) {
 	s := newSample(t)
 	later := s.whole.last().Time.Add(time.Hour)

@@ -117,7 +117,11 @@ func (a *Archiver) begin(ctx context.Context, replicas *replicas) (*recording, e
 	}
 	r.end = r.from
 	a.Log.Info("archiving", "history", fmt.Sprintf("%x", own.ID), "after", r.from, "resumed", r.restorable)
-	return r, r.publish(ctx)
+	if err := r.publish(ctx); err != nil {
+		r.removeOld(ctx) // The bucket may be full.
+		return nil, err
+	}
+	return r, nil
 }
 
 func errWentBack(archived Position) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -250,16 +251,28 @@ func (r *recording) takeBackups(ctx context.Context, logEnded <-chan struct{}) {
 		at, err := r.takeBackup(ctx, logEnded)
 		if ctx.Err() != nil {
 			return
-		} else if err != nil {
+		}
+		if r.removeOld(ctx); err != nil {
 			r.Log.Error("a backup has failed, and will be tried again", "error", err, "in", rest)
 			wait, rest = rest, min(2*rest, time.Minute) // Each attempt may cost a replica a whole export.
 			continue
 		}
 		r.Log.Info("backup stored", "at", at)
 		wait, rest = r.BackupEvery, retryEvery
-		if err := r.expire(ctx, r.source.History, at.Time.Add(-r.Keep)); err != nil && ctx.Err() == nil {
-			r.Log.Error("old objects cannot be removed", "error", err)
-		}
+	}
+}
+
+// removeOld counts back from the newest moment, or from now if that is earlier. So neither a cluster that has stopped
+// nor one wrong clock takes away the past.
+func (r *recording) removeOld(ctx context.Context) {
+	r.mu.Lock()
+	newest := slices.MinFunc([]time.Time{r.claimed.Time, time.Now()}, time.Time.Compare)
+	r.mu.Unlock()
+	if newest.IsZero() {
+		return
+	}
+	if err := r.expire(ctx, r.source.History, newest.Add(-r.Keep)); err != nil && ctx.Err() == nil {
+		r.Log.Error("old objects cannot be removed", "error", err)
 	}
 }
 
