@@ -792,6 +792,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1940](bugs/b1940-newcomer-unaware-of-its-vote.md): a write rested on a newcomer that did not know of its vote, and old disks lost it.
 - [B1950](bugs/b1950-old-disk-taken-for-a-second-cluster.md): after many swaps, a very old disk could stop the intact members.
 - [B1960](bugs/b1960-replaced-log-taken-for-an-old-disk.md): a log whose end had just been replaced was taken for an old copy.
+- [B1961](bugs/b1961-deposed-leader-awaited.md): followers waited a second for a leader that had said it was deposed.
 - [B2040](bugs/b2040-password-in-the-audit-log.md): a login that was given in place of a name put its password in the audit log.
 - [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

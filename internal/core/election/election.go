@@ -14,7 +14,7 @@
 //   - A vote counts only for the process, and under the roster, that asked for it.
 //   - A unanimous election's term is new to every voter, and Raft sees none of its votes until all have come.
 //
-// For example, the leader of five dies. After group.LeaderTimeout, LeaderTimedOut has each follower forget it. The first
+// For example, the leader of five dies. After group.LeaderTimeout, LeaderIsGone has each follower forget it. The first
 // follower for which CampaignIsDue is told by Choose to hold an Ordinary election. MayVote lets its request through at
 // the others, and CountVote passes their answers to Raft. Package replacement usually acts long before that.
 package election
@@ -105,9 +105,13 @@ func (d *Driver) LeadershipChanged(v group.View) {
 	}
 }
 
-// LeaderTimedOut reports whether a follower should forget its leader.
-func (d *Driver) LeaderTimedOut(v group.View) bool {
-	return !v.Leads() && v.Leader != raft.None && v.Due(d.heardLeaderAt+group.LeaderTimeout)
+// LeaderIsGone reports whether a follower should forget its leader, which is silent or has itself moved to a later term.
+func (d *Driver) LeaderIsGone(v group.View) bool {
+	if v.Leads() || v.Leader == raft.None {
+		return false
+	}
+	leader := v.Peer(v.Leader)
+	return leader != nil && leader.Report.Term > v.Term || v.Due(d.heardLeaderAt+group.LeaderTimeout)
 }
 
 // SeeksLeader reports whether this replica has no leader, and is one that could campaign.

@@ -17,7 +17,7 @@ import (
 // This file carries out the decisions of packages election and handover, which state the rules.
 
 func (r *Replica) stepElection() {
-	if r.election.LeaderTimedOut(r.view()) {
+	if r.election.LeaderIsGone(r.view()) {
 		r.forgetLeader()
 		return
 	}

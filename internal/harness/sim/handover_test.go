@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 )
 
@@ -95,4 +96,28 @@ func TestAnHeirThatFreezesCostsOneShortPause(t *testing.T) {
 	}
 	requireRecovery(t, c, healthy) // it wakes to invitations that are out of date
 	c.Finish()
+}
+
+// B1961. Only the leader hears that its successor stands, and steps down. Its followers need not wait for its silence.
+func TestALeaderThatHasSteppedDownIsForgottenAtOnce(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 5; seed++ {
+		c := founded(t, Config{Seed: seed, Replicas: 5})
+		c.Run(2 * time.Second)
+		old, successor, others := c.Leader(), followers(c)[0], followers(c)[1:]
+		term := old.Status().Term
+		for _, m := range others {
+			c.Link(successor, m).Cut = true
+		}
+		if err := moveLeader(c, successor); err != nil {
+			t.Fatal(err)
+		}
+		within(t, c, 50*ms, "the leader's vote", func() bool { return old.Status().Term > term })
+		successor.Kill()
+		began := c.now
+		within(t, c, 2*time.Second, "an election", func() bool { return c.Leader() != nil })
+		if took := c.now - began; took > group.LeaderTimeout/2 {
+			t.Errorf("seed %d: there was no leader for %v", seed, took)
+		}
+	}
 }
