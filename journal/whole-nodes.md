@@ -25,7 +25,7 @@ Goroutines cannot be killed. So a kill waits until all are blocked, takes the pr
 
 Virtual time passes only while every goroutine waits on something that the runtime knows to be inside the test. Three things were not:
 
-- `wal`'s lock on its files was a `sync.Mutex` held across syncs. It is now a channel.
+- `wal`'s lock on its files was a `sync.Mutex` held across syncs. It is now a channel. So is `datadir`'s, which a later seed found.
 - `etcdapi.Server.EndWaits` waited inside a `sync.Once`. It now waits after it.
 - etcd's client waits on a package-level channel that is never closed. The test sets that to nil, through `go:linkname`.
 

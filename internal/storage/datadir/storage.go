@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,9 +73,9 @@ type Storage struct {
 
 	fs      vfs.FS
 	id      Identity
-	mu      sync.Mutex   // held across I/O, by the first of the two to write
-	resume  func() error // nil once it has succeeded
-	resumed atomic.Bool  // the same, for those who must not wait
+	lock    chan struct{} // held across I/O, by the first of the two to write. A wait for a mutex would stop tests' virtual time.
+	resume  func() error  // nil once it has succeeded
+	resumed atomic.Bool   // the same, for those who must not wait
 }
 
 // Open recovers a folder, which may be new, into m, which must be empty. Damage
@@ -108,7 +107,7 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 
 	// Nothing has been altered so far. Resume records Whole first of all.
 	how.State = got.State
-	s := &Storage{Checkpoints: chain, fs: fs, id: id, resume: func() error {
+	s := &Storage{Checkpoints: chain, fs: fs, id: id, lock: make(chan struct{}, 1), resume: func() error {
 		if _, err := log.Resume(how); err != nil {
 			return err
 		}
@@ -196,8 +195,8 @@ func (got *Recovered) Unapplied() []*raftpb.Entry {
 
 // resumeOnce makes the folder hold what was recovered and no more, unless that has been done.
 func (s *Storage) resumeOnce() (err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
 	if s.resume != nil {
 		if err = s.resume(); err == nil {
 			s.resume = nil
