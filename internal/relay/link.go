@@ -79,17 +79,17 @@ type link struct {
 	meter    meter
 
 	// The loop's.
-	side     *link         // see sideOf
-	sideAt   time.Duration // zero until a side link has been left; no other is dialled before this
-	pingedAt time.Duration // see pingWatchedRelays
-	closed   bool
-	notice   *api.Notice // nil until the first
-	polled   *api.Notice // a later one, while it waits for the relay's poll
-	applied  uint64
-	windows  [laneCount]*share.Ledger // see window
-	bookings map[uint64]booking       // by the ID of a call
-	out      []byte                   // frames of this pass of the loop
-	queued   int64                    // all the bytes that have ever been
+	side                  *link         // see sideOf
+	sideAt                time.Duration // zero until a side link has been left; no other is dialled before this
+	pingedAt, watchDataAt time.Duration // see pingWatchedRelays and awaitsPing
+	closed                bool
+	notice                *api.Notice // nil until the first
+	polled                *api.Notice // a later one, while it waits for the relay's poll
+	applied               uint64
+	windows               [laneCount]*share.Ledger // see window
+	bookings              map[uint64]booking       // by the ID of a call
+	out                   []byte                   // frames of this pass of the loop
+	queued                int64                    // all the bytes that have ever been
 
 	heldNotices []*api.Notice // also the loop's; see checkRevocations
 }
@@ -305,6 +305,7 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 	case api.Kind_KIND_WATCH_DATA:
 		var data api.WatchData
 		if err = data.UnmarshalVTUnsafe(message); err == nil {
+			l.watchDataAt = r.clock()
 			r.watches.Receive(watchLink{r, l}, &data)
 		}
 	case api.Kind_KIND_NOTICE:

@@ -52,7 +52,7 @@ func (r *Relay) keepLinks() {
 func (r *Relay) pingWatchedRelays() {
 	for _, v := range r.voters {
 		l := v.link
-		if !r.cfg.Sidecar || l == nil || len(l.notice.GetMembers()) > 0 || owesPing(v) || !r.watches.Uses(watchLink{r, l}) {
+		if !r.cfg.Sidecar || l == nil || owesPing(v) || !r.isWatchedRelay(l) {
 			continue
 		}
 		// The tick is later than this while the sidecar rests, and earlier while it is busy.
@@ -66,6 +66,17 @@ func (r *Relay) pingWatchedRelays() {
 // owesPing reports whether nothing has come from v since pingWatchedRelays pinged it.
 func owesPing(v *voter) bool { return v.link != nil && v.link.pingedAt > v.link.lastHeard() }
 
+// awaitsPing reports whether v owes an answer to a ping, or is a relay that has sent events since its last. A stream of events
+// that stops may have frozen, and leaves a backlog that grows until that is found out. So it is pinged once before the sidecar rests.
+func (r *Relay) awaitsPing(v *voter) bool {
+	l := v.link
+	return owesPing(v) || l != nil && l.watchDataAt > l.pingedAt && r.isWatchedRelay(l)
+}
+
+func (r *Relay) isWatchedRelay(l *link) bool {
+	return len(l.notice.GetMembers()) == 0 && r.watches.Uses(watchLink{r, l})
+}
+
 // stateForWatches is l's state, but no better than Slow while it has left a ping unanswered for long.
 func (r *Relay) stateForWatches(l *link) routing.State {
 	state := l.voter.route.State()
@@ -77,7 +88,7 @@ func (r *Relay) stateForWatches(l *link) routing.State {
 
 // nextTick returns how long the loop's periodic work can wait. Waking costs a sidecar at rest more than all else that it does.
 func (r *Relay) nextTick() time.Duration {
-	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() && !slices.ContainsFunc(r.voters, owesPing) {
+	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() && !slices.ContainsFunc(r.voters, r.awaitsPing) {
 		return idle.RoundEvery
 	}
 	return tickEvery

@@ -71,3 +71,20 @@ func TestASidecarAtRestSendsAReplicaNothing(t *testing.T) {
 		t.Errorf("it sent %d pings", pings)
 	}
 }
+
+func TestAWatchWhoseEventsStopIsCheckedAtOnceAndOnlyOnce(t *testing.T) {
+	r, used, spare := watchingSidecar(t, nil)
+	sendEvent := func() {
+		r.now = r.now.Add(time.Millisecond)
+		used.heard.Store(int64(r.clock()))
+		used.watchDataAt = r.clock()
+	}
+	sendEvent()
+	if pings := rest(r, 550*time.Millisecond, used, spare); pings != 1 {
+		t.Fatalf("one event took %d pings", pings)
+	}
+	sendEvent()
+	if rest(r, 400*time.Millisecond, spare); !r.watches.Uses(watchLink{r, spare}) {
+		t.Error("the watch is still on the frozen relay")
+	}
+}
