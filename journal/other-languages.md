@@ -70,3 +70,35 @@ At the end it checks that each lock's key is the one that the worker first made,
 
 A worker does one job at a time. In the first run, with a load average of 109 on 32 cores, 40 jobs a second were more than it could do. The healthy p99 was 7.3 s, and two faults "recovered" at once by comparison.
 So the scenarios also limit the healthy p99, to 50 ms.
+
+### Results
+
+These are the built-in scenarios at `219d5ead`, with eight workers. Four runs at a time shared a 32-core virtual machine, with eight cores each. Its processors waited 27 and 62 s for their host, in the two rounds of 93 s.
+Every run is listed. The healthy p99 of a job, which is two writes and an event, was 32 to 51 ms. Recovery is the time until p99 is within twice that.
+
+| Scenario | Fault | Recovery, ms | Target |
+|---|---|---|---|
+| `workers` | two replicas frozen | 650, 1,050, 1,500 | 1,000: **missed twice** |
+| | two starved | 250, 450, 500 | met |
+| | two lossy | 200, 250, 350 | met |
+| `workers-tier` | a middle relay frozen, twice a run | 1,000, 1,050, 1,050, 1,100, 1,150, 1,500 | 1,000: **missed five times** |
+| | two replicas frozen, starved or lossy meanwhile | 0 to 200 | met |
+| `workers-direct` | two frozen | 3,400, 3,550 | 5,000: met |
+| | two starved | 650, 900 | met |
+
+No lease or lock was lost, and none of 192,202 jobs was missed or repeated. Behind sidecars no call failed. Directly, 12 and 21 calls or streams did, and were repeated.
+The run with a recovery of 1,500 ms at frozen replicas also missed the limit on the healthy p99, with 50.9 ms.
+
+**A frozen middle relay** holds up the watches that are on it. Nobody gives a verdict on a relay, so the sidecar must find out by itself. These are single runs on a busy machine, at lighter loads:
+
+| The sidecar | Jobs' p99 at each freeze |
+|---|---|
+| waits for 2.5 s of silence, as any relay does | 2,440 and 2,540 ms |
+| pings the relay that has its watches, twice a second | 560 to 750 ms, in six freezes |
+| also pings once, about 100 ms after the last event | 260 to 430 ms, in six freezes |
+
+The table of recoveries is of the second design. The third recovered in 300 to 800 ms in its own run, and has not been run in the full scenario on a quiet machine. It costs one ping for each burst of events.
+
+**Two frozen replicas** still stall a sidecar's jobs for 0.5 to 1.1 s, and the cause is not proven. We suspect the sidecars whose two connections both lead to those replicas, which is one in ten.
+No notice can then name them, and a worker that is waiting on its watch makes no call that would dial a third. Its next renewal does.
+Pinging replicas too would find that out, but would double what a change costs when a whole fleet watches it. A third connection would cost each replica half as many again. Neither was tried.
