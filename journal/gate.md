@@ -56,6 +56,8 @@ as a frozen majority thawed, one follower's higher term deposed the leader, and 
 
 TLS resumption was not tried. Tickets are off so that revoked certificates stay out, and a first connection to a replica would have none.
 
+The next section's last runs had the rule as it was committed, and a starved leader. They recovered in 150 to 250 ms.
+
 ## The ordinary path
 
 Switches were turned every 1.5 s within one run, so that each met the same host. The figure is the median p99 of windows of 100 ms, with no fault. [The switches](data/gate-experiments.patch) are for timing only: the overlapping syncs are not safe.
@@ -87,3 +89,23 @@ Syncs became quicker part of the way through run 2, which flatters its later row
 - **Collections set the settled p99.** Each replica collects every 3.5 s, and marks for about 38 ms of processor time. With two slow, the other three make one such pause a second for everybody.
   Of the 21 worst windows of seven faults, which had a p99 of 26 to 47, 15 had a collection, as about a fifth of all windows do. Half of the live objects are the state of TLS connections, and nearly half of those are clients' parsed certificates.
 - A replica uses about 2.05 cores whether it takes 12,000 calls a second or 20,000, so much of its cost does not depend on its own calls.
+
+### With two slow
+
+These had the spare connection and [gathered input](gathered-input.md), a starved leader and a lossy follower for 26 s, and 200,000 keys. Each row is one run.
+
+| Change | Recovery | Settled p99 | p99 of windows: median; 90th percentile | Cores of a healthy replica |
+|---|--:|--:|---|--:|
+| None | 150 | 22 | 17.5; 23.5 | 2.0 |
+| The heap grows by 160 MiB between collections, and not by up to 640 | 200 | 27 | 18.4; 26.9 | 2.0 |
+| By 1,600 MiB | 150 | 23 | 20.0; 23.3 | 2.0 |
+| Calls gather for 1.6 ms, and not 0.8 | 150 | 20 | 17.3; 21.7 | 1.8 |
+| Both of the last two | 200 | 21 | 18.6; 21.3 | 1.9 |
+
+A longer run, which recovered in 250, turned switches as before. The median window had a p99 of 19.0 at 0.8 ms, 17.5 at 1.2 and 18.0 at 1.6, and the median call took 12.3, 11.7 and 12.0. The slots of 0.8 include the fault's start.
+With `SCHED_BATCH` it was 17.3 at 0.8 ms and 17.4 at 1.6.
+
+**So where the quorum is 1 ms away or more, calls now gather for 1.2 ms.** It saves about 6% of the processors and about 1 ms of p99. The simulator has no pollers, so it does not model this.
+
+A larger heap gained nothing within a run, probably because it was growing into fresh memory, and would cost a gigabyte. `SCHED_BATCH` gained as much as the longer period, and nothing beside it. It would also leave a woken thread behind any other program's.
+With two slow, a collection marks for about 60 ms of processor time, since each of the three has more connections.

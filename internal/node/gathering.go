@@ -56,6 +56,13 @@ func (c *cadence) rest(now time.Duration) time.Duration {
 	return c.began + c.period - now
 }
 
+// gatherFor changes the period.
+func (b *backlog) gatherFor(period time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.cadence.period = period
+}
+
 // A gatherer makes the backlog a poll.Gatherer.
 type gatherer struct {
 	*backlog

@@ -97,6 +97,7 @@ func (n *node) takeFigures(now time.Duration) {
 	if now-m.takenAt < figuresEvery {
 		return
 	}
+	n.backlog.gatherFor(n.replica.GatherPeriod())
 	f := n.replica.Figures()
 	f.Syncs, m.takenAt = m.syncs, now
 	select {

@@ -1,5 +1,11 @@
 package replica
 
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
+)
+
 // A rest says which events need not wake the loop, because they would only wait for the next Step that it has planned.
 // It holds until that Step, or until any other event.
 type rest struct{ calls, batches bool }
@@ -22,4 +28,15 @@ func (r *Replica) planRest() {
 	}
 	_, needsCopy := r.filler.WaitingSince()
 	r.rest.batches = !needsCopy
+}
+
+// GatherPeriod is how long a busy replica lets its clients' calls gather for one batch. It is a spacing longer if the quorum is far away.
+// Each batch then costs a poll of every voter too, and the wait is a small part of a call's time (journal/gate.md).
+func (r *Replica) GatherPeriod() time.Duration {
+	v, period := r.view(), 2*r.limits.BatchSpacing
+	near := v.OwnVote() + v.CountVoters(func(p *group.Peer) bool { return p.Path.Distance() < r.limits.DirectFrom })
+	if near <= len(v.Voters())/2 {
+		period += r.limits.BatchSpacing
+	}
+	return period
 }

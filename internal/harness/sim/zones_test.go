@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"testing"
+	"time"
 )
 
 // seedAcrossZones is like Seed, but some followers share the leader's zone, and the others bypass it. Which ones do changes with the leader.
@@ -29,4 +30,19 @@ func seedAcrossZones(seed uint64, trace io.Writer, verbose bool) Result {
 
 func TestSeedsAcrossZones(t *testing.T) {
 	testSeeds(t, seedAcrossZones, seedsToRun(20), []string{"voter polled for a read", "entries released to far followers"})
+}
+
+func TestCallsGatherForLongerOnlyWhereTheQuorumIsFar(t *testing.T) {
+	for latency, want := range map[time.Duration]time.Duration{ms / 10: 800 * time.Microsecond, ms: 1200 * time.Microsecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			cfg := busy()
+			cfg.Latency = latency
+			c, _ := warm(t, cfg)
+			for _, m := range c.Machines {
+				if got := m.process.replica.GatherPeriod(); got != want {
+					t.Errorf("the period is %v, want %v", got, want)
+				}
+			}
+		})
+	}
 }
