@@ -636,10 +636,18 @@ Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlo
 
 ## A member's disk beyond the marks (B1950)
 
-| Change | Judgement (not yet checked independently) |
+| Change | Judgement |
 |---|---|
 | The simulator excused an `Untraced` conflict only at a removed member. It now also does for a voter's disk, exactly where the guarantees allow: 32 marks have passed, and more than swaps have changed the voters. | The old check asked for more than is promised. The run no longer ends there: the disk is emptied, as the message says, and the cluster must then become whole. Going on is what found the real bug. |
 | The replay of B1950's seed, an expected failure, is replaced by a scripted case and a unit test. | Any change of timing would have hidden the seed's case. |
+
+**A second reading** of `85138725`, model-labelled, by a reader that did not write it. It ran no test.
+
+| Change | Verdict |
+|---|---|
+| The simulator's check | **It was looser than the guarantees as they then stood.** It excuses a refusal whenever the pool has changed, as when a standby was removed, though only swaps had changed the voters. The scripted case requires just that. The trail keeps only a digest of the pool, so a replica cannot tell more. The guarantees have since been narrowed to fit. The check is otherwise as strict: it needs 32 marks, the `Untraced` conflict, and a voter's disk that names other voters. |
+| B1960's argument | It holds, and its last sentence is enough. The excused log ends in an entry of a leader whose term is at least the synced one, and later than the recorded entry's. So it has all that this leader had from earlier terms, and with it every entry that this replica's acknowledgements can have helped to commit. The vote is still checked apart. |
+| B1950's fix | It only makes `WentOnWithout` false more often, and only for the side that has seen more swaps end. A real second history with more swaps is then not stopped by this rule, as the bug's file admits. |
 Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged.
 
 ## A learner's late report
