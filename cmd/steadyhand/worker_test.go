@@ -123,7 +123,11 @@ func (w *plainWorker) watch(ctx context.Context, from int64) error {
 // progresses waits until a write that has yet to begin has been answered, and its event seen.
 func (w *plainWorker) progresses(t *testing.T) {
 	t.Helper()
-	want := w.written.Load() + 2
+	w.sees(t, w.written.Load()+2)
+}
+
+func (w *plainWorker) sees(t *testing.T, want int64) {
+	t.Helper()
 	eventually(t, func() error {
 		if must(t, w.failed()); w.seen.Load() < want {
 			return fmt.Errorf("%s has seen %d events of %d", w.key, w.seen.Load(), want)

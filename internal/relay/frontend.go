@@ -108,7 +108,7 @@ func (r *Relay) Submit(request *service.Call) {
 	}
 	command.Credential = r.credential(command.Credential)
 	c := &call{Call: request, lane: laneOf(command), loginKey: loginKey(command)}
-	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
+	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE || c.Receipt != nil, c.lane == resultLane
 	if c.returnsKeys && c.Room != nil {
 		c.wantedBytes = store.FirstRoom(len(command.Body))
 	}
@@ -345,7 +345,10 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		r.request.OfferBytes = out.meter.promptBytes()
 	}
 	main := out
-	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
+	if r.request.Receipt = c.Receipt; c.Receipt == nil {
+		r.showReceipt(&r.request, c.Scope)
+	}
+	if c.lane == largeReadLane {
 		out = r.sideOf(main)
 	}
 	main.book(c, out != main)

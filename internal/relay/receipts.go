@@ -57,6 +57,30 @@ func (r *Relay) KeepReceipt(credential []byte, scope api.Scope) (release func())
 	return func() { both(r.dropReceipt) }
 }
 
+// ShareReceipt implements service.ReceiptBroker.
+func (r *Relay) ShareReceipt(token []byte, scope api.Scope, give func([]byte)) {
+	r.inbox.Force(event{do: func() {
+		if kept := r.receiptFor(token, scope); kept != nil {
+			give(kept)
+		}
+	}})
+}
+
+// AdoptReceipt implements service.ReceiptBroker. The receipt may be about to lapse, so it is renewed at once.
+func (r *Relay) AdoptReceipt(encoded []byte) {
+	r.inbox.Force(event{do: func() {
+		p := purposeOf(encoded)
+		if kept := r.receipts[p]; kept != nil && api.LapseOfReceipt(encoded) > api.LapseOfReceipt(kept.encoded) {
+			kept.encoded, kept.askAt = encoded, r.now
+			r.tendReceipt(p, kept)
+		}
+	}})
+}
+
+func purposeOf(receipt []byte) purpose {
+	return purpose{string(api.TokenOfReceipt(receipt)), api.ScopeOfReceipt(receipt)}
+}
+
 func (r *Relay) keepReceipt(credential []byte, scope api.Scope) {
 	if _, ok := api.ParseToken(credential); !ok {
 		return
@@ -97,7 +121,7 @@ func (r *Relay) forgetReceipt(p purpose, kept *receipt) {
 	r.receiptsDue.Delete(&kept.due)
 }
 
-// askReceipt first asks one endpoint, and then all. They may be relays, each of which stands in for a JWT's receipt for as long as it is asked.
+// askReceipt first asks one endpoint, and then all. They may be relays, which hand on a JWT's receipt once they have it, and stand in for it meanwhile.
 func (r *Relay) askReceipt(p purpose, kept *receipt) {
 	best := r.bestInformed()
 	if best == nil || kept.tries == receiptTries || r.now.Before(kept.askAt) {
@@ -127,13 +151,12 @@ func (r *Relay) renewReceipt(p purpose, kept *receipt) {
 }
 
 func (r *Relay) gotReceipt(encoded []byte) {
-	token := api.TokenOfReceipt(encoded)
-	kept := r.receipts[purpose{string(token), api.ScopeOfReceipt(encoded)}]
+	kept := r.receipts[purposeOf(encoded)]
 	if kept == nil {
 		return
 	}
 	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(renewAfter)
-	if parsed, _ := api.ParseToken(token); parsed.IsJWT() && parsed.Expiry().Sub(kept.askAt) > receiptMargin {
+	if parsed, _ := api.ParseToken(api.TokenOfReceipt(encoded)); parsed.IsJWT() && parsed.Expiry().Sub(kept.askAt) > receiptMargin {
 		kept.askAt = parsed.Expiry().Add(-receiptMargin)
 	}
 }

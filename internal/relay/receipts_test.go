@@ -1,14 +1,10 @@
 package relay
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 func TestTheReceiptForRenewalsIsKeptForAStreamThatComesBack(t *testing.T) {
@@ -64,25 +60,4 @@ func TestAReceiptIsRenewedOnlyWhileItIsNeeded(t *testing.T) {
 	if pass(receiptMargin + time.Second); pass(time.Hour) > 0 || len(r.receipts) > 0 {
 		t.Error("a receipt that nothing needs is still renewed")
 	}
-}
-
-// Another relay gives no receipts. Once a JWT has expired, it knows a new connection only by a blank one that the last had shown.
-func TestARelayGivesAnotherTheMeansToKnowItAgain(t *testing.T) {
-	r, l := linked(t)
-	claims := jwt.MapClaims{"username": "u", "exp": r.now.Add(time.Minute).Unix()}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte("key"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	l.out = nil
-	r.keepReceipt([]byte(token), api.Scope{})
-	_, message, _, _ := api.CutFrame(l.out)
-	var control api.WatchControl
-	if err = control.UnmarshalVTUnsafe(message); err != nil || !control.WantReceipt {
-		t.Fatalf("got %v and %v", &control, err)
-	}
-	if len(control.Receipt) == 0 {
-		err = errors.New("it asked with no blank receipt")
-	}
-	knownbug.Expect(t, "B1404", "no blank receipt", err)
 }

@@ -130,13 +130,18 @@ func RequireUser(ctx context.Context, b Backend, credential []byte) Answer {
 func authorize(ctx context.Context, b Backend, credential []byte, role string) Answer {
 	body, _ := proto.Marshal(&pb.AuthUserGetRequest{Name: role}) // The role is valid UTF-8.
 	from, name := ActionOf(ctx)
-	answer := make(chan Answer, 1)
-	b.Submit(&Call{
+	return await(ctx, b, &Call{
 		Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Body: appendAction(body, name), Credential: credential},
 		From:    from,
 		Tenant:  b.Tenant(credential, 0),
-		Done:    func(a Answer) { answer <- a },
 	})
+}
+
+// await submits a call that has no Done, and waits for its answer.
+func await(ctx context.Context, b Backend, call *Call) Answer {
+	answer := make(chan Answer, 1)
+	call.Done = func(a Answer) { answer <- a }
+	b.Submit(call)
 	select {
 	case a := <-answer:
 		return a

@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
 // A ReceiptIssuer is a Backend that knows the users.
@@ -24,12 +26,32 @@ type ReceiptKeeper interface {
 	KeepReceipt(credential []byte, scope api.Scope) (release func())
 }
 
+// A ReceiptBroker is a ReceiptKeeper that hands its receipts on, and takes those of others. Neither method blocks.
+type ReceiptBroker interface {
+	// ShareReceipt calls give as Call.Done is called, if it has a receipt for that token and scope.
+	ShareReceipt(token []byte, scope api.Scope, give func(receipt []byte))
+	// AdoptReceipt takes one that has passed CheckReceipt. It must come after the KeepReceipt that needs it.
+	AdoptReceipt(receipt []byte)
+}
+
+// CheckReceipt has a relay ask the replicas whether a receipt is good. A bad one gets a final denial.
+func CheckReceipt(ctx context.Context, relay Backend, receipt []byte, client uint64) Answer {
+	command := &api.Command{Op: api.Op_OP_AUTHORIZE, Credential: api.TokenOfReceipt(receipt)}
+	return await(ctx, relay, &Call{Command: command, Receipt: receipt, Tenant: share.Unauthenticated, Client: client})
+}
+
+// IsReceiptCheck reports whether a command asks only whether its sender is some user, as CheckReceipt's does.
+func IsReceiptCheck(c *api.Command) bool { return c.Op == api.Op_OP_AUTHORIZE && len(c.Body) == 0 }
+
 // MayOutlastToken reports whether a command is one that the lasting call of a scope goes on to send. RangeStream reads
 // at its revision, and Observe the head of its line. A Lock or Campaign deletes its own key, writes it again
-// unchanged or after its eviction, and reads no value. It must follow package locks. LeaseKeepAlive renews.
+// unchanged or after its eviction, and reads no value. It must follow package locks. LeaseKeepAlive renews. Any receipt may be checked.
 func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 	if len(c.Body) > api.SmallFrameBytes {
 		return false
+	}
+	if IsReceiptCheck(c) {
+		return true
 	}
 	if c.Op == api.Op_OP_LEASE_RENEW {
 		return scope == api.ScopeOfRenewals()

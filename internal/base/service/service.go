@@ -73,6 +73,8 @@ type Call struct {
 	Repeat bool
 	// Scope, unless zero, has been given to KeepReceipt, and this is one of the calls that it was kept for.
 	Scope api.Scope
+	// Receipt, unless nil, is the subject of CheckReceipt. A relay shows it in place of its own.
+	Receipt []byte
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration

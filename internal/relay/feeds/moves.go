@@ -4,6 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing"
 	"github.com/quarrystone/steadyhand/routing/watching"
@@ -223,6 +226,9 @@ func (f *feed) ended(err error) {
 	case errors.Is(err, api.ErrWatchRevoked): // The replica has nothing against the other streams of a pool.
 		f.part()
 		f.proceed()
+	case status.Code(err) == codes.Unimplemented && f.pool != nil: // The link leads to another relay.
+		f.set.pools.byCredential = true
+		f.leave(err)
 	case ending == watching.Elsewhere:
 		f.turnedAway(err, false)
 	case ending == watching.NoRoom:

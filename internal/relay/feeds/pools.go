@@ -66,6 +66,8 @@ func (f *feed) cancelUnused() {
 type class struct {
 	busy bool
 	spec spec
+
+	credential string // see pools.byCredential
 }
 
 // pools is the part of a Set that finds feeds their pools.
@@ -73,6 +75,9 @@ type pools struct {
 	open    map[class]*feed // the one that others of the class will join
 	classes map[*feed]class // the reverse
 	joining line
+
+	// byCredential keeps credentials apart. It is set once a link has refused a stream with several, as another relay does.
+	byCredential bool
 }
 
 func newPools() pools {
@@ -216,11 +221,14 @@ type busyTopic struct {
 	until time.Duration
 }
 
-func (f *feed) class(now time.Duration) class {
+func (f *feed) class(now time.Duration) (c class) {
 	if now < f.busy.until {
-		return class{busy: true, spec: f.busy.topic.spec}
+		c.busy, c.spec = true, f.busy.topic.spec
 	}
-	return class{}
+	if f.set.pools.byCredential {
+		c.credential = string(f.credential)
+	}
+	return c
 }
 
 // countTraffic keeps busy watches away from quiet ones, with which they would share a window.
@@ -232,7 +240,7 @@ func (f *feed) countTraffic(t *topic, bytes int) {
 	t.traffic.bytes += bytes + overheadBytes
 	switch {
 	case t.traffic.bytes <= quietBytes:
-	case f.class(now) == class{busy: true, spec: t.spec}:
+	case now < f.busy.until && f.busy.topic.spec == t.spec:
 		f.busy.until = now + 2*trafficPeriod
 	case len(t.watches) == len(f.streams):
 		if now >= f.busy.until {

@@ -298,7 +298,7 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 	default:
 		err = errors.New("no such kind")
 	}
-	if err == nil || errors.Is(err, errMustWait) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+	if err == nil || errors.Is(err, errMustWait) || errors.Is(err, api.ErrNotServing) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		return err
 	}
 	return badFrame(kind, err)
@@ -330,6 +330,12 @@ func (c *conn) submit(message []byte, w waiting) error {
 		return err
 	}
 	presented := call.command.Credential
+	var toCheck []byte
+	if c.passesOnCheck(&call.command, c.request.Receipt) {
+		toCheck = bytes.Clone(c.request.Receipt)
+	} else if c.request.WantedScope, err = c.redeem(c.request.Receipt, c.request.WantedScope, w); err != nil {
+		return err
+	}
 	call.id, call.command.Credential = c.request.Id, c.credential(presented, c.request.Receipt, c.request.WantedScope, &call.command)
 	party, err := c.admit(&call.command, len(message), w)
 	if err != nil {
@@ -358,6 +364,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Client:   c.clientFor(c.request.Origin),
 		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
 		Repeat:   c.request.Repeat,
+		Receipt:  toCheck,
 		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		HeldBack: c.request.HeldBack,
 		Origin:   c.request.Origin,

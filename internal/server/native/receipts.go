@@ -23,13 +23,19 @@ func (c *conn) credential(presented, receipt, wantedScope []byte, command *api.C
 	if token, ok := api.ParseToken(presented); !ok || !time.Now().Before(token.LastLapse()) {
 		return credential
 	}
-	if _, found := c.standInFor(presented, wantedScope, command); found {
+	if _, found := c.standInFor(presented, wantedScope, command); found || c.passesOnCheck(command, receipt) {
 		return presented
 	}
 	if scope, ok := c.server.checkReceipt(presented, receipt); ok && (command == nil || service.MayOutlastToken(command, scope)) {
 		return presented
 	}
 	return credential
+}
+
+// passesOnCheck reports whether a command is another relay's service.CheckReceipt, which only a replica can answer.
+func (c *conn) passesOnCheck(command *api.Command, receipt []byte) bool {
+	_, isRelay := c.server.backend.(service.ReceiptBroker)
+	return isRelay && command != nil && service.IsReceiptCheck(command) && len(receipt) > 0 && len(receipt) <= api.SmallFrameBytes
 }
 
 // checkReceipt returns the scope of a receipt, if that is genuine, is for the token, and has not lapsed.
@@ -78,10 +84,14 @@ func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
 		if keeper, ok := c.server.backend.(service.TokenKeeper); ok && !token.IsJWT() {
 			keeper.ProlongToken(token, time.Unix(lapses, 0))
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})
+		c.giveReceipt(receipt)
 	}
+}
+
+func (c *conn) giveReceipt(receipt []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})
 }
 
 func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -317,6 +319,75 @@ func TestAnExpiredJWTWatchesOnlyTheRangeOfItsReceipt(t *testing.T) {
 			if allowed(wrong, "a", "c") {
 				r.Errorf("the receipt %q served", wrong)
 			}
+		}
+	})
+}
+
+// A broker is a keeper that hands its receipts on. Its replicas accept one receipt, and never answer about another.
+type broker struct {
+	*keeper
+	good, unanswered []byte
+	adopted          [][]byte
+	shared           int
+}
+
+func (b *broker) ShareReceipt(_ []byte, _ api.Scope, give func([]byte)) { b.shared++; give(b.good) }
+func (b *broker) AdoptReceipt(receipt []byte)                           { b.adopted = append(b.adopted, receipt) }
+
+func (b *broker) Submit(call *service.Call) {
+	switch {
+	case call.Receipt == nil:
+		b.keeper.Submit(call)
+	case bytes.Equal(call.Receipt, b.good):
+		call.Done(service.Answer{})
+	case !bytes.Equal(call.Receipt, b.unanswered):
+		call.Done(service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+	}
+}
+
+// B1404.
+func TestARelayTakesAnExpiredJWTOnlyWithAReceiptThatAReplicaAccepts(t *testing.T) {
+	simulate(t, func(r rig) {
+		now := time.Now().Unix()
+		token, scope := unsignedJWT(now-1), api.ScopeOfRenewals()
+		b := &broker{keeper: &keeper{backend: r.backend}, good: r.Receipt(token, now+30, scope), unanswered: r.Receipt(token, now+31, scope)}
+		r.server = NewServer(b, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		send := func(p peer, op api.Op, token, receipt []byte) {
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: op, Credential: token}, Receipt: receipt}))
+		}
+		believes := func(p peer, op api.Op, token, receipt []byte) bool {
+			send(p, op, token, receipt)
+			return bytes.Equal(r.calls[len(r.calls)-1].Command.Credential, token)
+		}
+		holder, thief, forged := r.connect(), r.connect(), r.Receipt(token, now+32, scope)
+		if !believes(holder, api.Op_OP_LEASE_RENEW, token, b.good) || believes(holder, api.Op_OP_PUT, token, b.good) {
+			r.Error("a good receipt did not serve for renewals, and for those alone")
+		}
+		if believes(thief, api.Op_OP_LEASE_RENEW, token, forged) || believes(holder, api.Op_OP_LEASE_RENEW, unsignedJWT(now-2), b.good) {
+			r.Error("a forged receipt served, or one for another token")
+		}
+		if len(b.adopted) != 1 {
+			r.Errorf("the relay adopted %q", b.adopted)
+		}
+
+		var answer api.Answer
+		send(holder, api.Op_OP_AUTHORIZE, token, forged)
+		if holder.read(api.Kind_KIND_ANSWER, &answer); answer.Failure == nil {
+			r.Error("a stand-in vouched for another relay's forged receipt")
+		}
+		for _, p := range []peer{holder, thief} {
+			p.control(&api.WatchControl{Credential: token, WantReceipt: true, WantedScope: scope.Bytes()})
+		}
+		var given api.Receipt
+		if holder.read(api.Kind_KIND_RECEIPT, &given); !bytes.Equal(given.Receipt, b.good) || b.shared != 1 {
+			r.Errorf("%d connections were given a receipt, and its holder %q", b.shared, given.Receipt)
+		}
+
+		var why api.Failure
+		send(thief, api.Op_OP_LEASE_RENEW, token, b.unanswered)
+		if thief.read(api.Kind_KIND_GOODBYE, &why); !errors.Is(why.Err(), api.ErrNotServing) {
+			r.Errorf("when no replica answered, the connection ended with %v", why.Err())
 		}
 	})
 }

@@ -9,14 +9,16 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
-// A relay can neither give a receipt nor check one. Asked for one, it keeps its own, which stands in on the connection that asked.
+// A relay can neither make a receipt nor check one. Asked for one, it keeps its own, which stands in on the connection that asked.
 //
 // Invariants, as for a receipt:
 //   - Only a token that has not expired gets a stand-in for a new scope. A client's next connection gets its last one's: see stubs.
+//     Another relay gets one for a receipt: see redeem.
 //   - A stand-in lapses unless it is asked for again. But a connection's first for renewals lasts as long as the connection.
 
 // Each costs its token and standInBytes, but for that first. Beyond allStandInsBytes, requests for more are ignored.
-const standInBytes, allStandInsBytes = 512, 4 << 20
+// That is room for 5,000 sidecars that each watch three ranges.
+const standInBytes, allStandInsBytes = 512, 16 << 20
 
 // longestStandIn keeps tokens that have long to live from filling the room with stand-ins that nobody needs any more.
 const longestStandIn = 5 * api.ReceiptLife
@@ -45,33 +47,44 @@ func (s *standIns) lifeOf(p purpose, token api.Token) time.Duration {
 
 // standIn takes a request for a receipt, and the api.BlankReceipt that came with it, if any. It runs on the reader, and does nothing at a replica.
 func (c *conn) standIn(presented, blank, wantedScope []byte) {
-	keeper, isRelay := c.server.backend.(service.ReceiptKeeper)
-	if !isRelay {
+	if _, isRelay := c.server.backend.(service.ReceiptKeeper); !isRelay {
 		return
 	}
-	token := bytes.Clone(bytes.TrimSuffix(presented, []byte(service.Unconfirmed)))
-	s, p, holder := &c.standIns, purpose{string(token), api.ParseScope(wantedScope)}, c.holder()
+	token := bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
+	p := purpose{string(token), api.ParseScope(wantedScope)}
 	parsed, isToken := api.ParseToken(token)
+	stub := stubOf(p, blank)
+	if isToken && (c.standIns.has(p) || service.UseToken(c.server.backend, parsed) || c.server.stubs.has(stub)) {
+		c.grantStandIn(p, stub)
+	}
+}
+
+func (s *standIns) has(p purpose) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lapses[p] != nil
+}
+
+// grantStandIn makes a stand-in at a relay, or prolongs it, and reports whether there was room. It runs on the reader.
+func (c *conn) grantStandIn(p purpose, stub stub) bool {
+	s, token, holder := &c.standIns, []byte(p.token), c.holder()
+	parsed, _ := api.ParseToken(token)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if lapse := s.lapses[p]; lapse != nil {
 		reschedule(lapse, s.lifeOf(p, parsed))
-		return
-	}
-	stub := stubOf(p, blank)
-	if !isToken || !service.UseToken(c.server.backend, parsed) && !c.server.stubs.has(stub) {
-		return
+		return true
 	}
 	cost := int64(len(token) + standInBytes)
 	if s.first.token == "" && p.scope == api.ScopeOfRenewals() {
 		s.first, cost = p, 0
 	} else if !c.server.standInRoom.Take(holder, cost) {
-		return
+		return false
 	}
 	if s.lapses == nil {
 		s.lapses = map[purpose]*time.Timer{}
 	}
-	release := keeper.KeepReceipt(token, p.scope)
+	release := c.server.backend.(service.ReceiptKeeper).KeepReceipt(token, p.scope)
 	c.server.stubs.count(stub, 1)
 	s.lapses[p] = time.AfterFunc(s.lifeOf(p, parsed), func() {
 		s.mu.Lock()
@@ -81,6 +94,7 @@ func (c *conn) standIn(presented, blank, wantedScope []byte) {
 		c.server.standInRoom.Release(holder, cost)
 		c.server.retireStub(stub, holder)
 	})
+	return true
 }
 
 // reschedule never has a timer's function run twice.

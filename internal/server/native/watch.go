@@ -47,14 +47,19 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	if err := control.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	credential := c.credential(control.Credential, control.Receipt, control.WantedScope, nil)
+	scope, err := c.redeem(control.Receipt, control.WantedScope, w)
+	if err != nil {
+		return err
+	}
+	credential := c.credential(control.Credential, control.Receipt, scope, nil)
 	party := c.identify(credential)
 	if err := c.pace(party, len(message), w); err != nil {
 		return err
 	}
 	if control.WantReceipt {
-		c.standIn(control.Credential, control.Receipt, control.WantedScope)
-		c.sendReceipt(credential, control.Receipt, control.WantedScope)
+		c.standIn(control.Credential, control.Receipt, scope)
+		c.sendReceipt(credential, control.Receipt, scope)
+		c.passReceipt(control.Credential, control.Receipt, scope)
 	}
 	request := new(pb.WatchRequest)
 	if err := proto.Unmarshal(control.Request, request); err != nil {
