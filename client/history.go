@@ -123,12 +123,12 @@ func (p *pool) displaced(now time.Time) bool {
 		return false
 	}
 	strangers := 0
-	for _, e := range p.endpoints {
+	for _, e := range p.distinct() {
 		if e.stranger {
 			strangers++
 		}
 	}
-	return 2*strangers > len(p.endpoints) && slices.Equal(p.cli.Endpoints(), p.names)
+	return 2*strangers > len(p.distinct()) && slices.Equal(p.cli.Endpoints(), p.names)
 }
 
 func (l *link) knowsLeader() bool {
@@ -137,7 +137,7 @@ func (l *link) knowsLeader() bool {
 
 func (p *pool) rival(history api.History, now time.Time) api.Rival {
 	rival := api.Rival{History: history, Configured: len(p.names), Leaderless: now.Sub(p.ledAt)}
-	for _, e := range p.endpoints {
+	for _, e := range p.distinct() {
 		if e.history == history && slices.Contains(p.names, e.name) {
 			rival.Serving++
 		}

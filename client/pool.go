@@ -153,12 +153,27 @@ func (p *pool) useEndpoints(names []string) {
 		return true
 	})
 	for _, name := range names {
-		if !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.name == name }) {
+		known := 0
+		for _, e := range p.endpoints {
+			if e.name == name {
+				known++
+			}
+		}
+		for ; known <= routing.Twins(len(names)); known++ {
 			e := &endpoint{name: name, address: addressOf(name, p.config)}
-			e.route = p.policy.Add(e)
+			if known == 0 {
+				e.route = p.policy.Add(e)
+			} else {
+				e.route = p.policy.AddTwin(e)
+			}
 			p.endpoints = append(p.endpoints, e)
 		}
 	}
+}
+
+// distinct returns one endpoint for each name, leaving out the twins.
+func (p *pool) distinct() []*endpoint {
+	return slices.DeleteFunc(slices.Clone(p.endpoints), func(e *endpoint) bool { return e.route.IsTwin() })
 }
 
 // drop closes a link that the policy knows to be gone. The next reroute tells the calls and watches that were using it.

@@ -180,5 +180,5 @@ func (p *pool) onlyHTTP() bool {
 	mayBeNative := func(e *endpoint) bool {
 		return e.refusals.hasWorked || e.refusals.latest.Sub(e.refusals.first) < notNativeAfter
 	}
-	return len(p.endpoints) > 0 && !slices.ContainsFunc(p.endpoints, mayBeNative)
+	return len(p.endpoints) > 0 && !slices.ContainsFunc(p.distinct(), mayBeNative)
 }

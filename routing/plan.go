@@ -242,7 +242,7 @@ func (r *Router[T]) wanted(now time.Duration) int {
 	if r.config.Spare {
 		r.extra = max(r.extra, 1)
 	}
-	return min(r.config.Connections+r.extra, len(r.endpoints))
+	return min(r.config.Connections+r.extra, r.addresses())
 }
 
 // trim closes all but the best connections, and the dials that are no longer needed.
@@ -359,7 +359,7 @@ func (r *Router[T]) candidate(toBeat State, now time.Duration) *Endpoint[T] {
 	var best *Endpoint[T]
 	for _, e := range r.endpoints {
 		state := r.reputation(e, now)
-		if e.phase == disconnected && state < toBeat && !r.pending(e.redialAt, now) {
+		if r.mayDial(e) && state < toBeat && !r.pending(e.redialAt, now) {
 			best, toBeat = e, state
 		}
 	}
@@ -387,7 +387,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 		if e == r.connected[want-1] {
 			return
 		}
-		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= e.redialAt {
+		if r.mayDial(e) && r.reputation(e, now) == Healthy && now >= e.redialAt {
 			r.dial(plan, e, true, now)
 			return
 		}

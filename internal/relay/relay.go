@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,8 +143,13 @@ func New(cfg Config) (*Relay, error) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	r.policy = routing.New[*voter](routing.Config{Connections: r.connections(false), DialTimeout: dialTimeout, Zone: cfg.Zone}, random)
 	for _, url := range cfg.Endpoints {
-		if err := r.addVoter(url); err != nil {
+		if err := r.addVoter(url, r.policy.Add); err != nil {
 			return nil, err
+		}
+	}
+	if cfg.Greet == nil { // A peer's address is no balancer.
+		for _, url := range slices.Repeat(cfg.Endpoints, routing.Twins(len(cfg.Endpoints))) {
+			_ = r.addVoter(url, r.policy.AddTwin) // It has just been accepted.
 		}
 	}
 	r.publish()

@@ -31,7 +31,7 @@ type route = routing.Endpoint[*voter]
 
 // routes is the part of a relay that holds the links. Package routing decides what goes where.
 type routes struct {
-	voters    []*voter // those configured, and then those found
+	voters    []*voter // those configured, their twins, and then those found
 	directory api.Directory
 	poll      api.Poll
 	history   api.History  // zero until that has chosen one
@@ -44,12 +44,13 @@ type routes struct {
 // clock returns the time of this pass of the loop, on the policy's clock.
 func (r *Relay) clock() time.Duration { return r.now.Sub(r.epoch) }
 
-func (r *Relay) addVoter(url string) error {
+// addVoter takes the policy's Add or AddTwin.
+func (r *Relay) addVoter(url string, add func(*voter) *route) error {
 	v, err := newVoter(url, r.cfg)
 	if err != nil {
 		return err
 	}
-	v.route = r.policy.Add(v)
+	v.route = add(v)
 	r.voters = append(r.voters, v)
 	return nil
 }
@@ -257,7 +258,7 @@ func (r *Relay) followDirectory() {
 	})
 	for _, url := range slices.Concat(r.cfg.Endpoints, r.directory.Found) {
 		if !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.url == url }) {
-			_ = r.addVoter(url) // A member with a malformed URL cannot be used.
+			_ = r.addVoter(url, r.policy.Add) // A member with a malformed URL cannot be used.
 		}
 	}
 }

@@ -29,7 +29,7 @@ func unlinked(t *testing.T, endpoints []string, found int) *Relay {
 	cancel()
 	r.ctx, r.history, r.ledAt = ctx, own, r.now
 	for range found {
-		if err := r.addVoter("found:1"); err != nil {
+		if err := r.addVoter("found:1", r.policy.Add); err != nil {
 			t.Fatal(err)
 		}
 	}
