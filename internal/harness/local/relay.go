@@ -48,6 +48,9 @@ func (c *Cluster) StartRelayTo(endpoints []string, name string, flags ...string)
 // Endpoint returns its client address, as host:port.
 func (r *Relay) Endpoint() string { return r.program.endpoint }
 
+// PID returns the id of its latest process.
+func (r *Relay) PID() int { return r.program.process.Load().cmd.Process.Pid }
+
 // Pause freezes it. Its connections stay open.
 func (r *Relay) Pause() error { return r.program.signal(pauseSignal) }
 
