@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -51,9 +50,7 @@ func TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt(t *testing.T) {
 	c.Kill(2)
 	must(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2)))
 	s.settle()
-	var err error
 	if took := logAllIn(at(0)); took > users*50*time.Millisecond {
-		err = fmt.Errorf("once all had stopped, the logins took %v", took)
+		t.Errorf("once all had stopped, the logins took %v", took)
 	}
-	knownbug.Expect(t, "B1100", "the logins took", err)
 }

@@ -39,8 +39,13 @@ func (n *node) newTokenUses() *uses.Table {
 func (n *node) followTokenUses(ctx context.Context) {
 	ticker := time.NewTicker(askUsesEvery)
 	defer ticker.Stop()
+	passwords := passwordKeeper{node: n}
+	defer passwords.close()
 	for {
 		status, changed := n.Status()
+		if status.AuthEnabled {
+			passwords.keep()
+		}
 		n.tokenUses.SetQuorum(restOfQuorum(status))
 		n.tokenUses.Tick(time.Now())
 		for _, m := range status.Members {

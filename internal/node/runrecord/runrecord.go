@@ -46,7 +46,10 @@ type File struct {
 }
 
 // Open returns the owner's file in dir, and the record that it held, if any. It removes abandoned files.
-func Open(dir string, owner Owner) (*File, []byte, error) {
+func Open(dir string, owner Owner) (*File, []byte, error) { return OpenFor("", dir, owner) }
+
+// OpenFor is Open for a further file of the same owner, which is known by its subject.
+func OpenFor(subject, dir string, owner Owner) (*File, []byte, error) {
 	if err := checkInMemory(dir); err != nil {
 		return nil, nil, err
 	}
@@ -55,7 +58,7 @@ func Open(dir string, owner Owner) (*File, []byte, error) {
 		return nil, nil, err
 	}
 	key := fmt.Sprintf("%x %x %s", owner.ClusterID, owner.MemberID, dataDir)
-	file, err := findOrCreate(dir, fmt.Sprintf("%s%.8x-", namePrefix, sha256.Sum256([]byte(key))))
+	file, err := findOrCreate(dir, fmt.Sprintf("%s%.8x-", namePrefix, sha256.Sum256([]byte(key+subject))))
 	if err != nil {
 		return nil, nil, err
 	}

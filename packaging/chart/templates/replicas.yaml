@@ -139,7 +139,7 @@ spec:
           {{- with .Values.runtimeHostPath }}
           hostPath: {path: {{ quote . }}, type: Directory}
           {{- else }}
-          emptyDir: {medium: Memory, sizeLimit: 1Mi}
+          emptyDir: {medium: Memory, sizeLimit: 16Mi}
           {{- end }}
         {{- if $tls.secret }}
         - name: tls

@@ -23,7 +23,7 @@ func DigestOf(hash []byte, password string) Digest {
 }
 
 // Passwords has, for each user, the Digest that bcrypt last accepted at any replica. So the clients of a replica that fails
-// can all log in elsewhere at once, as they must to renew their leases. It is never stored. Its methods are safe for concurrent use.
+// can all log in elsewhere at once, as they must to renew their leases. It must never reach a disk. Its methods are safe for concurrent use.
 type Passwords struct {
 	mu      sync.RWMutex
 	entries map[uint32]rightPassword // by user
@@ -107,10 +107,45 @@ func (p *Passwords) answer(question *wire.RightPasswords) *wire.RightPasswords {
 func (p *Passwords) merge(member uint64, news *wire.RightPasswords) (advanced bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.raiseAll(news)
+	return p.advance(member, cursor{news.Run, news.After}, news.Through)
+}
+
+// raiseAll needs p.mu.
+func (p *Passwords) raiseAll(news *wire.RightPasswords) {
 	for _, right := range news.Passwords {
 		if len(right.Digest) == len(Digest{}) {
 			p.raise(right.User, Digest(right.Digest), right.CheckedAt)
 		}
 	}
-	return p.advance(member, cursor{news.Run, news.After}, news.Through)
+}
+
+// Version rises with every change. It is zero while the table is empty.
+func (p *Passwords) Version() uint64 {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.changes
+}
+
+// Export encodes the whole table, for this member's next process. It holds up Add for only one piece at a time.
+func (p *Passwords) Export() (encoded []byte) {
+	for news := p.answer(new(wire.RightPasswords)); news != nil; {
+		piece, _ := news.MarshalVT() // It has no strings.
+		encoded = append(encoded, piece...)
+		if len(news.Passwords) < usesAtOnce {
+			break
+		}
+		news = p.answer(&wire.RightPasswords{Run: news.Run, After: news.Through})
+	}
+	return encoded
+}
+
+// Import takes what Export returned, and ignores anything else.
+func (p *Passwords) Import(encoded []byte) {
+	var all wire.RightPasswords
+	if all.UnmarshalVTUnsafe(encoded) == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.raiseAll(&all)
+	}
 }

@@ -1,6 +1,7 @@
 package uses
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -44,5 +45,21 @@ func TestFullTablesOfPasswordsFallSilent(t *testing.T) {
 	}
 	if len(a.entries) > maxPasswords || !a.Has(users-1, Digest{1}) {
 		t.Errorf("there are %d entries, or the newest is missing", len(a.entries))
+	}
+}
+
+func TestAWholeTableOfPasswordsOutlastsItsProcess(t *testing.T) {
+	const users = 2*usesAtOnce + 1
+	before, after := NewPasswords(1), NewPasswords(2)
+	digest := func(user uint32) Digest { return DigestOf([]byte("hash"), fmt.Sprint(user)) }
+	for user := range uint32(users) {
+		before.Add(user, digest(user), time.Now())
+	}
+	after.Import([]byte("not a table"))
+	after.Import(before.Export())
+	for user := range uint32(users) {
+		if !after.Has(user, digest(user)) || after.Has(user, digest(user+1)) {
+			t.Fatalf("user %d has the wrong digest", user)
+		}
 	}
 }
