@@ -119,6 +119,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [shared-client-logic](shared-client-logic.md): which rules of a watch and of a call the client, the relay and the simulator share, and which they do not yet.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 - [fleet-leases](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
+- [sidecars](sidecars.md): a relay beside each worker: what it costs there and upstream, and what made chains of relays unsound.
 - [relay-health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
 - [other-languages](other-languages.md): a health service and channel settings for Python and Node, and their scenarios.
 - [test-package](test-package.md): a test runs its own program again as each replica.
@@ -646,7 +647,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1500](bugs/b1500-short-page.md): a range with a limit came back short.
 - [B1502](bugs/b1502-damaged-frames.md): damage that TCP did not see was committed everywhere.
 - [B1403](bugs/b1403-notice-amid-resent-fragments.md): a progress notice overtook events on a stream that had moved amid fragments.
-- [B1404](bugs/b1404-outer-relay-not-known-again.md): behind two relays, a short outage costs a client with an expired JWT its leases. Open.
+- [B1404](bugs/b1404-outer-relay-not-known-again.md): behind two relays, a short outage costs a client with an expired JWT its leases.
 - [B1420](bugs/b1420-copy-beside-a-cut-off-member.md): beside a cut-off member, new clients and relays wrote to a restored copy.
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
@@ -658,7 +659,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1363](bugs/b1363-aborted-after-lease-ended.md): an evicted waiter whose lease had ended got `Aborted`.
 - [B1362](bugs/b1362-claims-void-each-other.md): Lock calls with one lease voided each other's claims.
 - [B1361](bugs/b1361-evictions-forgotten.md): after a relay's pause, waiters in a crowd were wrongly told that their leases had ended.
-- [B1360](bugs/b1360-one-balancer-frozen-replica.md): behind one balancer, a frozen replica costs leases. Open.
+- [B1360](bugs/b1360-one-balancer-frozen-replica.md): behind one balancer, a frozen replica costs leases.
 - [B1324](bugs/b1324-former-loss-hides-a-new-one.md): after two replicas have been lossy, a third's milder loss goes unseen.
 - [B1323](bugs/b1323-tunnels-given-up-too-soon.md): the client gave up a tunnel, or a proxy, too soon.
 - [B1322](bugs/b1322-tunnels-fill-the-strangers-share.md): a few hundred clients behind a gRPC proxy shut out every further login.
@@ -666,7 +667,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1320](bugs/b1320-notice-below-the-floor.md): a new relay before old replicas sent a progress notice that went back.
 - [B1051](bugs/b1051-read-before-own-write.md): a serializable read missed a write that the same replica had acknowledged.
 - [B1052](bugs/b1052-hung-loop-keeps-clients.md): a replica whose consensus loop hung kept etcd's clients.
-- [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password (partly open).
+- [B1100](bugs/b1100-logins-queue-after-a-kill.md): killing one replica cost leases, if each worker had its own password.
 - [B1101](bugs/b1101-burst-after-expiry.md): a burst of puts failed if the client's token had expired while it was idle.
 - [B1102](bugs/b1102-token-after-outage.md): after an outage, a token that was in use is called invalid (open).
 - [B1103](bugs/b1103-streams-end-with-their-jwt.md): this module's client let some open streams end with their JWT.

@@ -679,3 +679,11 @@ The restorations and new tests of earlier readings, which say that they had no s
 | Test | Change | Why |
 |---|---|---|
 | `TestAURLIsRefusedWhereverABackupsPathIsExpected` | It makes the same calls with `gs://`, and requires the same refusal. With `s3://` it still requires that of the four paths that must be local. The other four must ask for an endpoint. None may make the data folder. | `snapshot save`, `verify`, `restore` and `export` now take a backup in S3. |
+
+## Sidecars
+
+| Test | Change | Why |
+|---|---|---|
+| `relay.TestARelayGivesAnotherTheMeansToKnowItAgain` | `steadyhand.TestStreamsOutliveTheirJWTAndEveryRelayBehindTheirSidecar` replaces it. | It required a blank receipt, one possible cure for B1404. The new test requires that the lease and the watch last. |
+| `routing.TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime` | It adds twins, as the client does, and must pass. The limit is still 5 s, now until a call is sent, with none to four dials lost where it had one. | B1360 is fixed. |
+| `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | Its last step must pass, with the same limit. | B1100 is fixed. |

@@ -1,4 +1,4 @@
-# B1100: killing one replica cost leases, if each worker had its own password (partly open)
+# B1100: killing one replica cost leases, if each worker had its own password
 
 **Found by** an independent test of both Go clients with users. K27 had admitted it only for a restart of every replica.
 
@@ -20,7 +20,8 @@
 **Cost.** Digests cross the peer links. Whoever has one and the hash, as a peer does, can guess at that password without bcrypt's delay. Before, that took a replica's memory.
 Each replica also sends each peer one more small question in each round.
 
-**Still open.** When every replica stops at once the digests are gone, and each user needs one run of bcrypt again. To store them would defeat bcrypt. Nothing else can save those leases. `KeepAlive` gives up after a TTL, so each login must be answered by then, and 3,000 runs take three minutes of a core.
-If expiry waited for the queue, anyone could delay it by guessing passwords. The first test's last step is expected to fail.
+**When every replica stopped at once** the digests were gone, and 3,000 runs of bcrypt take three minutes of a core. On a disk they would defeat bcrypt, and if expiry waited for the queue, anyone could delay it by guessing passwords.
+So each replica now keeps them in `--runtime-dir`, which must be in memory, in a file that only its user can read (`node/keptpasswords.go`). One replica that has its file is enough, since it tells the others.
+After a reboot of every machine each user still needs one run. `KeepAlive` gives up after a TTL without an answer, so the reboot itself has then ended all but long leases.
 
-**Test.** `steadyhand.TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` fails without the exchange. Two in package `uses` cover clocks and full tables.
+**Test.** `steadyhand.TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` fails without the exchange, and its last step without the file. Two in package `uses` cover clocks and full tables.

@@ -1,4 +1,4 @@
-# B1360: behind one balancer, a frozen replica costs leases (open)
+# B1360: behind one balancer, a frozen replica costs leases
 
 **Found by** an independent test of proxies, as a lead. It was then reproduced on real processes.
 
@@ -15,9 +15,14 @@
 **Cause.** A client holds one connection to each endpoint, so with one it cannot hedge. It closes a silent one after 5 s. One time in three the balancer sends it back, and that dial takes 2 s to fail, and the next 4 s.
 That misses the 5 s of promise 3. The promise already leaves etcd's client to its own timeouts at a frozen replica, and none were set.
 
-**Not fixed.** Two ways were weighed, and neither built.
+| Option | Verdict |
+|---|---|
+| Give up sooner | It only lowers the odds, and cuts off the clients of a sole replica that pauses. |
+| Always hold two connections to the address | It doubles the connections of every lone replica and relay, and one time in three both reach the same replica. |
+| Dial again as soon as a call is late | A sole replica that pauses would be dialled by all its clients. |
+| **Chosen:** *twins*, further endpoints with the same address, dialled only once all is silent | Each still has one link, so the client and the relay hardly change. Only this one was built. |
 
-- Giving up sooner would only lower the odds. It would also cut off the clients of a sole replica that pauses, or is slow to accept them, and lose the answers that only their connections can bring.
-- A second connection to the same endpoint would mend it. But the client, the relay and `routing` all rest on one link for each endpoint, and so does the poll that chooses a cluster.
+**Fix.** `routing/twins.go`, for clients and relays with one or two endpoints. The usual rule then adds a dial every 40 ms, up to three, and the silent connection stays until one has succeeded.
+The first 2.5 s remain, so a lease of under 4 s can still be lost. The table's runs on real processes were not repeated.
 
-**Test.** `routing.TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime` is expected to fail. It runs in simulated time.
+**Test.** `routing.TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime` sends up to four further dials to the frozen replica. `client.TestAClientLeavesAFrozenReplicaBehindItsOnlyAddress` has the real client.

@@ -19,5 +19,8 @@ In the same run 6,497 calls were answered, the slowest in 195 ms, and none faile
 No rule in a replica can end it. The client's stream goes to the endpoint after the one that answered its login, and a proxy stays in its rotation whatever becomes of the member. So renewals reach the healthy member only if
 the other answers a login, which a dead one cannot. With that member killed, 13 of 24 leases were lost, and 13 on etcd.
 
+**Looked at again, and left open.** With the member dead, every login that succeeds has been at the healthy endpoint, so the next call goes to the dead one. Whatever the healthy replica answers, its last answer before a stream is to a login.
+Only a client with one endpoint escapes that: one proxy before all the members, or a [sidecar](../../docs/sidecars.md) in place of the proxies.
+
 **What was tried.** A healthy replica bounced half of the logins that came through a proxy and required a leader, as those for renewals do, and one that could not serve took most of them. With users on, no lease was then lost beside a cut-off or a removed member.
 But 12 of 24 still were with users off, 12 with the member killed, and 23 after a change of password. And healthy replicas would bounce logins behind every proxy, also where nothing is lost today. It was left out.
