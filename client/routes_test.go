@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -292,6 +295,27 @@ func TestOneClientUsesOneCluster(t *testing.T) {
 		c.home(cli).follow(ignore)
 		if offer(cli, 1, 0, time.Second)(); len(c.calls()) != 1 {
 			t.Errorf("the write went to %d clusters", len(c.calls()))
+		}
+	})
+}
+
+// B1360.
+func TestAClientLeavesAFrozenReplicaBehindItsOnlyAddress(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		var dials atomic.Int64
+		cli := c.client(withOneEndpoint, func(_ *clientv3.Config, o *options) {
+			o.dial = func(ctx context.Context, network, _ string) (net.Conn, error) { // The first three lead to one replica.
+				return c.dial(ctx, network, c.replicas[min(dials.Add(1)/4, 1)].name)
+			}
+		})
+		c.replicas[0].freeze()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := cli.Put(ctx, "k", "v"); err != nil {
+			t.Error(err)
+		}
+		if time.Sleep(time.Minute); len(c.connected(cli)) != 1 {
+			t.Errorf("it went on to hold %d connections", len(c.connected(cli)))
 		}
 	})
 }
