@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,7 +54,7 @@ var clientKinds = []clientKind{
 	{"stock-relays", false, allRelays},
 	{"stock-replica1", false, func(c *cluster) []*machine { return c.replicas[:1] }},
 	{"stock-replica2", false, func(c *cluster) []*machine { return c.replicas[1:2] }},
-	{"stock-relay1", false, func(c *cluster) []*machine { return c.relays[:1] }},
+	{"stock-relay1", false, func(c *cluster) []*machine { return slices.Concat(c.sidecars, c.relays)[:1] }},
 }
 
 // A user makes calls through one client, and records each. It is safe for concurrent use.

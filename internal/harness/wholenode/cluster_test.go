@@ -74,6 +74,7 @@ type cluster struct {
 	rand             *rand.Rand
 	network          *memnet.Network
 	replicas, relays []*machine
+	sidecars         []*machine // none without -sidecar; one shares its client's host and fate, so no fault is aimed at it
 	operator         context.Context
 	scratch          string // a real folder in memory
 	processes        []*process
@@ -92,6 +93,9 @@ func newCluster(ctx context.Context, r *report, s shape, seed uint64, scratch st
 	}
 	for i := 1; i <= relays; i++ {
 		c.relays = append(c.relays, &machine{name: fmt.Sprint("relay", i), host: fmt.Sprint("10.0.1.", i)})
+	}
+	if *sidecar {
+		c.sidecars = []*machine{{name: "sidecar", host: clientHost(len(clientKinds) - 1)}}
 	}
 	for _, m := range c.servers() {
 		m.scheme = "http://"
@@ -119,7 +123,7 @@ func (c *cluster) issueCertificates() {
 	}
 }
 
-func (c *cluster) servers() []*machine { return slices.Concat(c.replicas, c.relays) }
+func (c *cluster) servers() []*machine { return slices.Concat(c.replicas, c.relays, c.sidecars) }
 
 func (c *cluster) newFolder() string { return must(os.MkdirTemp(c.scratch, "")) }
 
@@ -146,6 +150,9 @@ func (c *cluster) start(m *machine) {
 	cfg.Security.Clients = secure.Settings{CertFile: m.tls.CertFile, KeyFile: m.tls.KeyFile}
 	run := func() error {
 		upstream := relay.Config{Endpoints: clientURLs(c.replicas), RequestBytes: service.DefaultRequestBytes}
+		if upstream.Sidecar = slices.Contains(c.sidecars, m); upstream.Sidecar {
+			upstream.Endpoints = clientURLs(c.relays)
+		}
 		if c.shape.TLS {
 			upstream.TLS = must(secure.Load(m.tls, cfg.Log))
 		}

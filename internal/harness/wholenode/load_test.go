@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,9 @@ func startLoad(c *cluster) *load {
 		l.users = append(l.users, u)
 		l.working.Go(func() { u.makeCalls(work) })
 		l.working.Go(func() { u.abandonLeases(work) })
-		l.working.Go(func() { u.holdSessions(work, len(kind.endpoints(c)) > 1) })
+		l.working.Go(func() {
+			u.holdSessions(work, len(kind.endpoints(c)) > 1 || slices.Equal(kind.endpoints(c), c.sidecars))
+		})
 		for _, w := range []*watcher{{user: u, from: registers, to: deletable}, {user: u, from: counters, to: counters + 1, restless: true}} {
 			l.watchers = append(l.watchers, w)
 			l.watching.Go(func() { w.run(watch) })

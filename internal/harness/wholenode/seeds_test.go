@@ -32,6 +32,7 @@ var (
 	failures  = flag.Int("failures", 3, "begin no more seeds after this many have failed")
 	until     = flag.String("until", "", "for scripts/planted-bugs: instead, go on until a failure matches this expression, and name it")
 	stories   = flag.String("stories", "", "keep every run's story in this folder (default: only those of failures, in a temporary one)")
+	sidecar   = flag.Bool("sidecar", false, "give the last client a sidecar, whose endpoints are the relays, in place of its one relay")
 	child     = flag.String("child", "", "for TestSeeds itself: run -seed in this process, with this folder for scratch")
 )
 
@@ -99,7 +100,7 @@ func runApart(t *testing.T, seed uint64) (story []byte, passed bool) {
 		return nil, false
 	}
 	defer os.RemoveAll(scratch)
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", fmt.Sprint("-seed=", seed), "-child="+scratch)
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", fmt.Sprint("-seed=", seed), "-child="+scratch, fmt.Sprint("-sidecar=", *sidecar))
 	// A quarter of the runs have true parallelism. It costs more, since the threads mostly wait for each other.
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=300")
 	story, err = cmd.CombinedOutput()
