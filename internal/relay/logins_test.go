@@ -23,7 +23,7 @@ func TestEveryRelaySendsAUsersLoginsToTheSameReplica(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.policy.Plan(0)
-		for i, v := range r.voters {
+		for i, v := range r.voters[:len(members)] {
 			attach(r, v, &api.Notice{Serving: true, Leader: 1, MemberId: members[i]})
 		}
 		r.reroute()

@@ -74,7 +74,7 @@ type cluster struct {
 	rand             *rand.Rand
 	network          *memnet.Network
 	replicas, relays []*machine
-	sidecars         []*machine // none without -sidecar; one shares its client's host and fate, so no fault is aimed at it
+	sidecars         []*machine // none without -sidecar; one shares its client's fate, so no fault is aimed at it
 	operator         context.Context
 	scratch          string // a real folder in memory
 	processes        []*process
@@ -95,7 +95,7 @@ func newCluster(ctx context.Context, r *report, s shape, seed uint64, scratch st
 		c.relays = append(c.relays, &machine{name: fmt.Sprint("relay", i), host: fmt.Sprint("10.0.1.", i)})
 	}
 	if *sidecar {
-		c.sidecars = []*machine{{name: "sidecar", host: clientHost(len(clientKinds) - 1)}}
+		c.sidecars = []*machine{{name: "sidecar", host: "10.0.3.1"}}
 	}
 	for _, m := range c.servers() {
 		m.scheme = "http://"
