@@ -141,7 +141,9 @@ func New(cfg Config) (*Relay, error) {
 	r.epoch = time.Now()
 	r.now = r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	r.policy = routing.New[*voter](routing.Config{Connections: r.connections(false), DialTimeout: dialTimeout, Zone: cfg.Zone}, random)
+	r.policy = routing.New[*voter](routing.Config{
+		Connections: r.connections(false), Spare: cfg.Sidecar && cfg.TLS != nil, DialTimeout: dialTimeout, Zone: cfg.Zone,
+	}, random)
 	for _, url := range cfg.Endpoints {
 		if err := r.addVoter(url, r.policy.Add); err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ import (
 // A sidecar is a relay on its clients' own machine, and their only endpoint. A fleet has as many sidecars as machines,
 // and each shares its clients' fate. So to its upstream a sidecar is an ordinary client:
 //
-//   - It holds two connections, and more only while it is busy or those two are silent. Other relays hold one to every endpoint.
+//   - It holds two connections, or three over TLS, and more only while it is busy or those are silent. Other relays hold one to every endpoint.
 //   - It sends no reports. No replica lists it, judges it, or spares the leases behind it when its machine dies.
 //   - A call waits while no connection can take it. Other relays refuse it, so that its client tries another.
 
