@@ -330,10 +330,8 @@ func (c *conn) submit(message []byte, w waiting) error {
 		return err
 	}
 	presented := call.command.Credential
-	var toCheck []byte
-	if c.passesOnCheck(&call.command, c.request.Receipt) {
-		toCheck = bytes.Clone(c.request.Receipt)
-	} else if c.request.WantedScope, err = c.redeem(c.request.Receipt, c.request.WantedScope, w); err != nil {
+	toCheck, err := c.takeReceipt(&c.request, w)
+	if err != nil {
 		return err
 	}
 	call.id, call.command.Credential = c.request.Id, c.credential(presented, c.request.Receipt, c.request.WantedScope, &call.command)

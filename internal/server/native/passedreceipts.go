@@ -58,6 +58,15 @@ func (c *conn) redeem(receipt, wantedScope []byte, w waiting) (scope []byte, err
 	return p.scope.Bytes(), nil
 }
 
+// takeReceipt redeems a request's receipt, or else returns it if the request is another relay's check of that.
+func (c *conn) takeReceipt(request *api.Request, w waiting) (toCheck []byte, err error) {
+	if c.passesOnCheck(request.Command, request.Receipt) {
+		return bytes.Clone(request.Receipt), nil
+	}
+	request.WantedScope, err = c.redeem(request.Receipt, request.WantedScope, w)
+	return nil, err
+}
+
 // passReceipt answers a request for a receipt at a relay, if that has one yet. The asker repeats its request otherwise.
 func (c *conn) passReceipt(presented, shown, scope []byte) {
 	broker, isRelay := c.server.backend.(service.ReceiptBroker)
