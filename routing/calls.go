@@ -251,7 +251,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	case r.tokens >= 1:
 		r.tokens--
 		return to, r.send(c, sentCopy[T]{to: to, at: now, paid: true})
-	case overloaded && r.hasStopped(last.to, to, max(pingPatience, delay), now):
+	case (overloaded || r.config.AsksByPing) && r.hasStopped(last.to, to, max(pingPatience, delay), now):
 		// Overloaded replicas fall behind by turns, so there is always lesser evidence against one.
 		return to, r.send(c, sentCopy[T]{to: to, at: now})
 	}

@@ -142,7 +142,8 @@ func New(cfg Config) (*Relay, error) {
 	r.now = r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	r.policy = routing.New[*voter](routing.Config{
-		Connections: r.connections(false), Spare: cfg.Sidecar && cfg.TLS != nil, DialTimeout: dialTimeout, Zone: cfg.Zone,
+		Connections: r.connections(false), Spare: cfg.Sidecar && cfg.TLS != nil, AsksByPing: cfg.Greet == nil,
+		DialTimeout: dialTimeout, Zone: cfg.Zone,
 	}, random)
 	for _, url := range cfg.Endpoints {
 		if err := r.addVoter(url, r.policy.Add); err != nil {
