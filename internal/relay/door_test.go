@@ -33,6 +33,10 @@ func passWriteAs(t *testing.T, credential []byte) *passage {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, twin := range r.voters[2:] { // The test dials nothing.
+		r.removeVoter(twin)
+	}
+	r.voters = r.voters[:2]
 	r.policy.Plan(0)
 	for _, v := range r.voters {
 		attach(r, v, &api.Notice{Serving: true, Leader: 1, AuthEnabled: credential != nil})
