@@ -28,7 +28,7 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 		t.Fatal(err)
 	}
 	mentioned := regexp.MustCompile("`((?:\\w+\\.)?Test[A-Z]\\w+)`")
-	for _, page := range []string{"etcd", "guarantees", "history", "known-issues", "packages", "raft", "scenarios", "upgrades", "waits"} {
+	for _, page := range []string{"etcd", "guarantees", "history", "known-issues", "upgrades", "internals/packages", "internals/raft", "internals/testing", "internals/waits"} {
 		name := "docs/" + page + ".md"
 		text, err := fs.ReadFile(root, name)
 		mentions := mentioned.FindAllStringSubmatch(string(text), -1)
@@ -71,7 +71,7 @@ func TestTheKnownIssuesAreThoseWhoseTestsAreExpectedToFail(t *testing.T) {
 // eachDocument visits the repository's Markdown files, without their fenced code.
 func eachDocument(t *testing.T, visit func(name, text string)) {
 	root, fenced := os.DirFS(".."), regexp.MustCompile("(?s)```.*?```")
-	for _, pattern := range []string{"*.md", "conformance/*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md"} {
+	for _, pattern := range []string{"*.md", "conformance/*.md", "docs/*.md", "docs/internals/*.md", "journal/*.md", "journal/bugs/*.md"} {
 		names, _ := fs.Glob(root, pattern)
 		if len(names) == 0 {
 			t.Errorf("nothing matches %s", pattern)

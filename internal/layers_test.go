@@ -1,4 +1,4 @@
-// Package internal_test enforces the shape that docs/packages.md describes.
+// Package internal_test enforces the shape that docs/internals/packages.md describes.
 package internal_test
 
 import (
@@ -116,7 +116,7 @@ func TestImportsPointDown(t *testing.T) {
 	eachFile(t, func(name string, file *ast.File) {
 		from := group(path.Dir(name))
 		if layer(from) < 0 {
-			t.Errorf("%s: give %s a place in layers, and in docs/packages.md", name, from)
+			t.Errorf("%s: give %s a place in layers, and in docs/internals/packages.md", name, from)
 		}
 		for _, spec := range file.Imports {
 			dir, ours := strings.CutPrefix(importPath(spec), module)

@@ -1,8 +1,8 @@
 # Journal
 
 The decisions behind Steadyhand: the problem, the options, what was measured, and what went wrong. An entry's figures are of the
-commit that it names, and [docs/](../docs/architecture.md) describes the code as it is now. *The referee* is an independent load generator
-and checker, which is not part of this repository. [The lab](../docs/lab.md) does the same job here. Older entries call a replica's frontend its *door*.
+commit that it names, and [docs/](../docs/internals/architecture.md) describes the code as it is now. *The referee* is an independent load generator
+and checker, which is not part of this repository. [The lab](../docs/internals/testing.md#the-lab) does the same job here. Older entries call a replica's frontend its *door*.
 
 ## The ten decisions that matter most
 

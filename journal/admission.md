@@ -2,7 +2,7 @@
 
 **Each door steers a window of writes by their round trip, and refuses calls only while its own queue keeps growing. The client fails no call early until one is about to fail anyway.
 Expiry lags by as long as renewals queue, up to 5 s.** In six simulated stalls, bursts and noisy settings no command fails, where the old rules failed some in four. **Real replicas under CPU quotas still miss the aims for overload.**
-[overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/scenarios.md), one seed each unless it says otherwise ([the runs](data/admission-scenarios.txt)).
+[capacity.md](../docs/capacity.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/internals/testing.md#simulated-scenarios), one seed each unless it says otherwise ([the runs](data/admission-scenarios.txt)).
 
 ## The problem
 

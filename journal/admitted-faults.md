@@ -39,9 +39,9 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K34 | within the promises | Simulated clocks that gain 0.8% end no 60 s lease early, and 5% do, beyond the stated rate; the 32,768 changes were not staged, and can only prolong a lease; [b1200-second-outage](bugs/b1200-second-outage.md) |
 | K35 | fixed | In 512 MiB a start now also survives millions of small changes, and too many keys, by keeping the rest on its disk (b1032-small-changes-are-not-shed.md). |
 | K36 | fixed in its added part; the rest within the promises | A missed change of voters no longer stops a restarted majority, from cluster version 3 (B923). The wait after a majority's reboot is promise 5's stated price. [b923-missed-learner](bugs/b923-missed-learner.md) |
-| K37 | within the promises (by reading; not rerun) | 8 GB for 2 GB of data at the target load is beyond the manual's 10 MB/s, and docs/disks.md says that writes feel hurried bases there; checkpointer.TestABaseEndsBeforeTheLogHasUsedItsRoom models it ([machines-in-zones](machines-in-zones.md)). |
+| K37 | within the promises (by reading; not rerun) | 8 GB for 2 GB of data at the target load is beyond the manual's 10 MB/s, and docs/capacity.md says that writes feel hurried bases there; checkpointer.TestABaseEndsBeforeTheLogHasUsedItsRoom models it ([machines-in-zones](machines-in-zones.md)). |
 | K38 | fixed, for memory | Several large answers at once still killed a relay; they now wait for room (b1130-lists-kill-relays.md). |
-| K39 | within the promises | Staged with HAProxy 2.6: 41 of 64 are refused, unapplied, and 42 beside a watch; none timed out. It is twice the room, a limit that docs/overload.md states and promise 8 excludes. [b313-proxy-deadlock](bugs/b313-proxy-deadlock.md) |
+| K39 | within the promises | Staged with HAProxy 2.6: 41 of 64 are refused, unapplied, and 42 beside a watch; none timed out. It is twice the room, a limit that docs/capacity.md states and promise 8 excludes. [b313-proxy-deadlock](bugs/b313-proxy-deadlock.md) |
 | K40 | within the promises | Staged: certificates that the operator's own list forbids stop writes at the next reconnection, the log says why, and the right ones end it with no restart. [b290-renewal-with-other-name](bugs/b290-renewal-with-other-name.md) |
 | K41 | fixed in part; the rest within the promises | A follower in 512 MiB followed a leader with 6 GiB through 450 MB of keys, slowly, and was not killed; an emptied one copied that state in 31 s (b1032-small-changes-are-not-shed.md). One whose overflow file is full, or whose folder is in memory, still sheds history and can meet this, as docs/history.md states. |
 | K42 | not reached (arithmetic only) | It needs every donor short of disk and about 200 MB/s of writes, where such disks are promised 10 ([b158-endless-copy-with-leases](bugs/b158-endless-copy-with-leases.md)). |
@@ -53,14 +53,14 @@ A review collected seventy from the manual and the journal, and numbered them fr
 | K49 | within the promises | A generator held to one core and asked for 250,000 a second did the like: 10 s of load took 36, and the replicas received 2% of what was offered. That record showed no violation or lost lease, though porcupine gave up on ten keys. The full-size run was not repeated. [final-runs](final-runs.md) |
 | K50 | fixed | B1042: a leader hands over when detours to it prove as narrow (staged in the simulator with a stream of small writes); [b1042-narrow-way-in](bugs/b1042-narrow-way-in.md) |
 | K51 | open with its test | B1044: beside etcd, two real runs failed no call where etcd failed thousands; the simulator still shows it for clients that cannot leave. [b1043-lossy-replica-calls-itself-healthy](bugs/b1043-lossy-replica-calls-itself-healthy.md) |
-| K52 | within the promises | Staged three times: five replicas of 0.1 core, and 1,500 writers that offered 15,000 puts a second. 22 of 303 probes of `/health` failed, 10 of them for want of a leader. None of `/livez` did, nor any of a bystander's 307 puts. Promise 4 lets a slow majority refuse, and docs/overload.md says "usually". In one run on etcd, 97 of 101 probes and 108 of 112 puts failed. [b211-swamp-bystanders](bugs/b211-swamp-bystanders.md) |
+| K52 | within the promises | Staged three times: five replicas of 0.1 core, and 1,500 writers that offered 15,000 puts a second. 22 of 303 probes of `/health` failed, 10 of them for want of a leader. None of `/livez` did, nor any of a bystander's 307 puts. Promise 4 lets a slow majority refuse, and docs/capacity.md says "usually". In one run on etcd, 97 of 101 probes and 108 of 112 puts failed. [b211-swamp-bystanders](bugs/b211-swamp-bystanders.md) |
 | K53 | fixed in part; the rest is open with its test | Shown on a real replica: the unread response gives way after 10 s and others wait, though a read with a timeout under about 15 s, or beside a very slow reader, can still fail; [b1202-unread-oversized-response](bugs/b1202-unread-oversized-response.md) |
 | K54 | fixed in part; the rest open with its test (B1406) | B1046: an error that only running gives settles a hedged write; "permission denied" and "no space" still wait for both copies; [b1046-hedged-error-waits](bugs/b1046-hedged-error-waits.md) |
 | K55 | open with its test | B945: a burst that nearly uses up three replicas keeps p99 over twice its healthy value. The refusals that could follow are fixed (B1153). Moving etcd's clients was not looked at here. [b1153-busy-replicas-swamped](bugs/b1153-busy-replicas-swamped.md) |
 | K56 | the slow disk is within the promises; the spike after a fault is open under B945, whose test does not show it | In simulated noisy zones a leader with syncs of 14 to 120 ms stayed for 2.7 to 4.2 s, with a recovery of 0. The spike still shows in full-size real runs, but not in four simulated ones; in the simulated ones both donors' links were full. [b945-across-zones](bugs/b945-across-zones.md) |
 | K57 | not reached at its size (250,000 workers need a whole machine) | On eight shared cores, 15,000 workers reconnected at once and no call failed. With 40,000, 517 did, but the generators were themselves 3.5 s late at p99, so the cause is unknown. Neither run lost a lease or an event. Relays were not stopped. |
 | K58 | within the promises | By reading only, not staged again: the watch ends with its reason (promise 7), and the write is refused unapplied by a limit that the operator set; [check-of-leases-and-limits](check-of-leases-and-limits.md) |
-| K59 | within the promises | Staged: 3.01 s at 400 unfinished handshakes a second. That is the bound in docs/waits.md, and nothing fails. [last-changes-check](last-changes-check.md) |
+| K59 | within the promises | Staged: 3.01 s at 400 unfinished handshakes a second. That is the bound in docs/internals/waits.md, and nothing fails. [last-changes-check](last-changes-check.md) |
 | K62 | not reproduced (power cuts on ext4); its memory limit showed bugs, fixed | A lone member's keys were right after 10 power cuts in or just after shedding starts and 12 about backups, whose file stayed sound; of 20 cut restores 7 served whole and 13 did not serve. A recycled segment has only wal.TestAReaderFailsOnWhatIsReleasedOrCorrupt. Real limits gave b1130-lists-kill-relays.md and b1131-start-holds-results-thrice.md. |
 | K63 | fixed in one part; the rest not reproduced (real processes; reboots only as lost records and lost unsynced data, no containers) | Two runs of one member made two majorities (B1117). Full runtime folders, old disks and accept-risk with users held. [b1117-two-runs-two-majorities](bugs/b1117-two-runs-two-majorities.md) |
 | K64 | not reproduced (five voters with peer TLS, rolled from the real cae2f07e, back and forward, once) | None of 2,420 puts was lost or read stale. [upgrade-check](upgrade-check.md) |

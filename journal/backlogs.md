@@ -1,7 +1,7 @@
 # An overload ends with its cause
 
 **The client's window covers reads, refusals and replicas that do not read. Its queue goes in order until it is stale, and is then set aside, so that fresh calls go first and the backlog has only spare capacity.**
-[overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/scenarios.md), one seed each, unless they say otherwise.
+[capacity.md](../docs/capacity.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/internals/testing.md#simulated-scenarios), one seed each, unless they say otherwise.
 
 ## The problem
 

@@ -1,12 +1,12 @@
 # A cold reading of the architecture page
 
 After `Replica` and `Store` were split into packages, a model that had written none of the code followed one write, one change of leader and one restart
-from [architecture.md](../docs/architecture.md) into the source. All judgements here are model-labelled. The reader had seen the project's style guide, which names a few old words.
+from [architecture.md](../docs/internals/architecture.md) into the source. All judgements here are model-labelled. The reader had seen the project's style guide, which names a few old words.
 It read the core's side of the three paths. For the client, the servers and `datadir` it checked only that the cited files and constants exist.
 
 ## What the page got wrong
 
-Every file and constant that it cited still existed, and so did every function and script that [raft.md](../docs/raft.md) cites. The split had made them hard to find.
+Every file and constant that it cited still existed, and so did every function and script that [raft.md](../docs/internals/raft.md) cites. The split had made them hard to find.
 
 | The page said | The source has |
 |---|---|

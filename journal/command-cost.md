@@ -1,7 +1,7 @@
 # Bounding what a command costs
 
 **The store prices a command from replicated state before running it, and refuses one over the leader's limit. Commands that cost far more
-than their size are deferred by the state machine, and paced by the door.** [docs/cost.md](../docs/cost.md) has the rules.
+than their size are deferred by the state machine, and paced by the door.** [docs/capacity.md](../docs/capacity.md#what-a-command-may-cost) has the rules.
 
 ## The problem
 

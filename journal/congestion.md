@@ -2,7 +2,7 @@
 
 **A replica marks the answer to a write that queued, and the client then keeps fewer writes in flight, as TCP does with explicit congestion notification.**
 With load creeping to twice saturation, the worst 2 s window kept 54 to 74% of the peak goodput before. It now keeps 87 to 91% with one core each, with next to no unknown outcomes, no verdicts and flat memory. **With equal quotas it is less, and the aim of 90% is missed.**
-[overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules, and [data/congestion.txt](data/congestion.txt) the runs.
+[capacity.md](../docs/capacity.md#more-load-than-the-cluster-can-answer) has the rules, and [data/congestion.txt](data/congestion.txt) the runs.
 
 ## The problem
 

@@ -54,7 +54,7 @@ But it had never asked the first, which was usually running and merely waiting f
 ## Slow disks keep their clients
 
 A verdict against a disk used to move all clients off that replica, though it answers from memory as quickly as any. With two slow disks that put all the load on three replicas, for nothing.
-It could not stay before, because after a change of leader Raft sends a follower nothing until its first acknowledgement, which waits for the disk. Now that first acknowledgement goes at once ([raft.md](../docs/raft.md)).
+It could not stay before, because after a change of leader Raft sends a follower nothing until its first acknowledgement, which waits for the disk. Now that first acknowledgement goes at once ([raft.md](../docs/internals/raft.md)).
 
 ## Wrong guesses
 

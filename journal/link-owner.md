@@ -8,7 +8,7 @@ Giving the quorum's packets a higher `SO_PRIORITY` cut that to 12,000 to 43,000,
 
 ## The design
 
-Package `linkowner` has it, and [docs/overload.md](../docs/overload.md#the-link) the order and the floors.
+Package `linkowner` has it, and [docs/capacity.md](../docs/capacity.md#the-link) the order and the floors.
 
 - **The scheduler keeps no queue** (`bandwidth`). Each class may add to a backlog of its own depth, so priority follows from arithmetic, and each flusher keeps the queue that it had.
 - **The rate was at first learnt from markers,** and is now [the device's count](#measured-by-the-device). Asking the kernel about thousands of clients' sockets every 4 ms is too dear. But the device sends in order, so an acknowledgement from a peer proves that all that went to clients before it has left.

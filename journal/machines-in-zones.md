@@ -33,7 +33,7 @@ They served again 29 s later, of which 26 went on reading 3.4 GB at the disk's c
   Our first guess was that a laggard never came back to the leader's appends. The metrics of run 3 showed the log standing at 1.2 GB until the base ended.
   A base of 2.85 GB was paced to 55 MB/s beside a log of 26, and was hurried only in the last eighth of its room, which suits a disk eight times as fast as the log.
   It is now hurried whenever its pace so far would not end it in time, and it begins as early as the last file's pace calls for.
-  In a model of that disk the log stood still for 60 s of 600, and now for none, even with a hang of 10 s. The disk was smaller than docs/disks.md asked for at this rate.
+  In a model of that disk the log stood still for 60 s of 600, and now for none, even with a hang of 10 s. The disk was smaller than docs/capacity.md asked for at this rate.
 - **A short fault cost a long copy.** A replica that was starved for 12 s missed 310 MB of log, but copied 600 to 900 MB of state, in 11 to 19 s. The next pair of faults then found three replicas out.
 
 ## Again, after those two were mended

@@ -2,7 +2,7 @@
 
 These runs are from before [slowness was judged as it is now](noisy-machines.md), and from when spreading needed `--link-mbit`.
 
-All on virtual machines with AMD EPYC cores, with [`lab load`, `lab replica` and `lab check`](../docs/lab.md#other-clusters-and-several-machines). Each figure is **one run**.
+All on virtual machines with AMD EPYC cores, with [`lab load`, `lab replica` and `lab check`](../docs/internals/testing.md#other-clusters-and-several-machines). Each figure is **one run**.
 Steadyhand gave **no wrong answer in any checked run**, with 2 to 6 ms allowed for clock error. [machines.md](machines.md) has the earlier and worse runs.
 
 These machines are worse than a real network. Packets cross a tunnel that uses their own cores, on some of them a link stalls for 60 ms or more every few seconds, and the hosts took up
@@ -40,7 +40,7 @@ all writes [failed altogether](fan-out.md#on-separate-machines). The first four 
 over two cores from three replicas, and the echo stalled with them. Nothing was changed between the two. Without spreading, one of six was met.
 
 The last two rows, the traffic and the cores are from the healthy start of each run. Cores and memory are from inside, and include the tunnel. From outside, every machine showed
-about 64% of its memory, which is what was touched beforehand. etcd also kept abandoned leases too long, 69 times, as [expected](../docs/lab.md#checks).
+about 64% of its memory, which is what was touched beforehand. etcd also kept abandoned leases too long, 69 times, as [expected](../docs/internals/testing.md#checks).
 [Earlier builds](machines.md#before-spreading), on machines whose healthy p99 was half as long, and so with a tighter limit, met three of six with the mixed load. Mixed has not been run without spreading since.
 
 ## Three zones

@@ -59,7 +59,7 @@ its healthy value and stays so), then the p99 in ms from 5 s into the fault. Mis
 - In the second, four healthy leaders were replaced for replies of 1.5 to 2 ms against 1. And a replica was still catching up from the CPU fault when the pair's loss began, so three were unwell.
 - In the fourth, the 8 GiB data disks filled after 100 s. The cluster stopped, and the keys could not be read back at the end. The fifth had 24 GiB.
 - In the fifth, leadership changed four times before any fault. Twice a healthy p99 of 526 ms is no test, so it has no recoveries.
-- etcd also kept abandoned leases too long, 69 times, as [expected](../docs/lab.md#checks).
+- etcd also kept abandoned leases too long, 69 times, as [expected](../docs/internals/testing.md#checks).
 
 Cores and memory in the table are from inside, while healthy, and include the tunnel. From outside, with the hosts' work for them, the busiest replica took 65 to 69% of its
 8 cores, a client machine 69 to 85% of 4, and a relay 84 to 86% of 4. Every machine showed about 64% of its memory, which is what was touched beforehand. etcd has no reading from outside.

@@ -7,7 +7,7 @@ These figures were once in the README. They are from before the fixes of [the bu
 Five replicas on one 32-core machine, 3,000 clients, 60,000 commands a second on 2 GB, with every answer checked.
 **The disks were in memory, with a simulated 1 ms sync.** With all five replicas on one real disk, the same code's p99 for all writes
 was 5, 80, 244, 256, 403 and 1,034 ms in six runs. The load came from a separate generator and checker, which is not in this repository;
-[the lab](../docs/lab.md) does the same job here.
+[the lab](../docs/internals/testing.md#the-lab) does the same job here.
 
 The faults are a 300 ms fsync, 5% of a CPU and 10% packet loss. Recovery is the time until p99 is within twice its healthy value.
 
@@ -36,6 +36,6 @@ and one failed 1,851 commands (`9794db4`). Even on this host, one late second ma
 - On a host that was slow to supply memory, a restart took up to 25 s, and [two rolling restarts failed commands](baseline.md#the-long-run-restarts-and-higher-loads-on-the-final-code); one lost 39 leases.
   All three runs there with etcd's client failed commands and lost leases too. In the one that was watched, the clients' own process had stopped for 18 s.
 - **On separate virtual machines, [faults missed the 5 s](machines-with-spreading.md) when the hosts were busy or the links poor.** 60,000 writes a second need `--link-mbit` there, which is not set by itself. With 40,000 clients p99 was 42 ms, against a target of 25.
-- **A deep overload can cost leases.** Renewals have [room of their own](../docs/overload.md#more-load-than-the-cluster-can-answer), but can come too late: with a fifth of the load answered, the leader lost three times and the clients short of CPU, [hundreds expired](audit.md#findings-of-the-fourth-round).
+- **A deep overload can cost leases.** Renewals have [room of their own](../docs/capacity.md#more-load-than-the-cluster-can-answer), but can come too late: with a fifth of the load answered, the leader lost three times and the clients short of CPU, [hundreds expired](audit.md#findings-of-the-fourth-round).
 - At twice its capacity a cluster [answers about nine tenths](congestion.md#the-runs-for-the-record) of what it can at best, and less under CPU quotas. That needs this module's client. A bulk load or very noisy machines can replace the leader needlessly.
   Reads of hundreds of megabytes can still [raise other clients' p99](huge-reads.md) up to fourfold.

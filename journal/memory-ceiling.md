@@ -10,7 +10,7 @@ has a memory limit of what the store leaves, and watch delivery has bounded memo
 | `TestTheSmallestBudgetIsACeiling`: both, with the state full, and unread large reads | 512 | 1,090 | 383 |
 
 These are single runs on a busy machine, as is everything here. No run had every queue full at once: that rests on the sum in
-`TestEverythingFullFitsTheBudget`, and [overload.md](../docs/overload.md) lists what the sum still leaves out. The options that lost were reasoned about, not built.
+`TestEverythingFullFitsTheBudget`, and [capacity.md](../docs/capacity.md#memory-and-overload) lists what the sum still leaves out. The options that lost were reasoned about, not built.
 
 ## The arena
 

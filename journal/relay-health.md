@@ -12,7 +12,7 @@ The test stops a relay for 90 ms in each 100.
 **Two wrong turns in that test.** etcd's client dials only at its first call, so it was never counted. And it wrote the same value each time, so each next write looked like a bounced one come back, and the client was kept as having no other endpoint.
 The second is a real limit, at replicas too.
 
-**Stopping.** The port closes first, so a successor can take it. 2,000 clients a second is two thirds of what [one core of a relay takes in](../docs/sizing.md#relays).
+**Stopping.** The port closes first, so a successor can take it. 2,000 clients a second is two thirds of what [one core of a relay takes in](../docs/capacity.md#relays).
 
 ## The rolling restart
 

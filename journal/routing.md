@@ -2,7 +2,7 @@
 
 **Conclusion.** Calls go to the connection with the fewest unanswered, a late call is hedged, and the race between its two copies is the evidence
 against a replica. Verdicts are hints that ride on other frames. The client, the relay and the simulator share these rules, in package `routing`
-([how it works](../docs/routing.md)). This replaces the design of [hedging](hedging.md).
+([how it works](../docs/internals/slowness.md#where-a-call-goes)). This replaces the design of [hedging](hedging.md).
 
 **Problem.** A verdict went to 6,000 connections at once, and all clients moved together: on separate machines up to 48,000 of 60,000 commands a second
 then landed on one replica. A client needed three lost races to move by itself, and hedged one call at a time, so a busy one could not move its backlog

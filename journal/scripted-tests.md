@@ -1,7 +1,7 @@
 # Scripts that set the order of messages
 
 Every guard around Raft now has a script that fails without it, and `scripts/planted-bugs` keeps checking that. Working out what one
-guard was for uncovered a way to lose a committed write, which is fixed. [docs/raft.md](../docs/raft.md) lists the guards and scripts.
+guard was for uncovered a way to lose a committed write, which is fixed. [docs/internals/raft.md](../docs/internals/raft.md) lists the guards and scripts.
 
 ## The problem
 

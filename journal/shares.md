@@ -2,7 +2,7 @@
 
 **Every limit that clients have in common is divided by a dynamic threshold, first among parties and then among a party's connections. The loop
 takes clients' work in turns, for half a millisecond a step, after its peers' messages.** Strangers wait for one small allowance of time.
-[overload.md](../docs/overload.md#shares) has the rules. The options turned down were reasoned about, and not built.
+[capacity.md](../docs/capacity.md#shares) has the rules. The options turned down were reasoned about, and not built.
 
 ## The problem
 

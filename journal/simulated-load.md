@@ -2,7 +2,7 @@
 
 **The simulator now shows both failures that only real runs had: a slow leader that is excused during a burst, and healthy leaders deposed on
 noisy machines.** Nothing was added to the policy to make it so. The figures are from commit `dd1561c`, whose health policy, client and admission
-are those of `9e4ca84` ([raw](data/scenarios-dd1561c.txt); [how to run it](../docs/scenarios.md)).
+are those of `9e4ca84` ([raw](data/scenarios-dd1561c.txt); [how to run it](../docs/internals/testing.md#simulated-scenarios)).
 
 | Scenario, seeds 1 to 3 | Recovery | Failed commands | Changes of leader without a fault |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 These figures were in the manual until [the store got a loop of its own](state-loop.md). [The plots' data](data/single-loop-performance.csv) names the commits that were measured.
 
-Every run is a [lab](../docs/lab.md) run on one machine, with every answer checked; one that breaks a promise gives no
+Every run is a [lab](../docs/internals/testing.md#the-lab) run on one machine, with every answer checked; one that breaks a promise gives no
 point. The traffic is the worst kind: all 1 KB writes, on Zipf-skewed keys, from clients that do not wait for one answer
 before the next command is due. Each replica has four cores, and a disk in memory whose sync takes 1 ms. Each run is a
 mark, and the lines join the medians.

@@ -1,7 +1,7 @@
 # Slow links
 
 **The two ends of a link that is far slower than the way through a third replica take that way, once it has passed a trial under load.**
-A leader whose every quorum needs such a link hands over. Neither waits for a majority. [docs/slowness.md](../docs/slowness.md#slow-links) has the rules.
+A leader whose every quorum needs such a link hands over. Neither waits for a majority. [docs/internals/slowness.md](../docs/internals/slowness.md#slow-links) has the rules.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Slow disks, CPUs and networks, from mild to frozen
 
-These are the 126 cells of [`steadyhand lab sweep`](../docs/lab.md), for Steadyhand at `c43858b` and, before [its redesign](../docs/slowness.md), at `9e4ca84`, each with its own client;
+These are the 126 cells of [`steadyhand lab sweep`](../docs/internals/testing.md#the-lab), for Steadyhand at `c43858b` and, before [its redesign](../docs/internals/slowness.md), at `9e4ca84`, each with its own client;
 and for etcd 3.7.4 with etcd's client and default flags. Each cell is **one run** on a fresh cluster of five:
 8 s of healthy load, then 12 s of the fault. An intermittent fault is on for 500 ms (1 s, if that is the CPU's period) and off for 1 s.
 `both` is the leader and one follower.
@@ -78,7 +78,7 @@ Peers also went from TCP's BBR to CUBIC, which was not measured alone.
 
 ## Every cell
 
-Times are in ms, and [the lab's manual](../docs/lab.md#figures) defines the columns. A recovery over 5 s is in bold. A p99 of `never` means that over 1% failed.
+Times are in ms, and [the lab's manual](../docs/internals/testing.md#figures) defines the columns. A recovery over 5 s is in bold. A p99 of `never` means that over 1% failed.
 *Stolen* is the CPU-seconds that the host took during the run, of about 180.
 
 | Fault | On | Mode | `c43858b`: healthy p99 | Recovery | Settled p99 | Stalled | Leader changes | Stolen | `9e4ca84`: healthy p99 | Recovery | Settled p99 | Stalled | Leader changes | Stolen | etcd: recovery | Settled p99 | Failed |

@@ -83,7 +83,7 @@ A further reviewer read the changes that only their authors had read. **Two work
 |---|---|
 | `5113570`: `surge` has 8 KB values, not 1 KB | **No.** The old run missed (33,554 answered a second, 4.5 s to recover) and the workload was changed. The generator did stall, so that run judged nothing, but it was never repeated with several. The burst is now 84,000 commands a second, not 225,000, and refusing costs by the command. It is 2.4 times the best second, where the scenario says three. The third reading should not have accepted it. **A threefold surge of 1 KB writes has not been passed**; the most is 180,000 offered and 67,013 answered. |
 | `85d5593`: several generators store the keys at 50 MB/s | **No.** No check or measured load changed, and a run should begin with healthy replicas. But the unpaced run found something real: a bulk load leaves two followers behind, and one more fault then cost 580,892 commands and 1,680 leases. The pace avoids that, and no run shows it cured. It applies to every run with several generators, so also to `machines` since then, not only to `fleet`. |
-| `6fecf63`, `416f0bc`: the generator's heap | **For answers, yes**: no check, load or deadline changed. **For latency, it is kinder.** From 50,000 a second, on a large machine, the generator never collects, so figures leave out stalls of 60 ms or more, some of them for our client's own garbage. That is fair to the replicas, but a fall in p99 across these commits is not theirs. [The lab's page](../docs/lab.md) now says so. |
+| `6fecf63`, `416f0bc`: the generator's heap | **For answers, yes**: no check, load or deadline changed. **For latency, it is kinder.** From 50,000 a second, on a large machine, the generator never collects, so figures leave out stalls of 60 ms or more, some of them for our client's own garbage. That is fair to the replicas, but a fall in p99 across these commits is not theirs. [The lab's page](../docs/internals/testing.md#the-lab) now says so. |
 | `2a24faa`: simulated clients know the founders, and the voters that they are told of | **Yes**, as far as a right test can be. The original still fails, at 623 ms, when clients may try machines that were never members. Removed founders are tried again, and the limit, load and seed are the same. |
 | `6ac6cdb`: former members hear of their removal within 60 ms | **Yes.** The original's 13 ms was shorter than a probe. It fails when given 30 ms. The bound would lapse if the old disk took over 60 ms to return, and it would then be the original check. |
 | `2a24faa`: a restarted replica's stance holds for 3 s | **Not quite.** The hold is stricter. But `f2618cd` had also replaced the prompt restart with a slow one, and the verdict was no longer required at 1.2 s. The original was not wrong, and still passes. Both restarts now run, with both times and the hold. |

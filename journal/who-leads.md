@@ -3,7 +3,7 @@
 **A follower wants another leader when this one has been silent for longer than the machines' own pauses explain, or has a verdict that rests on
 evidence which load cannot produce. One budget bounds the changes.** This replaces the rules that excused a leader under load. In the simulator a
 fault at peak is got over within 300 ms with no failed command, where [the old policy](simulated-load.md) took up to 5.4 s, or kept the leader and
-failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. On real replicas `peak` now fails no command, and mostly recovers within 0.4 s.
+failed 17,860 commands. [docs/internals/slowness.md](../docs/internals/slowness.md) has the design. On real replicas `peak` now fails no command, and mostly recovers within 0.4 s.
 **It is not finished:** a busy host is no better than before and may be worse, and a few faults miss the 5 s when the host takes many cores. See [the latest runs](#the-latest-runs) and [what is still wrong](#what-is-still-wrong).
 
 ## The problem

@@ -105,7 +105,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.queue }} on {{ $labels.instance }} is over 80% full"
-          description: docs/queues.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
+          description: docs/internals/queues.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
 
       - alert: SteadyhandQuotaNearlyUsed
         expr: max by (job, limit) (steadyhand_quota_fullest_ratio) > 0.8

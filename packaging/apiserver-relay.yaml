@@ -1,5 +1,5 @@
 # A relay beside a Kubernetes API server, as a static pod, which needs no API server to start.
-# Set the image and the endpoints, and put it in /etc/kubernetes/manifests. See docs/kubernetes.md.
+# Set the image and the endpoints, and put it in /etc/kubernetes/manifests. See docs/from-etcd.md.
 apiVersion: v1
 kind: Pod
 metadata:

@@ -20,7 +20,7 @@ the end of such a write as a refusal. Of the same kind:
   `steadyhand-request-id` now gets the same text with the code `DataLoss`.
 
 A native client's own burst could still fill that room: of 50 transactions that each returned 6 MB, over a link of 60 MB/s at 1 GiB, 37 ran and lost their results. But a write with a large result is costly, and so is
-[deferred](../../docs/cost.md#many-commands) before it does anything. The door now gives it its turn only once its server has set room aside (`service.ResultRoom`): for the most that a command may cost, or failing that for one value,
+[deferred](../../docs/capacity.md#many-commands) before it does anything. The door now gives it its turn only once its server has set room aside (`service.ResultRoom`): for the most that a command may cost, or failing that for one value,
 in which case it is allowed no greater cost. Clients share that room. All 50 now get their results, at 512 MiB too.
 
 That left two kinds of result for which nobody had asked room, and both now follow the same rule: a write runs only once its result has room.

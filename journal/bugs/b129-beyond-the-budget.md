@@ -59,7 +59,7 @@ Every attempt above assumed that what has been queued must stay. But all of it c
 - ends the exports that nobody has asked about for a second, with the results that they hold.
 
 What cannot be taken back now fits by arithmetic. Trying that at every budget showed that the replies for full watch streams did not, from 20 GiB. They are now limited to 64 MiB.
-The few things that docs/overload.md lists as having no share are as they were, such as the results of an export that is getting on.
+The few things that docs/capacity.md lists as having no share are as they were, such as the results of an export that is getting on.
 
 **Cost.** Nothing until the heap is that full. A closed client can then lose a result that was too large for the cluster to keep, and gets `ErrResultDropped`.
 

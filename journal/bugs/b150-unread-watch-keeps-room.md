@@ -3,7 +3,7 @@
 **Found by** an independent test of clients' histories.
 
 **How it showed.** At a budget of 1 GiB, three gRPC watch streams each left a response of 18 MB unread. Another client at the same address, which read its stream, was due as large an event, and
-heard nothing: it was given up at 35 and 40 s, and once served after 72 s. [overload.md](../../docs/overload.md#watches) promises that such streams end after 10 s. Small events passed, and none was lost or wrong.
+heard nothing: it was given up at 35 and 40 s, and once served after 72 s. [capacity.md](../../docs/capacity.md#watches) promises that such streams end after 10 s. Small events passed, and none was lost or wrong.
 
 **Cause.** `transport.Stream.Send` returns once a response is queued, so the hub dropped its charge, and `Hub.endUnread` saw nobody unread or starved. The bytes were by then in `transport.Room`, where
 since [B21's fix](b21-response-bursts.md) a stream's next message waited with no limit. Only `countStall` freed them, after 60 to 75 s, and only if the response was huge.

@@ -31,7 +31,7 @@ The receiver could double that by fetching entries while it installs. Only a don
 ## The log on disk
 
 That donor has since been built. `catchup.Archive` knows the term of each applied entry, and `wal.Reader` picks entries by index and term, so it never sends one that was replaced.
-The log is kept past a checkpoint for a peer that wants it, within [a bound that grows with the leases](../../docs/disks.md#catching-up). A restarted replica uses it too, and so needs no copy.
+The log is kept past a checkpoint for a peer that wants it, within [a bound that grows with the leases](../../docs/capacity.md#catching-up). A restarted replica uses it too, and so needs no copy.
 
 The longer tail in memory stays, since a disk that is short of room keeps nothing. There the old bound still holds. Reads that miss the page cache, on a throttled disk, were not measured.
 

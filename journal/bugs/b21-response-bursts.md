@@ -7,7 +7,7 @@ client applied up to 391 of 1,800 twice. With a small budget, half of a burst of
 
 **Cause.** The transport failed a call whenever its caller's share of the limit on messages was full, whatever the call had done by then.
 
-**Fix.** A call now waits, in `transport.Room`, at a point where it has done nothing and holds little ([overload.md](../../docs/overload.md#room-for-responses)).
+**Fix.** A call now waits, in `transport.Room`, at a point where it has done nothing and holds little ([capacity.md](../../docs/capacity.md#room-for-responses)).
 A large request gets no credit until there is room for all of it. A read drops its response and runs again. A write that returns keys first has room set aside for the
 largest value. If its response is larger still and there is no room, it ends with `DataLoss`, which no library repeats. JSON had the same flaw, with 503, and follows the same rules.
 The same line mends [B70](b70-fan-out.md), [B30](b30-unread-range-streams.md) and half of [B31](b31-json-memory.md).

@@ -9,7 +9,7 @@ Apart from that, a Mutex or a Lock could not join a line of about 14,000 keys. I
 
 **Cause.** Open calls have a limit in bytes, a sixty-fifth of the budget, beyond the first few on each connection. A waiter counts as 36 KB, and gives nothing back until the holder lets go. Unlock counted against the same limit.
 
-A contender's transaction writes its key and reads the head of the line, which means a look at every key in it. A write may [cost only so much](../../docs/cost.md).
+A contender's transaction writes its key and reads the head of the line, which means a look at every key in it. A write may [cost only so much](../../docs/capacity.md#what-a-command-may-cost).
 
 **Fix.** When that limit is full, Unlock, Resign and Proclaim use the room that is kept for streams of renewals, as long as half of it stays free (`transport.Method.Releases`). The documents now give both limits.
 

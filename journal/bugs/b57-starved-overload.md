@@ -13,8 +13,8 @@ With etcd's client and three replicas, up to 292 of 300 did. etcd loses them all
 4. A renewal over gRPC waited while 64 KiB was read from each of hundreds of writers, which by arithmetic took 20 s.
 5. Equally starved replicas convicted each other by turns, and sent etcd's clients away each time.
 
-**Fix.** A Go client pays for further dials with prompt answers ([routing.md](../../docs/routing.md)). With only that, 25 to 1,370 leases were lost.
-Now a door with a crowd of callers, whose renewals are late while most replicas are saturated is [swamped](../../docs/overload.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
+**Fix.** A Go client pays for further dials with prompt answers ([slowness.md](../../docs/internals/slowness.md#where-a-call-goes)). With only that, 25 to 1,370 leases were lost.
+Now a door with a crowd of callers, whose renewals are late while most replicas are saturated is [swamped](../../docs/capacity.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
 Only what peers have said in the last 2 s counts towards that. The gRPC server reads less from each connection when a round is slow, unless the others are better off.
 The first version also accepted connections slowly ([B212](b212-paced-accepts.md)), and needed no crowd ([B211](b211-swamp-bystanders.md)). Nothing is now done about the third cause.
 

@@ -39,6 +39,6 @@ No limit serves both. Always allowing 16 ms would end this bug and remove a rule
 
 ## Within the promises
 
-[slowness.md](../../docs/slowness.md#who-leads) says that a follower wants a change after "10 ms of silence on quiet machines", and that a mistake costs "about 5 ms, once". A pause of 15 ms is such a silence.
+[slowness.md](../../docs/internals/slowness.md#who-leads) says that a follower wants a change after "10 ms of silence on quiet machines", and that a mistake costs "about 5 ms, once". A pause of 15 ms is such a silence.
 What is promised is that changes do not keep coming, and that p99 is back within 5 s. Nothing says that a leader which pauses is kept.
 `sim.TestTheFirstPauseOfAllCostsAtMostOneChangeOfLeader` has the same pause and seeds. It requires at most one change, no delay much beyond the pause, and a normal p99 after 100 ms.

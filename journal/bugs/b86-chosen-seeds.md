@@ -20,7 +20,7 @@ So **`TestNoisyVMs` still fails on some seeds:** on 107 and 128 of the fresh see
 | The lab's `creep` and `creep-quota` rose in half the time, and to less | Put back. They have not been run since, so the figures on record are from the shorter ones. |
 | Everyday `robustness` does not demand etcd's 100 calls a second | Not put back. It measures the wall clock over a second or so, and would fail by chance on a busy machine. `-full` demands it. |
 | An audit's check of a low `TimeToLive` was 500 ms looser | That recorder was not kept. The present one allows nothing for a lease that ends before its answer said, and `store.TestALeaseLastsAsLongAsTimeToLiveSays` holds both directions. |
-| The generator avoids collections | Not put back. It checks nothing, and a collection stops all its clients at once, as no fleet's would. [The lab's page](../../docs/lab.md) says what its figures leave out. |
+| The generator avoids collections | Not put back. It checks nothing, and a collection stops all its clients at once, as no fleet's would. [The lab's page](../../docs/internals/testing.md#the-lab) says what its figures leave out. |
 
 **Cost.** None known.
 

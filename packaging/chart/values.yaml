@@ -13,13 +13,13 @@ founded: false
 # It cannot be changed after the install.
 clusterToken: ""
 
-# The memory budget is nine tenths of the limit: see docs/overload.md. A limit on CPU would make replicas slow.
+# The memory budget is nine tenths of the limit: see docs/capacity.md. A limit on CPU would make replicas slow.
 resources:
   requests:
     cpu: "1"
   limits:
     memory: 2Gi
-# Three times the data, plus 0.7 GB: see docs/disks.md. Kubernetes refuses a later change, so enlarge each claim instead.
+# Three times the data, plus 0.7 GB: see docs/capacity.md. Kubernetes refuses a later change, so enlarge each claim instead.
 storage:
   size: 10Gi
   className: ""

@@ -109,7 +109,7 @@ type PeerTraffic struct {
 	Undeliverable            uint64 // messages, for want of a connection
 }
 
-// A Queue is how full one of the queues in docs/queues.md is.
+// A Queue is how full one of the queues in docs/internals/queues.md is.
 type Queue struct {
 	Name string
 	Peer uint64 // if there is one of these for each

@@ -6,7 +6,7 @@ import (
 )
 
 // A Stage is one of the things that a call waits for. Every moment of a call belongs to exactly one,
-// so a call's stages add up to its time. docs/on-call.md says what to do about each.
+// so a call's stages add up to its time. docs/monitoring.md says what to do about each.
 //
 // The numbers cross the network in Timing.Append, so a new stage goes at the end.
 type Stage uint8

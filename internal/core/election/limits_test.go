@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
-// The rules take several replicas to show. The scripts in package replica's testdata check them, and docs/raft.md lists those.
+// The rules take several replicas to show. The scripts in package replica's testdata check them, and docs/internals/raft.md lists those.
 func TestLimitsAgree(t *testing.T) {
 	longestRetry := 2 * campaignRetry << maxRetryDoublings // with its jitter
 	if longestRetry > group.LeaderTimeout {

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// This file is the loop around Raft: what reaches it, and how what it wants is done. docs/raft.md lists the departures from the library's contract.
+// This file is the loop around Raft: what reaches it, and how what it wants is done. docs/internals/raft.md lists the departures from the library's contract.
 
 func (r *Replica) startConsensus(from datadir.Recovered) error {
 	r.memLog.Recover(from.Base, from.Entries)

@@ -38,7 +38,7 @@ var (
 const patience = 20 * time.Second
 
 // TestScripts runs the files of testdata. Each block of a file is commands, a line of dashes, and all
-// that those commands print. docs/raft.md describes the commands, and says what each script is for.
+// that those commands print. docs/internals/raft.md describes the commands, and says what each script is for.
 func TestScripts(t *testing.T) {
 	invariant.Enabled = *assertions
 	t.Cleanup(func() { invariant.Enabled = true })

@@ -40,7 +40,7 @@ type attack struct {
 	expected string
 }
 
-// attacks begins with none at all, to compare the others with. docs/lab.md describes them.
+// attacks begins with none at all, to compare the others with. docs/internals/testing.md describes them.
 var attacks = []attack{
 	{name: "none", run: func(context.Context, *attacker) {}},
 	{name: "copy-values", prepare: storeLarge, run: copyValues},

@@ -1,5 +1,5 @@
 // Package lab is the fault laboratory: it runs real replicas under load and faults, measures
-// what clients see, and checks every answer. docs/lab.md is its manual.
+// what clients see, and checks every answer. docs/internals/testing.md is its manual.
 package lab
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // One replica never sends, or never gets, one kind of message, while its reports say that all is well. The others must serve
-// their clients, take back one that has been away, and replace a leader that dies. This holds docs/waits.md true for such a peer.
+// their clients, take back one that has been away, and replace a leader that dies. This holds docs/internals/waits.md true for such a peer.
 func TestNoWaitOutlastsAPeerThatWithholdsOneKindOfMessage(t *testing.T) {
 	for _, kind := range messageKinds {
 		for _, role := range []string{"leader", "follower"} {

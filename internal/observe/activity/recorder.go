@@ -1,5 +1,5 @@
 // Package activity keeps what one replica can tell an operator of who is using it: samples of its calls, the
-// costliest of them, and a look at its leases and locks. docs/on-call.md says how that is shown.
+// costliest of them, and a look at its leases and locks. docs/monitoring.md says how that is shown.
 //
 // Calls are not counted by client or by key, since clients could then make a table grow. Each second keeps a priority
 // sample instead (Duffield, Lund and Thorup): the calls whose weight, divided by a random fraction, is highest.

@@ -1,4 +1,4 @@
-// Package explain says where the time of clients' calls goes, in a replica or a relay. docs/on-call.md says how to read it.
+// Package explain says where the time of clients' calls goes, in a replica or a relay. docs/monitoring.md says how to read it.
 //
 // A server begins a trace when it has read a request, and ends it when it has written the answer. The backend's stages
 // come with that answer. This package adds those before and after, and counts the call in histograms. Once a

@@ -1,5 +1,5 @@
 // Package raftnode wraps go.etcd.io/raft/v3's RawNode. It holds the library's settings, what the library last said of
-// itself, and every message that Steadyhand forges for it (forged.go). docs/raft.md says why each is safe.
+// itself, and every message that Steadyhand forges for it (forged.go). docs/internals/raft.md says why each is safe.
 //
 // Invariants: Role, Leader, Term and Commit change only in Start and Ready. So they stay as they are between two
 // drains, even while Raft takes in messages, and they always agree with what has been queued for the disk.

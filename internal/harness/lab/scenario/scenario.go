@@ -27,7 +27,7 @@ type Millis float64
 // Duration converts m.
 func (m Millis) Duration() time.Duration { return Seconds(m / 1000).Duration() }
 
-// A Scenario is one experiment. docs/lab.md describes each field.
+// A Scenario is one experiment. docs/internals/testing.md describes each field.
 type Scenario struct {
 	Name      string  `json:"name"`
 	Why       string  `json:"why"`

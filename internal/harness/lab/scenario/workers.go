@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Workers are programs in any language that run beside the load. docs/lab.md gives their protocol.
+// Workers are programs in any language that run beside the load. docs/internals/testing.md gives their protocol.
 type Workers struct {
 	Commands [][]string `json:"commands"`
 	Copies   int        `json:"copies"`     // of each command
