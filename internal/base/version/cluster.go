@@ -3,13 +3,13 @@ package version
 import "fmt"
 
 // A cluster version says which messages, formats and rules a cluster uses. It rises at one entry of the log, and never
-// falls. A program behaves as the cluster's version says, whichever newer ones it knows. docs/upgrades.md says how to add one.
+// falls. A program behaves as the cluster's version says, whichever newer ones it knows. CONTRIBUTING.md says how to add one.
 const (
 	// First is also the version of whatever names none.
 	First = 1
 	// LeaseHolders makes each new lease record its holder.
 	LeaseHolders = 2
-	// Third mends several rules, which docs/upgrades.md lists.
+	// Third mends several rules, which journal/rolling-upgrades.md lists.
 	Third = 3
 	// Fourth is not released yet, so it may still gain rules. docs/upgrades.md lists them.
 	Fourth = 4
