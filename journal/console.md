@@ -73,3 +73,9 @@ most likely because Steadyhand lets 640 MiB of garbage gather between collection
 
 An alert's unit test caught that averaging the replicas' opinions over an hour let a single cut-off replica raise
 `SteadyhandReplicaOftenSlow`. It takes the median now.
+
+## Details beyond the manual
+
+- Each replica sends the others a summary of its last second, four times a second, over the connections that they already have. But for its tables of clients, a page is served from those, and so asks nothing of a slow replica, or of any replica's loop.
+- The queues are those of [the architecture](../docs/internals/queues.md), sampled, so a brief spike can be missed. Those named `connection_` give the fullest native connection, and `grpc_watch_unsent` the fullest stream, from 16 KiB. Not exported are gRPC's own windows, one stream's renewals, watchers and control responses, the probes, spare log segments, what is read ahead at a start, and the queues inside clients.
+- The console asks the other members at their client URLs, once a second while a browser is looking, for its tables of clients.

@@ -68,3 +68,13 @@ So the last run keeps the target, once. Only the first removed a member while it
 
 Most verdicts came at the very end of a checkpoint, when that replica's loop stalled for 30 to 155 ms, whether or not a change was under way.
 That is what deposed the leaders. The stall ends just before the file is committed, which points to the export of the last chunk; that is not established.
+
+## Details beyond the manual
+
+- A removal or a move that would leave too few working members for a quorum is refused, unless enough of them return within 2 s. A member
+  is not working while its disk is full or hung. One that has been moved may still work, over the connections that it makes itself, so restart each at its new address before you move the next.
+  One that can be reached only by way of the member that goes does not count either.
+- A folder with data says which cluster its replica is of. It is refused if the members in `--initial-cluster` answer that the replica is one of
+  another cluster. While none of them answers, or they have yet to found theirs, it runs in the folder's cluster, unless [the flags show a larger one](../docs/guarantees.md#disks-from-before-the-cluster-grew). So empty a machine before you move it to another.
+- With TLS between peers, a replica hears only hosts that it knows to be members, or that such a host has signed for. One that missed its own removal says only that it
+  is cut off. And if its disk and flags name none of the present members, and the certificates of those that they name have expired or been revoked, it needs an empty folder, `existing` and a current `--initial-cluster`.

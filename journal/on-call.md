@@ -63,3 +63,15 @@ The metrics have no names at all. A label for only the busiest one is bounded in
 ## Not done
 
 Watches' events and logins do not pass the frontend, and are not counted. The console has no login, so with authentication on it only points to `top`.
+
+## Details beyond the manual
+
+- Keys are cut off at 128 bytes. Keys and names with spaces, control characters or invalid UTF-8 are quoted as in Go, in JSON too. No value is ever shown.
+- Rates are estimates from 256 calls a second at each replica, and exact below that rate. One with 1% of the calls is typically off by a fifth, so ignore the smallest rows of a busy cluster.
+- The rates leave out watches' events, logins, and calls that a relay or a full inbox turns away. Hedges count. Renewals that a relay has joined count as the relay's own.
+- A lock is any set of keys `NAME/LEASE`, as etcd's clients write them, so a registry with such keys looks like one.
+  A lock that is one leased key, as in Python's and Node's `etcd3`, shows only with `--lock KEY`, and has no queue.
+- On an AMD EPYC, the rates take about 17 ns a call, and the stages about 45 ns, or 220 ns for a call that is traced (`go test ./internal/observe/... -bench 'Record|Trace'`). At full load, the stages [cost](stages-of-a-call.md#the-cost) up to about 3% of throughput.
+- A busy process traces a sample of its calls: at least 64 a second, and about 1 in 100 at full load. It also traces every call that has an answer of 64 KiB, or is slow before its answer is written.
+  In an overload, that is only about the slowest 500 a second. So the longest calls are all seen, and counts and quantiles are estimates.
+- The kernel dates only a socket's newest bytes, to within 10 ms, and only on Linux. Earlier requests on that connection are dated by a guess, so after a pause `socket` and `took` [can be far too short](bugs/b1750-misleading-stages.md#open-b1752), and the call may not be logged. Believe `CPU WAIT` then.

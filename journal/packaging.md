@@ -57,3 +57,9 @@ The chart refused `replicas=1`, since a sole member with a peer port beyond loop
 
 The check is the stage `packaging`. Its tests passed 30 times of 30 on a busy machine, where the whole stage took 112 s with `GOMAXPROCS=6`, 43 of them in the tests.
 Debian has neither Helm nor this Compose, so a missing tool skips the stage even there, with a message. A real API server is left out, because building one takes a quarter of an hour.
+
+## Details beyond the manual
+
+- `scripts/test packaging` builds the last commit's release, lints the chart, and has Compose validate its file. It then runs their containers under runc, from the image, with their users, arguments, volumes, memory limits and probes.
+  It founds clusters of one, three and five, replaces each pod, loses a volume, restarts a majority with and without records, and uses TLS and users.
+  It needs root, `helm`, `docker-compose`, `buildah`, `skopeo`, `umoci`, `runc`, `ip` and `systemd-analyze`.

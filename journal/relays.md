@@ -24,3 +24,15 @@ Its progress answer needs one revision for all of them, which separate feeds mig
 **Finding members** is automatic only when the endpoints are a majority under their advertised URLs. Always following would pull clients off the relays, and hand out addresses that fail behind a NAT.
 
 **Pacing a reconnection** was not compared with doing nothing at scale. With it, 40,000 clients still had 7 bad seconds.
+
+## Details beyond the manual
+
+- A user's logins all go to one healthy replica, so only the first costs a run of bcrypt.
+- Watch streams that have rested for a second share *pools* of about 500 watches, each of which is one stream to a replica. Watches with the same request are merged there,
+  even if each worker has [its own credential](../docs/security.md#relays). A stream keeps its own if it has over 32 watches, one that allows fragments, or two that are alike; and for a while after it
+  asks for another watch, stops reading, or gets over 32 KB a second that the others do not ([why](watch-pools.md)).
+- Events that several unmerged watches get together cross the link to the relay once.
+- At relays and replicas, clients that connect or leave in a crowd come behind those that are connected.
+- Send SIGTERM, and wait for `/readyz` and a few seconds more before you stop the next. The relay closes its port at once, and sends its clients away at 2,000 a second, or faster if that would take over 5 s.
+  It then waits up to 11 s for the writes that it has taken, and tells each client which calls those were, so one that is too busy to hear of the stop repeats the others.
+- A starved relay lets all back in whenever another relay stops or dies, and then moves again those that still have another.

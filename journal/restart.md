@@ -47,3 +47,7 @@ The ordered index is 58% of the store's part, and grows dearer with the keys. So
 | Unsorted, with 32 searches in step ([patch](data/lockstep-search.patch)) | 1,515; 1,534; 1,289 | 1,929 |
 
 That is within the noise, and was not kept. The next thing to try is to build the index once at the end, from keys that several cores have sorted. The reader would then be the limit.
+
+## Details beyond the manual
+
+- Each start removes this user's records that are an hour old and whose data folders are gone.

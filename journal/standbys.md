@@ -89,3 +89,7 @@ abandoning almost no swap: their faults are so dense that the cluster has no lea
 | `lab run standbys --keys 300000 --rate 15000 --clients 1000`, on 16 cores of a machine with a load average of 90 | Swapped after 30.2 and 30.8 s, with no failed command or violation. p99 around the swaps was 1.4 and 1.5 times the healthy 37 ms. The second pair of faults took 1.35 s to recover from, **which misses the limit of 1 s.** |
 
 That lab run is too noisy to judge latency by, and the scenario has not been run at its full size.
+
+## Details beyond the manual
+
+- A follower feeds a standby each entry once that is committed, so no write waits for it, and its own clients wait one hop longer. It moves to another follower when that is 10 ms ahead of its feeder, and to the leader only if no follower can feed it.
