@@ -141,9 +141,12 @@ func restBehindRelay(ctx context.Context, b *testing.B, running *sync.WaitGroup,
 
 // BenchmarkUpstreamOfWorkers reports what each resting worker's relay costs all five replicas, or all four relays of a tier.
 func BenchmarkUpstreamOfWorkers(b *testing.B) {
-	const workers = 2000
 	for _, shape := range []struct{ sidecar, tier bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		b.Run(fmt.Sprintf("%+v", shape), func(b *testing.B) {
+			workers := 8000
+			if !shape.sidecar { // This process may have only 20,000 descriptors.
+				workers = 3000
+			}
 			c := localtest.Start(b, 5)
 			var endpoints []string
 			var pids []int
@@ -159,14 +162,16 @@ func BenchmarkUpstreamOfWorkers(b *testing.B) {
 			var running sync.WaitGroup
 			defer running.Wait()
 			defer cancel()
-			cli, cfg := stockClient(b, c.Endpoints()[0]), relay.Config{Endpoints: endpoints, Sidecar: shape.sidecar, Log: slog.New(slog.DiscardHandler)}
+			leases := pb.NewLeaseClient(stockClient(b, c.Endpoints()[0]).ActiveConnection())
+			cfg := relay.Config{Endpoints: endpoints, Sidecar: shape.sidecar, Log: slog.New(slog.DiscardHandler)}
 			// The first half takes the servers out of their idle state, so the second shows what a further worker costs.
 			var cores, bytes, sockets [2]float64
 			for half := range 2 {
-				for range workers / 2 {
-					lease, err := cli.Grant(ctx, 1000)
-					check(b, err)
-					restBehindRelay(ctx, b, &running, cfg, int64(lease.ID))
+				for i := range workers / 2 {
+					lease := int64(1 + 2*i + half)
+					running.Go(func() { _, _ = leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: lease, TTL: 1000}) }) // Renewals report a failure.
+					restBehindRelay(ctx, b, &running, cfg, lease)
+					time.Sleep(time.Millisecond)
 				}
 				time.Sleep(restingTTL * time.Second)
 				cores[half], bytes[half] = coresOf(b, pids...), sumOf(b, "/proc/%d/status", "RssAnon:", pids...)
@@ -176,9 +181,11 @@ func BenchmarkUpstreamOfWorkers(b *testing.B) {
 					sockets[half] += float64(len(open))
 				}
 			}
-			b.ReportMetric((cores[1]-cores[0])/(workers/2)*1e6, "cpu-us/s")
-			b.ReportMetric((bytes[1]-bytes[0])/(workers/2), "KiB")
-			b.ReportMetric((sockets[1]-sockets[0])/(workers/2), "connections")
+			further := float64(workers / 2)
+			b.ReportMetric(cores[1], "cores-in-all")
+			b.ReportMetric((cores[1]-cores[0])/further*1e6, "cpu-us/s")
+			b.ReportMetric((bytes[1]-bytes[0])/further, "KiB")
+			b.ReportMetric((sockets[1]-sockets[0])/further, "connections")
 		})
 	}
 }
