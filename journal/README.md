@@ -647,6 +647,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1500](bugs/b1500-short-page.md): a range with a limit came back short.
 - [B1502](bugs/b1502-damaged-frames.md): damage that TCP did not see was committed everywhere.
 - [B1403](bugs/b1403-notice-amid-resent-fragments.md): a progress notice overtook events on a stream that had moved amid fragments.
+- [B2010](bugs/b2010-stranded-sidecar-panics.md): a sidecar that reached nobody for 26 s could panic.
 - [B1404](bugs/b1404-outer-relay-not-known-again.md): behind two relays, a short outage costs a client with an expired JWT its leases.
 - [B1420](bugs/b1420-copy-beside-a-cut-off-member.md): beside a cut-off member, new clients and relays wrote to a restored copy.
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.

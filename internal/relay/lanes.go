@@ -164,12 +164,13 @@ func (r *Relay) takeTurn(c *call) {
 
 // expireWaiting refuses the calls whose clients have given up before their turn came.
 func (r *Relay) expireWaiting() {
+	var stranded []*call
 	for kind := range r.waiting {
 		r.waiting[kind].DeleteFunc(func(c *call) bool {
 			switch {
 			case c.Call == nil:
 			case r.stranded() && r.cfg.Sidecar && !r.mayAwaitLink(c):
-				r.takeTurn(c) // which refuses it
+				stranded = append(stranded, c)
 			case c.Timeout == 0 || r.now.Sub(c.takenAt) < c.Timeout:
 				return false
 			case c.requeued:
@@ -179,5 +180,8 @@ func (r *Relay) expireWaiting() {
 			}
 			return true
 		})
+	}
+	for _, c := range stranded {
+		r.takeTurn(c) // That refuses it. But a set whose last renewal has time left is queued again, which DeleteFunc would not allow.
 	}
 }

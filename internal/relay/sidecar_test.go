@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -86,5 +87,28 @@ func TestAWatchWhoseEventsStopIsCheckedAtOnceAndOnlyOnce(t *testing.T) {
 	sendEvent()
 	if rest(r, 400*time.Millisecond, spare); !r.watches.Uses(watchLink{r, spare}) {
 		t.Error("the watch is still on the frozen relay")
+	}
+}
+
+// B2010. A set that is late by its first renewal, and not by its last, goes back to wait.
+func TestAStrandedSidecarAnswersEachRenewalOfASetOnce(t *testing.T) {
+	r, used, spare := watchingSidecar(t, nil)
+	for _, l := range []*link{used, spare} {
+		r.policy.Lost(l.voter.route, r.clock())
+		r.drop(l.voter, nil)
+	}
+	var answers []service.Answer
+	for lease := range int64(2) {
+		r.Submit(&service.Call{Command: service.RenewalOf(lease + 1), Done: func(a service.Answer) { answers = append(answers, a) }})
+		r.handle(nil)
+	}
+	r.waiting[renewalLane].DeleteFunc(func(c *call) bool { c.takenAt = c.takenAt.Add(-againFor); return false })
+	if r.expireWaiting(); len(answers) > 0 || r.waiting[renewalLane].Len() != 1 {
+		t.Fatalf("with time left, it answered %v, and %d wait", answers, r.waiting[renewalLane].Len())
+	}
+	r.now = r.now.Add(againFor - time.Second)
+	r.expireWaiting()
+	if len(answers) != 2 || answers[0].Outcome != service.Refused || r.waiting[renewalLane].Len() > 0 {
+		t.Errorf("in the end it answered %v, and %d wait", answers, r.waiting[renewalLane].Len())
 	}
 }
