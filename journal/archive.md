@@ -59,6 +59,25 @@ The loss of the oldest backup still looks like retention.
 - **The newest history is not always the right one.** A cluster that is founded afresh after a disaster would be the newest, and empty. So the archiver refuses a cluster that was not restored from the archive's, and a reader never chooses between histories that overlap.
 - **minio-go and age** add 4.5 MB to the program. An idle relay had 41.6 and 41.9 MB resident before, and 44.4 and 42.7 after, mostly in pages of the program's file. Their start-up allocates about 0.4 MB. No other client was tried.
 
+## Measured
+
+Five replicas had four cores each of a 32-core EPYC, and kept their data in memory with a sync of 1 ms. 3,000 clients made 60,000 writes of 1 KB a second on 2 GB, for 26 s.
+From the fourth second two followers had 5% of a core, and the archiver was reading one of them. It shared the clients' cores, and encrypted to a folder in memory. Runs of [archive-cost.sh](data/archive-cost.sh) alternated.
+
+| Run | Median second's p99, without and with | Worst second's, from the seventh | Newest moment's age, at most | Restoring 3.8 GB | Only reading it |
+|---|--:|--:|--:|--:|--:|
+| 1 | 19.6, 11.7 ms | 66.6, 20.3 ms | 2.1 s | 8.7 s | 1.1 s |
+| 2 | 10.8, 9.5 ms | 14.3, 12.3 ms | 4.1 s | 9.0 s | 1.0 s |
+| 3 | 11.9, 9.6 ms | 16.8, 13.7 ms | 2.7 s | 7.6 s | 1.0 s |
+
+No archive had a gap, and no call failed beside one. The archiver left the starved follower after its second of silence. In two runs it reached a healthy one only a second later.
+
+The archiver does not make anything faster. The host grew calmer from run to run, and a run with an archiver rested for 10 s, during its first backup, before the load began. So these runs show only that its cost is below that noise.
+Both sides took notes of entries, so the cost of those was not measured.
+
+**Not measured:** a backup during the load, S3's speed, links of 1 Gbit/s, p99 while the store is frozen, and ten minutes of log. At the rate above, those 40 GB would take about 90 s to restore, and 11 s to read. `steadyhand lab run archive` is that run.
+A follower already sends 55 to 70 MB/s at this load, so on a link of 1 Gbit/s expect gaps. Compression is the next thing to try, for that and for the 5 TB a day.
+
 ## Tests
 
 `archive.TestDamageNeverGivesAnotherState` removes, cuts, lengthens, alters and swaps each object of a recorded sample. `TestAnArchiveRestoresEveryRevisionOfADestroyedCluster` compares restored clusters with a client's watch,

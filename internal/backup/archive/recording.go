@@ -40,7 +40,7 @@ type recording struct {
 	claimed    Position // the newest restorable moment
 }
 
-// A batch is what becomes one segment. It may have no entries, and only show that time has passed.
+// A batch is what becomes one segment. It may have no entries, and only show that time has passed. It never changes once it is passed on.
 type batch struct {
 	after uint64
 	last  Position
@@ -63,7 +63,7 @@ func (r *recording) run(ctx context.Context) error {
 	running.Go(func() {
 		defer close(logEnded)
 		for b := range batches {
-			r.retry(storing, "storing the log", func() error { return r.store(storing, b) })
+			r.store(storing, b)
 		}
 		if errors.Is(err, api.ErrLogGone) {
 			r.retry(storing, "recording a gap", func() error { return r.recordGap(storing) })
@@ -182,26 +182,28 @@ func (b *batch) add(piece *api.LogPiece, decoder *wire.Decoder) {
 	}
 }
 
-// store may be repeated after a failure.
-func (r *recording) store(ctx context.Context, b *batch) error {
+// store returns once the batch is in the archive, or ctx has ended.
+func (r *recording) store(ctx context.Context, b *batch) {
 	if len(b.body) > 0 {
-		name := nameOf(r.source.History, logKind, b.last, strconv.FormatUint(b.after, 10))
-		object := bytes.NewBuffer(make([]byte, 0, len(b.body)*9/8))
-		if err := r.Keys.Encrypt(object, func(w io.Writer) error { return writeEnvelope(w, name, b.body) }); err != nil {
-			return err
-		}
-		if err := r.Bucket.Put(ctx, name, object.Bytes()); err != nil {
-			return err
-		}
-		b.body = nil
-	} else if b.after == b.last.Index && b.current.IsZero() {
-		return nil
+		r.retry(ctx, "storing the log", func() error { return r.putSegment(ctx, b) })
+	}
+	if ctx.Err() != nil || len(b.body) == 0 && b.current.IsZero() {
+		return
 	}
 	r.mu.Lock()
 	// An entry's own time would overstate how fresh the archive is, if it came from a replica that was behind.
 	r.end = Position{b.last.Index, b.last.Revision, b.last.Hash, r.end.Time}.seenAt(b.current)
 	r.mu.Unlock()
-	return r.publish(ctx)
+	r.retry(ctx, "storing the log", func() error { return r.publish(ctx) })
+}
+
+func (r *recording) putSegment(ctx context.Context, b *batch) error {
+	name := nameOf(r.source.History, logKind, b.last, strconv.FormatUint(b.after, 10))
+	object := bytes.NewBuffer(make([]byte, 0, len(b.body)*9/8))
+	if err := r.Keys.Encrypt(object, func(w io.Writer) error { return writeEnvelope(w, name, b.body) }); err != nil {
+		return err
+	}
+	return r.Bucket.Put(ctx, name, object.Bytes())
 }
 
 func (r *recording) stored() Position {
