@@ -42,7 +42,7 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 
 | | etcd | Steadyhand |
 |---|---|---|
-| A slow replica | keeps its clients | sends etcd's clients away, and closes their new connections, `Status` included; a client that knows only that endpoint must wait, unless `--keep-stock-clients` is set |
+| A slow replica | keeps its clients | [sends etcd's Go clients away](stock-clients.md#the-exact-rules) if they have another endpoint, unless `--keep-stock-clients` is set |
 | A call that a replica turns away unapplied | various errors | `Unavailable`, "there is no connection available": the text on which etcd's Go client repeats a write |
 | Require-leader | fails new calls at once, streams after three election timeouts | fails both after one second without a leader |
 | Progress request while a watch starts at the next revision | dropped | answered |
@@ -56,6 +56,9 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | `RangeStream` with a sort target but no order | sorts each chunk on its own | sorted as a whole, in one chunk |
 | `GetStream` through our client | chunks | one chunk |
 | A malformed command | `Internal` | `InvalidArgument` |
+| A response's encoding | any valid protobuf | canonical, so that it does not depend on how a runtime merges or orders fields; requests may be encoded in any valid way |
+| A login at a member that has not caught up | answered | taken only while it knows of no leader, so that an operator can `accept-risk`, and with no revision. Out of service, it gives gRPC and JSON its reason instead; only etcd's Go client gets a token, and is made to log in again if that proves void |
+| `/health` and `/readyz` at a relay | no relay | they learn of alarms, and that no write has completed for 5 s, within a second |
 | Pings | at most one in 5 s, and only with a stream | one a second, with or without |
 
 [store-layout.md](store-layout.md) lists the store's own limits, and [docs/etcd.md](../docs/etcd.md) every call and flag.

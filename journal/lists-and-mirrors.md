@@ -26,3 +26,16 @@ A client that makes no calls was never tried, and so never sent away. And a stre
 The mirrors' p99 was 8,333, 8,946 and 30 ms before, and 779, 3,126 and 3,930 after. It depends on how many of the four happen to be at the slow replica.
 What is left is the 1.2 s until a replica counts as slow, or its goodbyes to other clients; a second's wait for the notice; and the events already queued, which cross the bad link first.
 Dropping those would be quicker, but a quiet watch whose last event was among them could resume from a compacted revision.
+
+## What a page costs
+
+These are the details behind [the manual](../docs/history.md#listing-and-then-watching).
+
+- **Steadyhand's client fetches a later page while the quorum is asked**, if its limit is 128 keys or more. It sends two reads at once: a serializable one for the keys, and a linearizable one
+  for the header, the caller's rights and compaction. So the page is still linearizable, and counts twice in the metrics.
+- **A page costs in proportion to itself**: the keys in its span, the deleted ones that are still remembered included, and the versions that those have had since.
+  Its `count` is exact, and comes from the index, less what has been created and deleted since. Each replica reads those changes once, for all lists,
+  and after that a page pays two binary searches for every 4,096 of them.
+- A long read goes in slices between other work, and a client has two at a time.
+
+Watchers of one range at one replica share each encoded event, if they are of one [party](../docs/capacity.md#shares). Nothing is queued for one that reads slowly:

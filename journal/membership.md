@@ -28,7 +28,7 @@ These were reasoned about. Only the chosen one was built.
    the others include one from every quorum of that roster, of the one before and of the one after. So the winner's log has the next
    change if it was committed, and by rule 3 there is no second.
 5. What is left is a former set of voters, all running, at least half with lost disks, and none having heard better. They cannot be told from
-   the cluster as it was. [The guarantees](../docs/guarantees.md#while-the-members-change) say so.
+   the cluster as it was. [The guarantees](../docs/recovery.md#while-the-members-change) say so.
 
 We tried to weaken "fewer than half" to "no majority" by making a unanimous election wait for a learner whose promotion is in the log. That
 learner can have the best log and yet be unable to campaign, so the election would never end. It was dropped before it was built.
@@ -75,6 +75,6 @@ That is what deposed the leaders. The stall ends just before the file is committ
   is not working while its disk is full or hung. One that has been moved may still work, over the connections that it makes itself, so restart each at its new address before you move the next.
   One that can be reached only by way of the member that goes does not count either.
 - A folder with data says which cluster its replica is of. It is refused if the members in `--initial-cluster` answer that the replica is one of
-  another cluster. While none of them answers, or they have yet to found theirs, it runs in the folder's cluster, unless [the flags show a larger one](../docs/guarantees.md#disks-from-before-the-cluster-grew). So empty a machine before you move it to another.
+  another cluster. While none of them answers, or they have yet to found theirs, it runs in the folder's cluster, unless [the flags show a larger one](../docs/recovery.md#disks-from-before-the-cluster-grew). So empty a machine before you move it to another.
 - With TLS between peers, a replica hears only hosts that it knows to be members, or that such a host has signed for. One that missed its own removal says only that it
   is cut off. And if its disk and flags name none of the present members, and the certificates of those that they name have expired or been revoked, it needs an empty folder, `existing` and a current `--initial-cluster`.

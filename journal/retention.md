@@ -24,3 +24,17 @@ History on disk was not tried, since memory was not the limit in any run.
 
 **Measured.** An unmodified API server's version outlasted 600 MB of creations and deletions, with no watch cache rebuilt. That took 98 s on a busy machine.
 Under the load of [past-pages](past-pages.md) a replica's peak was 2.3 to 2.4 GiB after 63 s, where `861b0a1` had 1.7 after 20 s. Retention was not timed apart from that change.
+
+## Starting with less memory
+
+These are the rules behind [the manual](../docs/history.md#moving-to-less-memory).
+
+A replica that starts with less memory than its history needs leaves out the oldest values. It serves once the leader has trimmed those, which it does itself at once if it leads.
+A lone member does this as soon as it would pass its budget. One of several first takes what the machine can spare, and then the file below, since the leader may have a larger budget.
+So before moving to smaller machines, lower `--memory-budget` on every replica, and let the cluster trim. If the log has transactions that read past revisions, the start keeps the values of those revisions too.
+A replica that is still waiting when such a transaction comes answers no more, and says that its state differs. If one restart does not cure that, empty its folder. Others copy the state from it only if the leader has no more history, or there is no leader.
+
+On Linux, whatever still does not fit goes to a nameless file in the data folder, and the replica warns. So do too many keys, and the state of a leader with a larger budget.
+The file takes at most half of the disk's free room. Its cached pages count in the process's resident size, which can thus pass the budget, but the kernel takes them back as it needs. The replica is slow until all fits again. If the disk damages the file, that counts as [damaged memory](../docs/operations.md#damaged-memory).
+
+Time stands still while no leader commits. A replica that has restarted or copied its state does not know the age of the history that it came by, and as leader keeps that for up to one more period.

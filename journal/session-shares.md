@@ -40,3 +40,24 @@ in the log at the start. The price is one more death before the name is known. S
 **Skipping it.** Rewriting the logs would break Raft's rule that an index and a term identify an entry. A log entry that orders the skip cannot be
 reached, since it comes after the command. So it is a flag, and the skip is recorded in the replicated state: the hash then differs on a replica that ran the
 command, and copies of the command are skipped too. That check is made at ticks, so it exposes a wrongly told replica but does not prevent its first answers.
+
+## The exact rules
+
+[The manual](../docs/security.md#sessions) has what a user sees. These are the rules behind it, at cluster version 4.
+
+A **session**, which holds the results kept for retries, belongs to the first user who uses it. Anyone else, even root, is refused, until that user is deleted and the results with it.
+That refusal is `Aborted` and not "permission denied", since the owner's attempt may have run. A Go client whose credential becomes another user's opens a new session by itself.
+Make the client's name in a [request identity](../docs/etcd.md) hard to guess, or another user could take it first. If a deleted user's certificate repeats a write
+that succeeded, it is told so, or at worst that it may have. A write that was denied stays denied, whatever is granted later: to try again, use a new identity.
+The session from which a replica lends identities is that replica's alone, with authentication on or off.
+
+Sessions and kept results have limits that all share. Once one is reached, whoever holds the most gives up their oldest, so a user within an equal share
+loses nothing. Of results, unless one party has half the room, the oldest go first among all who are over their share, and never the newest 2 MiB. A result counts against its sender even in a session that a replica has lent. A user whose sessions are crowded out finds its own old
+commands refused as forgotten, and nobody else does, until that user is deleted or authentication is turned off. An identity is its user's: once its
+session is gone, another user who sends the same one makes a new write.
+
+With authentication off, the log tells clients apart only by their sessions. A session is then sure of half an equal share of the results, and a flood of new sessions
+displaces itself before any that has been used at two different times. A client that floods on purpose can imitate that, and it still raises
+the one floor that all share: a new client's first write is refused as forgotten if some 50,000 sessions were opened since it last heard from the cluster.
+Steadyhand's client and the relay then send it again with a newer index, if the replicas can tell that no copy ran. It still fails if a copy was lost meanwhile, or if its caller named it.
+No write ever runs twice. Where clients cannot be trusted that far, turn authentication on.

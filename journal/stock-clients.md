@@ -90,3 +90,27 @@ when the goodbyes were paced.
 
 **Still open.** Clients that are not etcd's Go client get none of the bouncing, since most would report it as an error.
 The JSON gateway now answers `Status` during shedding; gRPC still cannot.
+
+## The exact rules
+
+[The manual](../docs/etcd.md#when-a-replica-is-slow) has what a user sees. These are the rules behind it, at cluster version 4.
+
+| The replica | etcd's Go client | Other clients |
+|---|---|---|
+| has answered no write for 50 ms | New writes are held, for 1 s at most, so that they can still be bounced. | No change. |
+| is accused by its peers, of anything but a slow disk | Calls for keys and leases, except RangeStream, are bounced, and the client repeats them on the next replica. One that comes back is served, and after two of those its client is mostly left alone. A call is not bounced if it has under 0.4 s left, or its request took a second to arrive. | No change. |
+| is cut off from the majority, or its consensus loop has hung for a second | Calls that need a quorum are bounced, more slowly each time. Serializable reads are not. Keep-alives end, as do watches after a progress notice, and both resume by themselves. | No change. |
+| has been slow for 1.2 s | As when it is accused. A client whose bounced call does not come back has been served elsewhere, and gets GOAWAY. Its reads and streams move, and its writes finish. Half a second later the calls that never arrived are bounced. From Linux 6.15, lost packets go to it again at least once a second, and its connection fails after 15 s of silence. Any other client's watch stream ends once 16 KiB of events pile up, and resumes at its next endpoint, unless it has a token or over 16 watches. One that comes back twice is left alone for a minute. | Those that watch [`steadyhand.NotSlow`](../docs/other-languages.md#without-a-relay) leave. |
+| has round trips to those clients of over 1.5 times every other's, and 45 ms more, while no other is slow (Linux only) | The same, but any event ends such a watch stream. | No change. |
+| is starved of CPU | As when it has been slow, but unread calls are bounced with the GOAWAY: 48, and as many as that client makes in 5 s, up to 1,024. Any more wait to be read, as do all those of up to 256 connections that have brought a RangeStream, Observe or Snapshot. | The same. If any client is sent away, new connections wait for up to 5 s. |
+| is cut off or out of service, and gets a stream from a client that has logged in elsewhere | GOAWAY, and it is kept out for 3 s, so that its next stream goes there too. It must have seen a login on that connection, so a replica that gets nothing but the logins of a client's `KeepAlive` bounces one. Until then every other new watch is refused, and gRPC takes it to the next endpoint. | No change. |
+| is starting or leaving, or is catching up and cannot [forward](../docs/etcd.md#when-a-replica-is-behind) | GOAWAY. Streams and reads end with `Unavailable`, and writes get 5 s to finish. | The same. |
+
+Only a call that certainly has not been applied, or that is harmless to repeat, is bounced. As a rule gRPC repeats it once by itself, up to 256 KiB. Any other bounce costs an attempt, and a warning in the client's log. The Go client is known by the
+`client-api-version` that it sends. The next connection of one that was sent away is left without a handshake, and let in at 1,000 a second once
+the replica is well. Until then it is opened for 2 ms about once a second, or down to once in 15 s at a starved replica, and less often in a crowd. Calls that were waiting for it are served, and their client is let in. A client that makes no calls keeps its connection, and one behind an HTTP/2 proxy is not moved at all. A starved replica has no time to find out who has other endpoints, so one that has had 200 gRPC connections
+bounces a call of each Go client beforehand, a few seconds after it connects. `--keep-stock-clients` turns all of this off.
+
+**Under heavy packet loss, calls can still time out**, and a write's outcome is then unknown. A request or its answer may wait in TCP's retransmissions before the client has been sent away.
+Writes that a replica has already taken wait while its links to its peers stall, so many clients can fail at once.
+With each replica in turn losing 20% of its packets each way, [up to 3 puts of 60 clients timed out in most runs of 92 s, and 46 in the worst](last-changes-check.md#puts-that-time-out-under-loss).

@@ -134,3 +134,25 @@ The caller's remedy is the same as after any unknown outcome: ask again with the
 **An independent check of this proof** (model-labelled) finds it sound: no rule is right in both runs. But it does not show that to lead by a read is safe, and the manual suggested that.
 If C's server is only slow or cut off, it withdraws the key of the failed call, however late, and C's read does not stop that. To keep such a key would leave every abandoned candidate leading, as in [B10](b10-abandoned-campaign.md).
 So C must first proclaim, or ask again. Promise 2 now says so, and `steadyhand.TestAProclaimKeepsTheKeyOfACampaignThatHasFailed` shows both outcomes.
+
+## The exact rules
+
+[The manual](../../docs/etcd.md#locks-and-elections) has what a user sees of the Lock and Election services. These are the rules behind it, at cluster version 4.
+
+The services and Go's `concurrency` package can contend for the same lock. Unlike on etcd, a failed call of a service never deletes a key that the package has used with the same lease. Such a key stays until it is unlocked, or its lease ends. So does one that was imported from etcd.
+
+- A waiter whose lease ends fails at once, with "mutex: session is expired". etcd lets it wait for its turn first, and then tells
+  a candidate that it leads.
+- If two calls wait for one key and the later gives up, the other joins the end of the line again. It gets `Aborted` instead if it does not come straight from gRPC for Go, or before cluster version 4.
+  No call joins again once a client has deleted its key, or tried to. It gets "mutex: session is expired", as on etcd.
+- A call checks that its caller is still there before it writes, which takes a round trip, or two over HTTP/1.1.
+- Over HTTP/1.1, a call that takes 0.2 s to read its key, and finds it newly changed, gets `Unavailable`. Its caller may have asked again elsewhere.
+- Asking again with the same lease keeps the place in line, and writes the key again. So the cleaning up after a call that timed out
+  cannot release a lock that its retry has won. Each write depends on what the call last read, so one that lands late undoes neither a Proclaim nor an Unlock.
+  (For that, a comparison whose `result` is 140, which etcd ignores, means "not written or deleted since this revision".)
+- An error such as "requested lease not found" keeps its gRPC code, where etcd reports `Unknown`.
+
+A call that fails gives up its place as soon as writes complete, even if its credential has ended.
+
+A caller has the lock only once its call has returned. A Lock's key that has been first for 3 s, with no call to claim its turn, is deleted, unless puts are being refused, or [about 40,000](b1361-evictions-forgotten.md) that were deleted so have yet to be unlocked or lose their leases. So a replica or relay that is killed or frozen holds up a line only that long, and under half a second for each further key. Slow commits lengthen both.
+A call that was only held up then joins the end of the line, unless a delete has covered its key since, or its lease has ended. One whose [answer is lost](b140-unanswered-join.md#a-turn-is-claimed-in-the-log) has an unknown outcome, like any write, and may hold the lock. So repeat it with the same lease, on any replica, or revoke the lease.
