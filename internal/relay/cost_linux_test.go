@@ -143,7 +143,7 @@ func restBehindRelay(ctx context.Context, b *testing.B, running *sync.WaitGroup,
 func BenchmarkUpstreamOfWorkers(b *testing.B) {
 	for _, shape := range []struct{ sidecar, tier bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		b.Run(fmt.Sprintf("%+v", shape), func(b *testing.B) {
-			workers := 8000
+			workers := 5000
 			if !shape.sidecar { // This process may have only 20,000 descriptors.
 				workers = 3000
 			}

@@ -75,7 +75,7 @@ sidecars:
   resources:
     requests:
       cpu: 50m
-      memory: 32Mi
+      memory: 48Mi
     limits:
       memory: 256Mi
   nodeSelector: {}
