@@ -37,13 +37,16 @@ func TestOverloadIsKeptAtTheClient(t *testing.T) {
 		c.connected(cli)
 		refusals := overload(c)
 		wait := offer(cli, 5000, 2*time.Millisecond, time.Second) // five times what two replicas can do
+		end := time.Now()
 		if _, err := cli.Put(within(t, time.Second), "k", "v"); err != nil && !errors.Is(err, rpctypes.ErrTooManyRequests) {
 			t.Errorf("a call that was kept out ended with %v", err)
 		}
-		end := time.Now()
 		wait()
-		if took := time.Since(end); c.revision() < 700 || refusals.Load() > int64(c.revision()/4) || took > 300*time.Millisecond {
+		if took := time.Since(end); c.revision() < 700 || refusals.Load() > int64(c.revision()/4) || took > time.Second {
 			t.Errorf("%d applied and %d refused; the backlog lasted %v", c.revision(), refusals.Load(), took)
+		}
+		if _, err := cli.Put(within(t, 300*time.Millisecond), "k", "v"); err != nil {
+			t.Errorf("the first call after the backlog ended with %v", err)
 		}
 	})
 }
