@@ -16,7 +16,7 @@ const (
 	outrun = 1.5
 	// ampleShare of a modest disk, which is 30 MB a second, writes a base of 2 GB in about a minute.
 	ampleShare = 0.3
-	// leastShare of a modest disk is every class's floor. It is four chunks a second, which show when a late disk has recovered.
+	// leastShare of a modest disk, or of a slower one, is every class's floor. That is four chunks a second, which show when a late disk has recovered.
 	leastShare = 0.01
 	// mostFloors is the share of the disk that all floors may take together. It lets one class outrun a log that has the rest.
 	mostFloors = outrun / (1 + outrun)

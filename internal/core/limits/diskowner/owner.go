@@ -281,7 +281,7 @@ func (o *Owner) divide(now time.Duration) {
 	wanted := [classes]float64{checkpoint: o.demand.Least, CatchUp: copying, Backup: copying}
 	left := mostFloors * o.gauge.capacity()
 	for _, class := range [...]Class{checkpoint, CatchUp, Backup, Scrub} {
-		o.floors[class] = max(min(wanted[class], left), leastShare*o.modest)
+		o.floors[class] = max(min(wanted[class], left), leastShare*min(o.modest, o.gauge.capacity()))
 		o.shares.SetFloor(class, o.floors[class]/rate)
 		if o.active(class, now) {
 			left -= o.floors[class]
