@@ -80,6 +80,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [fewer-guesses](fewer-guesses.md): logins are passed on, and a bounce is also a refusal, so that steering guesses less about a client.
 - [admission](admission.md): one window, steered by the round trip; refusals only for a growing queue; expiry waits for late renewals.
 - [backlogs](backlogs.md): an overload ends with its cause: one window for reads, writes and refusals, fresh calls first, and a paced backlog.
+- [backlog-pace](backlog-pace.md): a backlog asks only for the rate that it needs, and a flooded replica gets one probe at a time.
 - [congestion](congestion.md): a long queue in a replica lowers goodput, so marked answers keep an overload in the clients.
 - [background](background.md): one budget for copies and huge reads; a checkpoint adds 0.3 ms to the median.
 - [overload](overload.md): the first rules for overload, since replaced.
@@ -758,7 +759,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.
 - [B1910](bugs/b1910-emptied-member-founds.md): an emptied member passed for a lone container, and founded a second cluster.
 - [B1911 to B1913](bugs/b1911-quotas-read-independently.md): the reserve had no bound, a rate stranded a key in a line, and a replica's own reads were throttled.
-- [B1914 to B1916](bugs/b1914-end-of-a-backlog-fails.md), open: the end of a backlog fails after a surge on full links, and those on full disks or processors linger.
+- [B1914 to B1916](bugs/b1914-end-of-a-backlog-fails.md): the end of a backlog fails after a surge on full links, which is open; those on full disks or processors lingered.
 - [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
 - [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
 - [B1537](bugs/b1537-helm-wait.md): `helm --wait` waited for nothing.

@@ -92,6 +92,6 @@ The first column is from a few commits earlier, with the links' capacity taken a
 - A caller that retries with a new deadline, without end, is a cause that never ends.
 - The first second of a sudden overload is the worst, since the replicas must read all that was sent before the first marks. Goodput was 57% then, with processors scarce.
 - The disks answer 23,000 writes a second, but only 19,800 from about 35 s into the overload, when a checkpoint is due. That began with the disk's owner, and was not traced. The test first asked for 90% of 23,000, and now asks for 90% of 21,500.
-- With 50 busy clients and scarce disks, p99 was normal 2.1 s after a surge of 5 s in the last run, and within 2 s in earlier ones. That is [B1915](bugs/b1914-end-of-a-backlog-fails.md#open-b1915).
+- With 50 busy clients and scarce disks, p99 was normal 2.1 s after a surge of 5 s in the last run, and within 2 s in earlier ones. That is [B1915](bugs/b1914-end-of-a-backlog-fails.md#b1915).
 - The scenarios' disks are stated to the replicas. Unstated, at 25 MB/s, scrubbing took so much of them that p99 stayed at 79 ms with no overload.
 - etcd's clients get no marks. They are refused once a queue has grown for a second, and no scenario has them.

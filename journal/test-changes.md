@@ -631,7 +631,7 @@ Ten times the writes did not help. It now has a small window, which the state lo
 
 ## The lasting overload of processors
 
-Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged. It has yet to be checked independently.
+Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged. It has yet to be checked independently.
 | `sim.TestALearnersLateReportElectsNoEarlierVoters` | It requires what it expected to fail, with the same stalls, among four voters too. No read may be answered without the newcomer, and the write must be there once that returns. | B1891 is fixed. |
 
 ## A member's disk beyond the marks (B1950)
@@ -648,7 +648,7 @@ Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlo
 | The simulator's check | **It was looser than the guarantees as they then stood.** It excuses a refusal whenever the pool has changed, as when a standby was removed, though only swaps had changed the voters. The scripted case requires just that. The trail keeps only a digest of the pool, so a replica cannot tell more. The guarantees have since been narrowed to fit. The check is otherwise as strict: it needs 32 marks, the `Untraced` conflict, and a voter's disk that names other voters. |
 | B1960's argument | It holds, and its last sentence is enough. The excused log ends in an entry of a leader whose term is at least the synced one, and later than the recorded entry's. So it has all that this leader had from earlier terms, and with it every entry that this replica's acknowledgements can have helped to commit. The vote is still checked apart. |
 | B1950's fix | It only makes `WentOnWithout` false more often, and only for the side that has seen more swaps end. A real second history with more swaps is then not stopped by this rule, as the bug's file admits. |
-Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#open-b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged.
+Two of its checks became expected failures of [B1916](bugs/b1914-end-of-a-backlog-fails.md#b1916), once every scenario scrubbed. The system was not fixed. The load, seed and limits are unchanged.
 
 ## A learner's late report
 
@@ -687,3 +687,12 @@ The restorations and new tests of earlier readings, which say that they had no s
 | `relay.TestARelayGivesAnotherTheMeansToKnowItAgain` | `steadyhand.TestStreamsOutliveTheirJWTAndEveryRelayBehindTheirSidecar` replaces it. | It required a blank receipt, one possible cure for B1404. The new test requires that the lease and the watch last. |
 | `routing.TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime` | It adds twins, as the client does, and must pass. The limit is still 5 s, now until a call is sent, with none to four dials lost where it had one. | B1360 is fixed. |
 | `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | Its last step must pass, with the same limit. | B1100 is fixed. |
+
+## The backlog's pace
+
+These changed with [the pace](backlog-pace.md), and have yet to be checked independently.
+
+| Test | Change | Why |
+|---|---|---|
+| The expected failures of B1915 and B1916 are cases of `scenario.TestASurgeEndsWithItsCause` and `TestALastingOverloadEndsWithItsCause` again | Stricter. Loads, seeds and limits are the first ones. | Both are fixed. |
+| `client.TestOverloadIsKeptAtTheClient` | The backlog must end within 1 s of the load, where it had until 300 ms after a last call of up to 1 s. A call after that must now succeed within 300 ms. | The old check failed in 12 runs of 30 at `7a51bb65`: whenever that last call was answered *promptly*, as fresh calls are meant to be. The load and the other limits are the same. |

@@ -11,20 +11,20 @@ const (
 	// A window's own swings move it by less.
 	shrinkPart  = 16
 	leastShrink = 3
-	// A backlog is starved if it has had less than one turn for every starvedPart fresh calls, for paceTime.
-	starvedPart = 8
 	// A call is not sent with less than reserveFactor times the latest answer's time left, or one part in that many of its own.
 	// It would probably time out in the cluster, with an unknown outcome, and take the place of a call that would not.
 	reserveFactor = 4
 
-	// After a late answer, a client with a backlog sends at paceShare of the rate at which it was answered in the overload.
-	// At 0.85, the p99 of simulated replicas that were short of processors stayed at five times its healthy value.
-	paceShare = 0.7
-	// The share is hopelessShare while calls are running out of time. Saving a few more is not worth delaying the fresh ones.
-	hopelessShare = 0.1
-	// After a run of n prompt answers, the share is greater by the square of n/paceRun. So it stays near a limit
-	// that is still there, and soon leaves one that has gone.
+	// A backlog's calls should be sent within drainWithin of their beginning, or sooner if their deadlines call for it.
+	// That leaves a call of the usual 5 s time for a few late answers to slow the pace.
+	drainWithin = 6 * staleAfter
+	// After a late answer, a backlog has leastShare of the rate at which its client was answered in the overload. Each
+	// promptRun prompt answers in a row add the whole of that rate. With 0.5 and 2, full links stayed full for 4 s.
+	leastShare = 0.125
+	promptRun  = 8
+	// A hopeless backlog has one part in paceRun, and the cube of the run over paceRun. Saving a few more calls is not
+	// worth delaying the fresh ones. So it stays well under a limit that is still there, and soon leaves one that has gone.
 	paceRun = 32
-	// paceTime is how long a client remembers its rate of answers, and that its queue is hopeless.
+	// paceTime is how long a client remembers its rate of answers, that its queue is hopeless, and that fresh calls come.
 	paceTime = 2 * staleAfter
 )

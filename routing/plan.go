@@ -122,6 +122,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.replenish(&plan, min(r.needed(), want), now)
 	r.rebalance(&plan, want, now)
 	r.pending(r.extraUntil, now)
+	r.passProbeTurn(now)
 	for _, e := range r.endpoints {
 		r.pending(r.expiry(e), now)
 		r.pending(r.retryAt(e), now)

@@ -53,7 +53,7 @@ func (r *Router[T]) Behind(e *Endpoint[T], now time.Duration) bool {
 		noneIsRead := now >= r.trustedTo+probeAfter
 		behind = e.outstanding >= backlogCalls && isDoubted(e) || noneIsRead && slices.ContainsFunc(r.connected, isInDoubt)
 		if behind || e.outstanding >= backlogCalls && now >= g.busySince+probeAfter {
-			r.probe(g, now)
+			r.probeInTurn(g, now)
 		}
 	}
 	g.holdsBack = g.holdsBack || behind
@@ -82,6 +82,31 @@ func (r *Router[T]) probe(g *reading, now time.Duration) {
 	}
 }
 
+// A probeTurn lets Behind have one probe out at a time. A probe costs a flooded replica as much as a call, and
+// one echo is enough to end the doubt of all. The turn ends with any echo, or after probeRest.
+type probeTurn struct {
+	endsAt  time.Duration
+	awaited bool // by another connection
+}
+
+func (r *Router[T]) probeInTurn(g *reading, now time.Duration) {
+	switch {
+	case g.probing:
+	case r.pending(r.probeTurn.endsAt, now):
+		r.probeTurn.awaited = true
+	default:
+		r.probeTurn.endsAt = now + probeRest
+		r.probe(g, now)
+	}
+}
+
+// passProbeTurn is part of a plan. Routing the calls again causes the next probe.
+func (r *Router[T]) passProbeTurn(now time.Duration) {
+	if t := &r.probeTurn; t.awaited && !r.pending(t.endsAt, now) {
+		t.awaited, r.ranksChanged = false, true
+	}
+}
+
 func (r *Router[T]) probeIsLate(g *reading, now time.Duration) bool {
 	return g.probing && now >= g.probedAt+probeAfter+2*r.distance
 }
@@ -105,7 +130,10 @@ func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
 	} else {
 		r.trust(g, now+probeRest)
 	}
-	g.probing = false
+	g.probing, r.probeTurn.endsAt = false, now
+	if r.probeTurn.awaited {
+		r.due = 0
+	}
 	r.surveyEcho(e, now)
 	r.timeEcho(e, now)
 	r.release(g) // Those that must still wait cause another probe.

@@ -64,6 +64,7 @@ type Router[T any] struct {
 
 	distance  time.Duration // the least time from any call to its answer, or zero; a survey can raise it
 	trustedTo time.Duration // the latest of any connection; see reading
+	probeTurn probeTurn
 
 	evidence
 	pool

@@ -277,3 +277,34 @@ func TestAwaitedReplicasDoNotKeepAHealthyOneFromBeingDialled(t *testing.T) {
 		t.Error("the last healthy replica was not dialled")
 	}
 }
+
+func TestConnectionsThatAreNotReadTakeTurnsAtProbes(t *testing.T) {
+	r := newRig()
+	for i := range 2 * backlogCalls {
+		var c Call[int]
+		r.Begin(&c, uint64(i+1), Costly, 0)
+		r.Route(&c, r.now, func(e *Endpoint[int]) bool { return e == r.endpoints[i%2] })
+	}
+	probed := func() []*Endpoint[int] {
+		for _, e := range r.endpoints[:2] {
+			r.Heard(e, r.now)
+			r.Behind(e, r.now)
+		}
+		return r.Plan(r.now).Probe
+	}
+	r.now += probeAfter
+	if got := slices.Concat(probed(), probed()); !slices.Equal(got, r.endpoints[:1]) {
+		t.Fatalf("%d probes went at once", len(got))
+	}
+	// The first replica never echoes, and must not keep the second from showing that it reads.
+	if due := r.Due(); due > r.now+probeRest {
+		t.Fatalf("the next plan is %v away", due-r.now)
+	}
+	r.now += probeRest
+	if !r.Plan(r.now).RouteCalls || !slices.Equal(probed(), r.endpoints[1:2]) {
+		t.Fatal("the second connection got no turn")
+	}
+	if r.Echoed(r.endpoints[1], r.now); r.Behind(r.endpoints[1], r.now) {
+		t.Error("a prompt echo ended no doubt")
+	}
+}

@@ -12,11 +12,11 @@ import (
 // Calls go in order, since that fails the fewest. But then the queue that an overload has built delays every later
 // call, long after its cause: 5 s at 1.5 times the capacity take 8 s to drain at 0.7 times. So a queue that is stale is
 // set aside as a backlog, in two cases. Either it is shrinking, and so the overload has ended. Or it is hopeless: calls
-// are running out of time in it, and no order can save them all. Fresh calls then go first, and the backlog gets what
-// they leave of a pace that keeps latency normal.
+// are running out of time in it, and no order can save them all. Fresh calls then go first, and the backlog is paced so
+// that their latency stays normal: see backlogRate.
 //
-// If fresh calls leave next to nothing, there is no capacity to spare after all. Order is then restored, unless the
-// queue is hopeless. So a fixed number of callers that each wait for an answer all take turns, however long the queue.
+// If marks go on all the same, the overload has not ended, or there is no capacity to spare. Order is then restored,
+// unless the queue is hopeless. So a fixed number of callers that each wait for an answer all take turns.
 type waitingRoom[T any] struct {
 	again, fresh, backlog turns[T] // in the order in which they are served; the first were refused
 	calls                 int      // in all three
@@ -27,10 +27,9 @@ type waitingRoom[T any] struct {
 	firstMarkAt, lastMarkAt time.Duration // refusals too; zero if there has been none since the room was empty
 	hopelessUntil           time.Duration
 
-	pace      pace
-	freshAt   time.Duration // when a fresh call last went ahead of the backlog
-	overtaken int           // fresh calls that have gone beyond their part; see starvedPart
-	fedAt     time.Duration // when that was last zero
+	pace       pace
+	newestAt   time.Duration // when the newest call began
+	setAsideAt time.Duration // the backlog
 }
 
 // join adds a call to one of the lists.
@@ -39,7 +38,7 @@ func (r *waitingRoom[T]) join(list *turns[T], t *Turn[T]) {
 		*r = waitingRoom[T]{hopelessUntil: r.hopelessUntil}
 	}
 	list.push(t)
-	t.state = waiting
+	t.state, r.newestAt = waiting, max(r.newestAt, t.began)
 	r.calls++
 }
 
@@ -52,7 +51,8 @@ func (r *waitingRoom[T]) remove(t *Turn[T]) {
 func (r *waitingRoom[T]) leave(t *Turn[T], now time.Duration) {
 	r.remove(t)
 	if t.isStale(now) && !r.inTime(t, now) && r.overloaded() {
-		r.hopelessUntil = now + paceTime
+		// Once answers are prompt again, the next call runs out of time only at its deadline.
+		r.hopelessUntil = max(now+paceTime, t.deadline+staleAfter)
 	}
 }
 
@@ -95,7 +95,11 @@ func (r *waitingRoom[T]) take(inFlight int, now time.Duration) *Turn[T] {
 		t = r.fresh.first()
 	}
 	if r.backlog.first() != nil {
-		t = r.paceBacklog(t, now)
+		r.pace.earn(r.backlogRate(now), now)
+		if t == nil && r.backlogDueAt() <= now {
+			r.pace.spend()
+			t = r.backlog.first()
+		}
 	}
 	if t != nil {
 		r.remove(t)
@@ -103,35 +107,39 @@ func (r *waitingRoom[T]) take(inFlight int, now time.Duration) *Turn[T] {
 	return t
 }
 
-// paceBacklog charges for a fresh call, or else returns the backlog's oldest if the pace allows it.
-func (r *waitingRoom[T]) paceBacklog(fresh *Turn[T], now time.Duration) *Turn[T] {
-	oldest, hopeless := r.backlog.first(), now < r.hopelessUntil
-	r.pace.earn(hopeless, now)
-	if fresh != nil {
-		r.freshAt = now
-	}
-	// While fresh calls are late anyway, or there are none, no call is left to fail for their sake.
-	if now-min(r.pace.promptAt, r.freshAt) >= paceTime && !hopeless && oldest.deadline-now < (oldest.deadline-oldest.began)/(reserveFactor-1) {
-		return oldest
-	}
-	if fresh != nil {
-		r.pace.spend()
-		r.overtaken++
-		return fresh
-	}
-	if r.pace.dueAt() > now {
-		return nil
-	}
-	r.pace.spend()
-	if r.overtaken -= starvedPart; r.overtaken <= 0 {
-		r.overtaken, r.fedAt = 0, now
-	}
-	return oldest
+// backlogDueAt returns when the backlog's next call may go. Once no fresh calls come, none is left to fail for their sake.
+func (r *waitingRoom[T]) backlogDueAt() time.Duration {
+	return min(r.pace.dueAt(), max(r.newestAt+paceTime, r.backlog.first().sendBy(), r.hopelessUntil))
 }
 
-// passOver removes the oldest calls that have too little time left, unless nothing else waits.
+// backlogRate returns how many of its calls the backlog may send in a second.
+//
+// It asks only for the even rate that empties it in time. Looking for more would mean going faster until an answer is
+// late, and a rationed disk or processor gives no warning before all are. How much of that rate it gets depends on how
+// many answers in a row have been prompt. A hopeless backlog has no such rate, and gets little until that run is long.
+func (r *waitingRoom[T]) backlogRate(now time.Duration) float64 {
+	capacity, run := r.pace.capacity, r.pace.run
+	if now < r.hopelessUntil {
+		share := run / paceRun
+		return capacity * (1.0/paceRun + share*share*share)
+	}
+	allowed := capacity * (leastShare + run/promptRun)
+	if now >= r.backlog.first().sendBy() {
+		return allowed
+	}
+	needed := float64(r.calls) / max(r.backlog.last().sendBy()-now, staleAfter).Seconds()
+	return min(max(needed, capacity*leastShare), allowed)
+}
+
+// sendBy returns when a call should have left the backlog.
+func (t *Turn[T]) sendBy() time.Duration {
+	timeout := t.deadline - t.began
+	return t.began + min(drainWithin, timeout-timeout/reserveFactor)
+}
+
+// passOver removes the oldest calls that have too little time left. The last is sent all the same, unless the queue is hopeless.
 func (r *waitingRoom[T]) passOver(list *turns[T], now time.Duration) {
-	for t := list.first(); t != nil && r.calls > 1 && r.overloaded() && !r.inTime(t, now); t = list.first() {
+	for t := list.first(); t != nil && (r.calls > 1 || now < r.hopelessUntil) && r.overloaded() && !r.inTime(t, now); t = list.first() {
 		r.leave(t, now)
 		t.state = passedOver
 	}
@@ -140,8 +148,7 @@ func (r *waitingRoom[T]) passOver(list *turns[T], now time.Duration) {
 // reorder restores the order, or sets a stale queue aside.
 func (r *waitingRoom[T]) reorder(unanswered int, now time.Duration) {
 	hopeless := now < r.hopelessUntil
-	starved := r.overtaken >= 2*starvedPart && now-r.fedAt >= paceTime
-	if r.backlog.first() != nil && starved && !hopeless {
+	if r.backlog.first() != nil && r.lastMarkAt-r.setAsideAt >= paceTime && !hopeless {
 		r.backlog.takeAll(&r.fresh)
 		r.fresh.takeAll(&r.backlog)
 		r.peak = 0
@@ -150,18 +157,18 @@ func (r *waitingRoom[T]) reorder(unanswered int, now time.Duration) {
 	shrinking := r.peak-unanswered >= max(r.peak/shrinkPart, leastShrink)
 	if r.fresh.first().isStale(now) && (hopeless || shrinking) && r.overloaded() && (r.setAside || r.pace.run == 0) {
 		r.backlog.takeAll(&r.fresh)
-		r.overtaken, r.fedAt, r.freshAt, r.setAside = 0, now, now, true
+		r.setAside, r.setAsideAt = true, now
 		r.pace.measure(now)
 	}
 }
 
-// A pace is a token bucket for all of a client's calls, of which only a backlog's wait for it. Its measure of the
+// A pace is a token bucket for a backlog. Its measure of the
 // cluster's capacity is the rate at which this client was being answered when the backlog was set aside.
 type pace struct {
-	answers, span        float64 // a count, and the seconds in which it was made; both decay over paceTime
-	answeredAt, promptAt time.Duration
-	capacity             float64 // calls a second
-	run                  float64 // prompt answers in a row
+	answers, span float64 // a count, and the seconds in which it was made; both decay over paceTime
+	answeredAt    time.Duration
+	capacity      float64 // calls a second
+	run           float64 // prompt answers in a row
 
 	rate, tokens float64
 	earnedAt     time.Duration
@@ -174,7 +181,6 @@ func (p *pace) answered(late bool, now time.Duration) {
 	if late {
 		p.run = 0
 	} else {
-		p.promptAt = now
 		p.run += min(elapsed.Seconds()/paceTime.Seconds()*paceRun, 1) // A busy client's many answers count no faster than time passes.
 	}
 }
@@ -182,24 +188,18 @@ func (p *pace) answered(late bool, now time.Duration) {
 // measure takes the present rate of answers as the capacity, and empties the bucket.
 func (p *pace) measure(now time.Duration) {
 	p.capacity = max(p.answers, 1) / max(p.span, staleAfter.Seconds())
-	p.tokens, p.earnedAt = 0, now
+	p.tokens, p.rate, p.earnedAt = 0, 0, now
 }
 
-// earn adds the tokens for the time that has passed. The bucket holds enough for a timer that is a little late.
-func (p *pace) earn(hopeless bool, now time.Duration) {
-	share := paceShare
-	if hopeless {
-		share = hopelessShare
-	}
-	p.rate = p.capacity * (share + p.run*p.run/(paceRun*paceRun))
+// earn adds the tokens for the time that has passed, and sets a new rate. The bucket holds enough for a timer that is a little late.
+func (p *pace) earn(rate float64, now time.Duration) {
 	p.tokens = min(p.tokens+p.rate*(now-p.earnedAt).Seconds(), 1+p.rate*(minHedgeDelay/unitsPerDelay).Seconds())
-	p.earnedAt = now
+	p.rate, p.earnedAt = rate, now
 }
 
-// spend lets fresh calls overdraw the bucket by a few calls, which are paid for within staleAfter.
-func (p *pace) spend() { p.tokens = max(p.tokens-1, -starvedPart, -p.rate*staleAfter.Seconds()) }
+func (p *pace) spend() { p.tokens = max(p.tokens-1, 0) }
 
-// dueAt returns when there will be a token.
+// dueAt returns when there will be a token. It is for after earn.
 func (p *pace) dueAt() time.Duration {
 	return p.earnedAt + time.Duration(math.Ceil(max(1-p.tokens, 0)/p.rate*float64(time.Second)))
 }
@@ -213,6 +213,9 @@ func (l *turns[T]) first() *Turn[T] {
 	}
 	return l.head.next
 }
+
+// last is for a list that is not empty.
+func (l *turns[T]) last() *Turn[T] { return l.head.previous }
 
 func (l *turns[T]) push(t *Turn[T]) { l.append(t, t) }
 
@@ -228,7 +231,7 @@ func (l *turns[T]) append(first, last *Turn[T]) {
 // takeAll moves another list's calls to the end of this one.
 func (l *turns[T]) takeAll(other *turns[T]) {
 	if first := other.first(); first != nil {
-		l.append(first, other.head.previous)
+		l.append(first, other.last())
 		other.head.previous, other.head.next = nil, nil
 	}
 }

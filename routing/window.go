@@ -144,7 +144,7 @@ func (w *Window[T]) WakeAt(now time.Duration) time.Duration {
 	case !w.hasRoom(now):
 		return now + windowLasts - (now-w.markedAt)%windowLasts
 	case w.room.backlog.first() != nil:
-		return w.room.pace.dueAt()
+		return w.room.backlogDueAt()
 	}
 	return now
 }

@@ -198,3 +198,17 @@ func TestAFixedNumberOfCallersAllTakeTurns(t *testing.T) {
 		t.Errorf("%d calls failed", b.failed)
 	}
 }
+
+// B1916. Calls near their deadlines once went ahead of the pace while answers were late, and so kept the answers late.
+func TestABacklogNearItsDeadlinesDoesNotKeepFreshCallsLate(t *testing.T) {
+	for lasts := 2 * time.Second; lasts <= 6*time.Second; lasts += 500 * ms {
+		var b bottleneck
+		b.run(lasts, 2000, func() {})
+		b.run(10*time.Second, 300, func() {})
+		for second := (lasts + 2500*ms).Truncate(time.Second); second < b.now-time.Second; second += time.Second {
+			if b.took[second] > 50*ms {
+				t.Errorf("after %v: a call that began %v later took %v", lasts, second-lasts, b.took[second])
+			}
+		}
+	}
+}

@@ -5,18 +5,19 @@ That is in the test's 9 s, which end before the backlog's last deadlines. In the
 
 **Cause.** A client sends fresh calls first, so that p99 is normal within 2 s. [Both orders were built](../backlogs.md#two-seconds-or-no-failure), and neither meets both targets.
 
+[A new pace](../backlog-pace.md#what-stays-open) did not mend it: no variant that failed none also met the 2 s.
+
 **Test.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` required that none fail, and was then changed to allow one in a thousand. It now expects the first to be missed across zones, and keeps the second as a guard.
 
-## Open: B1915
+## B1915
 
-With 50 busy clients and full disks, p99 is normal 2.1 s after a surge, and not within 2 s. The case had been taken out of `scenario.TestASurgeEndsWithItsCause`.
-`scenario.TestASurgeOnFullDisksEndsWithItsCause` has it again, with the same load and limits. The cause was not traced.
+**Fixed.** With 50 busy clients and full disks, p99 was normal 2.1 s after a surge, and not within 2 s. The backlog's pace rose until an answer was late, and a rationed disk gives no warning before all are.
+A backlog now [asks only for the rate that it needs](../backlog-pace.md). `scenario.TestASurgeEndsWithItsCause` has the case, with its first load and limits.
 
-## Open: B1916
+## B1916
 
-Once the scenarios' replicas scrub, as real ones do, the same surge on scarce processors leaves p99 high for 3.7 s. Without scrubbing that seed is normal within 2 s.
-Whether scrubbing causes it, or only changes the seed's course, was not traced. `scenario.TestASurgeOnBusyProcessorsEndsWithItsCause` has the case, with the same load and limits.
+**Fixed.** The same surge on scarce processors left p99 high for 3.7 s. Scrubbing was not the cause. While answers were late, calls near their deadlines went ahead of the pace, and so kept the answers late.
 
-The overload of processors that lasts 60 s misses too, narrowly: its first 5 s have 89% of the capacity, and p99 is normal after 2.1 s. Its first second answers under half of the capacity.
-Scrubbing costs no processor time in the simulator, so it probably only changes the seed's course, and the design sits at both limits. Turning it off again would have been choosing a seed.
-`scenario.TestALastingOverloadOfProcessorsEndsWithItsCause` expects those two misses, and keeps every other check.
+The overload of processors that lasts 60 s also had only 89% of the capacity in its first 5 s. Each client kept a probe out on every connection that was not being read, and those cost the replicas as much as calls.
+
+`scenario.TestASurgeEndsWithItsCause` and `scenario.TestALastingOverloadEndsWithItsCause` have both cases again, with every check. `routing.TestABacklogNearItsDeadlinesDoesNotKeepFreshCallsLate` and `routing.TestConnectionsThatAreNotReadTakeTurnsAtProbes` have the rules.

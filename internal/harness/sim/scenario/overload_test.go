@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
 
@@ -55,89 +54,34 @@ func (s scarcity) withClients(clients int) scarcity {
 
 // endsWithItsCause holds an overload to the promise.
 func (s scarcity) endsWithItsCause(t *testing.T, r *Result) {
-	s.isBorne(t, r)
-	if err := lingers(r); err != nil {
-		t.Error(err)
-	}
-}
-
-// isBorne is the part of the promise that is about the overload itself.
-func (s scarcity) isBorne(t *testing.T, r *Result) {
-	s.isBorneFrom(t, r, overloadBegins)
-}
-
-// Goodput is judged in spans of goodputSpan.
-const goodputSpan = 5 * second
-
-// falters returns an error if the span from a time has under 90% of the capacity.
-func (s scarcity) falters(r *Result, at time.Duration) error {
-	if goodput := r.Goodput(at, at+goodputSpan); goodput < 0.9*s.capacity {
-		return fmt.Errorf("goodput from %v is %.0f, against a capacity of %.0f", at, goodput, s.capacity)
-	}
-	return nil
-}
-
-// isBorneFrom is isBorne, but leaves the goodput before a time to its caller.
-func (s scarcity) isBorneFrom(t *testing.T, r *Result, from time.Duration) {
-	for at := from; at < overloadBegins+r.Load.Bursts[0].For; at += goodputSpan {
-		if err := s.falters(r, at); err != nil {
-			t.Error(err)
+	const span = 5 * second
+	ends := overloadBegins + r.Load.Bursts[0].For
+	for at := overloadBegins; at < ends; at += span {
+		if goodput := r.Goodput(at, at+span); goodput < 0.9*s.capacity {
+			t.Errorf("goodput from %v is %.0f, against a capacity of %.0f", at, goodput, s.capacity)
 		}
 	}
 	if r.LeasesLost > 0 || r.LeasesNeglected > 0 || len(r.Changes) > 0 {
 		t.Errorf("%d leases were lost and %d neglected, and the leader changed %d times", r.LeasesLost, r.LeasesNeglected, len(r.Changes))
 	}
-}
-
-// lingers returns an error if p99 is not normal 2 s after an overload.
-func lingers(r *Result) error {
-	if took := r.Sheet.Recovery(2*r.Healthy(0.99), overloadBegins+r.Load.Bursts[0].For, r.Lasts); took > 2*second {
-		return fmt.Errorf("p99 was within twice %v after %s", r.Healthy(0.99), text(took))
+	if took := r.Sheet.Recovery(2*r.Healthy(0.99), ends, r.Lasts); took > 2*second {
+		t.Errorf("p99 was within twice %v after %s", r.Healthy(0.99), text(took))
 	}
-	return nil
 }
 
 func TestALastingOverloadEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scarcity{scarceDisks(), scarceLinks()} {
+	for _, s := range []scarcity{scarceProcessors(), scarceDisks(), scarceLinks()} {
 		play(t, s.overloaded(3, 60*second), s.endsWithItsCause)
 	}
-}
-
-func TestALastingOverloadOfProcessorsEndsWithItsCause(t *testing.T) {
-	t.Parallel()
-	s := scarceProcessors()
-	play(t, s.overloaded(3, 60*second), func(t *testing.T, r *Result) {
-		s.isBorneFrom(t, r, overloadBegins+goodputSpan)
-		knownbug.Expect(t, "B1916", `goodput from 3s is 44\d{3},`, s.falters(r, overloadBegins))
-		knownbug.Expect(t, "B1916", `after 2\.\d+ s`, lingers(r))
-	})
 }
 
 // Its backlog would take 8 s to drain in order. A few busy clients have wide windows, and many quiet ones the least.
 func TestASurgeEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50)} {
+	for _, s := range []scarcity{scarceLinks(), scarceLinks().withClients(50), scarceDisks().withClients(50), scarceProcessors().withClients(50)} {
 		play(t, s.overloaded(1.5, 5*second), s.endsWithItsCause)
 	}
-}
-
-func TestASurgeOnFullDisksEndsWithItsCause(t *testing.T) {
-	t.Parallel()
-	s := scarceDisks().withClients(50)
-	play(t, s.overloaded(1.5, 5*second), func(t *testing.T, r *Result) {
-		s.isBorne(t, r)
-		knownbug.Expect(t, "B1915", `after 2\.\d+ s`, lingers(r))
-	})
-}
-
-func TestASurgeOnBusyProcessorsEndsWithItsCause(t *testing.T) {
-	t.Parallel()
-	s := scarceProcessors().withClients(50)
-	play(t, s.overloaded(1.5, 5*second), func(t *testing.T, r *Result) {
-		s.isBorne(t, r)
-		knownbug.Expect(t, "B1916", `after 3\.\d+ s`, lingers(r))
-	})
 }
 
 // A fifth more than the stated capacity must build a backlog, or the tests above would ask too little.
