@@ -119,3 +119,10 @@ No replica used more than 3.2 of its 8 cores. Calls stopped failing 6 s after th
 - One run was started before the last had ended, and its generators stored keys in the older cluster. That run is lost. The check of the run without faults rightly reported 13,494 revisions that no answer explained, all made after its load. Without `--exclusive` it found nothing.
 - A load of writes alone gives `lab check` too little to compare the clocks by, so that run was checked with `--clock-error 150ms`.
 - The `machines` scenario has only 24,500 leases, as its renewals cannot keep more. These runs gave them a TTL of 20 s, to have 40,000.
+
+## Again, after the changes to the write path
+
+**The question.** Replicas now read their clients once for each batch, prefetch what their loops take, and gather for longer where the quorum is far. Clients pace their backlogs differently.
+Did the stages or the shares move, and does the detector still break first? The first runs were all void, so these may also give the first valid figures.
+
+The cluster and the scripts are the same. The planned runs are the main job on 8 GB, the same at `7a51bb65`, the main job on 24 GB, and the mixed ramp.
