@@ -69,3 +69,39 @@ The wait is that of a majority of doors, so a slow minority delays no expiry. It
 ## Not cured
 
 When every link is equally narrow, each leader in turn is replaced for its full link: 13 changes and 280 failed commands in the first row's scenario, with changes switched on.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#more-load-than-the-cluster-can-answer) has what a user sees of an overload. These are the rules behind it, at cluster version 4.
+
+Each replica's *frontend*, the part that takes clients' calls, decides from its own calls which to admit (package `admission`). It uses these means, from the mildest to the harshest.
+
+1. **A window.** A frontend keeps only so many writes on their way through the log that they queue there for about 25 ms longer than they would alone.
+   It starts at 512 KiB with each leader and never falls below 128 KiB, so narrow links queue for longer: about 90 ms at 60 MB/s. With slow disks there is also room for what waits only to be synced, but disks that are merely
+   full get a quarter of a second's worth. The rest wait at the frontend, where parties and their clients take turns. A write that has waited until it could not be answered in time is refused, and never logged.
+2. **Renewals** go first, in a window of their own. They have room of their own too, which no other load can take: a replica refuses one only when it
+   already holds about 48,000 unanswered from the same connection, or 58,000 from the same party (in proportion below a budget of 5 GiB).
+   If they queue all the same, at a majority of the frontends, [expiry waits for them](../docs/guarantees.md#6-leases), for 5 s at most.
+3. **Marks.** An answer is marked as congested if its call queued for over 50 ms or so, in the socket, in the replica or for the link. While this replica or the leader uses nine tenths of its cores or quota, 25 ms is enough.
+   Steadyhand's client has a window for reads and one for writes. Each halves in a round trip of marked answers, down to two calls, and lapses 1.5 s after the last mark.
+   The other calls wait in the client, where they cost the cluster nothing. So do those that a replica has refused, or that no replica is reading. Renewals do not wait.
+4. **Fresh calls first.** Waiting calls go in order, which fails the fewest. Once they have waited for half a second, and either the overload has ended or some are running out of time, the client sets them aside.
+   New calls then go first. The backlog goes evenly, to end within 3 s, and slower while answers are late. So part of a large one fails, where order would have kept every call late.
+   No call fails before its deadline. It then ends with `rpctypes.ErrTooManyRequests`, and was not applied unless that comes inside an `UnknownOutcomeError`.
+5. **Refusals.** A stall or a short burst is waited out, for as long as the frontend's memory lasts. But when its queue, or that of answers for its link, has grown for a second by more than a quarter of what
+   was answered meanwhile (calls that time out count as growth), the frontend keeps only a quarter of a second's work. It refuses clients that hold more than an equal share of that, and reads while the link has more, with etcd's
+   "too many requests" and a time to stay away. A read whose answer would still be waiting for the link at its deadline is always refused at once.
+6. **etcd's own clients** know nothing of marks, and get the refusal itself, except that their writes of 64 KiB or more wait for room for a quarter of their timeout. Any KV or lease call over gRPC
+   that finds the frontend's memory full before the queue has grown for a second waits for three quarters (for 15 s, if it has no deadline).
+   A party may have about a twentieth of the budget in such calls at once; further ones fail ([B170](bugs/b170-bursts-refused.md)).
+7. **When most replicas have used up their processors**, a frontend is *swamped* if 32 clients or more have calls there, and renewals at any frontend that is not slow wait for 0.8 s more than distance and disks explain although its own window for them has room.
+   A replica with a smaller quota or much slower cores than a quorum's does not count. The frontend must itself be saturated, and have more clients waiting than it has answered calls in about the last half second.
+   It then holds only 16 KiB of other calls, and refuses the rest with 3 s to stay away. A *light* client, which has lately asked for at most a quarter as many bytes as the average one, counting the calls that Steadyhand's clients say they hold back,
+   is still served, as `/health` usually is, up to 64 KiB a second for all such. Beside a crowd of other clients that each ask for little, none counts as light. The state ends 3 s after renewals were last 0.3 s late or calls last refused.
+   It does not send etcd's clients away, unless it is cut off, or has a fault or a smaller quota that the others lack.
+   Swamped or not, a replica that is slow to read its gRPC connections takes less from each at a time, unless its quota or link is smaller than the others'.
+   Renewals may still wait unread, so expiry [lags by 5 s](../docs/guarantees.md#6-leases) for as long as most processors are used up, and by up to 30 s while replicas find that input waits longer.
+   Steadyhand's client keeps that wait short: it sends only renewals to a replica that has ignored a ping or a hedge for about 10 ms, and little else to one that reads 200 ms late.
+   etcd's clients cannot hold back. If they send so much that a renewal has no answer for a whole TTL, `KeepAlive` gives up, as it does with etcd. A [relay](../docs/scale.md) keeps such a flood from the replicas.
+
+The lab has a scenario for each case: `surge`, `overload`, `greedy`, `quorum-loss`, `laggard`, `two-rebuild` and `worst-case`.

@@ -32,3 +32,13 @@ The cut is in proportion to the delay. Halving until the delay goes would leave 
 What a copy earns by writes is not shared or cut, since each has to [outrun them](churn.md). At 60,000 writes a second that is half of its pace, so the budget can slow a checkpoint by little more than a third.
 
 **Left as it is:** the rests of a checkpoint on a [busy disk](busy-disk.md). They follow the disk and not the loop, and they deliberately let a checkpoint fall behind.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#background-work) has what a user sees of this budget. These are the rules behind it, at cluster version 4.
+
+Backups, catch-ups that a replica serves, and huge reads share one budget, `internal/core/limits/background`. It is worth 100 MiB a second of copying, or half of the loop's time for reads,
+and the kinds of work that are under way get equal parts. It is cut in proportion, down to a quarter, while more than an eighth of the replica's writes or probes are over 3 ms late.
+On top of that each copy gets half again as much as is being written, so that it outruns the writes. It may still [fail to end](../docs/capacity.md#catching-up) if every peer is short of disk.
+A catch-up or a backup that has delayed nobody for three seconds speeds up, by at most three times the whole budget in another six, and falls back whenever it does.
+These two are also allowed twice the lateness that was usual before they began, up to 12 ms in all. A catch-up's receiver logs its progress every ten seconds.

@@ -73,3 +73,36 @@ Beside a stream of the costliest commands that are accepted, 20,000 ordinary com
 
 - Changes to users and roles are rationed, but one of them takes as long as it takes. Only root can make them.
 - A client with its own session can leave 262,144 results unacknowledged, and then have them all freed by one command.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#what-a-command-may-cost) has what a user sees of these limits. These are the rules behind it, at cluster version 4.
+
+A higher value is lowered, with a warning. A replica applies its flags to its own clients, before anything is logged, so they can be changed one replica at a time, and large values stay
+readable when they are lowered. A large command may [cost](../docs/capacity.md#what-a-command-may-cost) more for its size, whoever leads. The default `--max-command-cost` rises with the flags too, for small writes that return large values.
+
+A command that would pass `--max-command-cost` (8 MiB) is refused with `InvalidArgument`, and changes nothing. The leader's limit applies, and an entry that was logged without one is replayed without one.
+
+- A range request, a transaction of nothing but ranges, `LeaseLeases` and `LeaseTimeToLive` are read in slices, and may cover any number of keys, if [the response fits](../docs/capacity.md#memory-and-overload). Only their comparisons and permission checks count.
+- Inside a write, a range of keys at a past revision also pays for a look at every change since that revision.
+- A range that wants only its oldest or newest key, as a contender for a lock does, pays just 160 for each beyond the first thousand. It does not count against `--max-write-keys`.
+- The keys that a delete or the end of a lease removes do not count against this limit ([etcd.md](../docs/etcd.md#deleting-a-large-tree)).
+- A change to users or roles is never refused for its cost. A lease renewal is only if checking its keys takes thousands of separate permissions, or huge ones. For a user who is not root, it takes two commits if the lease has more than about a dozen keys to check.
+- Each list in a transaction has etcd's limit of 128. With nesting, it may have 2,048 operations and comparisons in all. Both [can be raised](../docs/capacity.md#larger-requests). Apart from those lists, a message may have 32 fields, counting repeated and unknown ones.
+
+A response over 2 MiB is built only by a replica that has a client waiting for it. A later retry gets `ErrResultDropped` from any replica.
+So does a hedge, and the client or relay then waits for its first copy.
+
+A command may always cost 16 KiB and four times its own size, which covers ordinary puts, renewals and swaps. Only the *excess* is rationed.
+
+1. Each batch carries a small allowance for its commands' excess, or none while the cluster has lately spent much.
+2. A command that needs more is *deferred*. It does nothing, no result is kept, and its client is not told.
+3. Its replica queues it, and sends it again alone when its turn comes. Such commands together get about a quarter of a replica's time,
+   one user or address two thirds of that, and one connection half. A client that sends more delays only its own costly commands, until they time out.
+   A write that may return keys also waits until [its response has room](../docs/capacity.md#room-for-responses).
+4. Once an entry's commands have spent as much excess as one command may, the rest of its costly ones are deferred too.
+
+Comparisons and permission checks in reads take turns in the same way.
+
+A renewal that names many leases, as those of relays and busy streams do, costs 160 for each and up to 4,096 for its permissions. It runs at once, and its excess is charged afterwards.
+While its user or address is in debt, their further such renewals take turns for another quarter of the time, and do not postpone expiry. A renewal of up to three leases never waits.

@@ -87,3 +87,34 @@ The log's files were [already used again](log-format.md), each time with a new s
 
 A start with 1 GB, of which 0.6 GB was log, took 2.3 to 3.1 s on three busy cores. It used 2.2 s of its own time, and 1.4 to 4.1 s of the kernel's. The goroutine that builds the state had 45% of a profile, and a quarter of that was finding the keys of transactions.
 [Prefetching those](data/prefetch-transactions.patch) took the process's own time from 2.25, 2.24 and 2.26 s to 2.21, 2.19 and 2.07, and nothing measurable from the wait. It was not kept.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#speed) has what a user sees of the owner. These are the rules behind it, at cluster version 4.
+
+The log takes about 1.1 times the bytes written. It is written in whole blocks of 4 KiB, so a commit reads none of it from the disk, however short memory is.
+
+Everything else asks the disk's *owner* for bytes, 256 KiB at a time, so that the log finds little in its way. Each kind of work has a floor, and the rest goes in this order.
+
+| Work | Its floor | At most |
+|---|---|---|
+| The log | It never waits. | |
+| Old entries for a peer | 30 MB a second; 1.5 times the log more, until the disk's rate is known or a sync takes 25 ms | |
+| A checkpoint | the even pace that ends it before the log has used its room, or 6 GiB and twice the history | the greatest of twice its floor, 30 MB a second more than 1.5 times the log, and 100 MB a second unless the replica waits for a processor |
+| A backup that is written to this disk | as for old entries | |
+| [Reading files back](../docs/capacity.md#damaged-files) | 1 MB a second, or 1% of a slower disk | 30 MB a second |
+
+The floors together take at most three fifths of the disk, and a checkpoint's comes first. While the log stands still, as during a copy of the state, a checkpoint has all of the disk.
+Old files are freed at 100 MB a second, or as fast as new ones need their room.
+
+**On a cloud disk, give its rate with `--disk-mb-per-second`.** The owner then shares out five sixths of that, and never tries more.
+Otherwise it starts from 100 MB a second, or from five sixths of the most that it has seen the disk keep up, which it remembers in the file `disk-rates`. It goes higher only for a checkpoint that gets under 30 MB a second, or under its floor.
+Either way it goes lower while the disk is late. A disk that has twice been late at one rate is kept below that, which is tried again about twice a minute while a checkpoint is short.
+
+| The log's rate | What a checkpoint holds | What checkpoints add |
+|---|---|---|
+| Under 32 MiB a second | every change that is still in the history | once or twice the log |
+| More, until it has halved | only the newest value of each key; the log calls it *lean* | about half the log where some keys are far busier than others; no less than above where none is |
+
+With lean checkpoints the log is kept for as long as the history, and a restart replays it. A salvage from a damaged log may therefore have less history. A replica that has to copy state from a peer first writes that history out.
+None is lean for ten minutes after a transaction has both written and read a past revision, or where the disk lacks room for that log.

@@ -38,3 +38,16 @@ to learn to give pieces back.
 **The other ways out** have tests, but no measurements. The native and gRPC servers already wrote a response without copying it. A relay sent it down the link that all its clients share,
 and the replica read nothing from that link meanwhile; reads of many keys now have a second link, where they still wait for one another. The JSON gateway joined it and regrew its buffer; it now does neither for
 a range, but still holds several copies, and still regrows for a transaction.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#large-reads) has what a user sees of large reads. These are the rules behind it, at cluster version 4.
+
+A response may not fit the long reads' share, which is a sixteenth of a large budget, and 22 MiB of 512. Reads of hundreds of megabytes also [raise other clients' p99](huge-reads.md).
+
+- A larger response borrows what the heap is not using, one at a time. If there is too little it waits, and others that have gone unread for 10 s are dropped.
+  Beside one that is read very slowly, it gets "too many requests" after most of its timeout, or a minute.
+  One that is over three fifths of the heap is refused: read it with a lower `limit`, or with RangeStream.
+- While over seven eighths of the heap's limit is live, any response of 1 MiB or more waits and is refused likewise.
+- Reads are sliced. A client has at most two of a replica's eight long reads and a party six. See also [large reads](../docs/capacity.md#large-reads).
+  A huge one is [background work](../docs/capacity.md#background-work) on a busy replica. Through a relay, reads of many keys wait for one another's responses, but nothing else waits for them.

@@ -103,3 +103,7 @@ That needs clients who ask for more. Otherwise the detector keeps the old capaci
 - What clients' sockets already hold is not paced: [B1922](bugs/b1920-link-measured-falsely.md).
 - A link that is only just wide enough never has a queue for 20 ms, so [B435](bugs/b435-nearly-wide-enough.md) is as it was.
 - A leader that must send every write itself, because the operator stated a far higher rate than it has, answers fewer commands when overloaded: 345,000 failed in `narrow-creep-unspread`, against 238,000, though it is no longer replaced.
+
+## When the owner acts
+
+Once the network device that leads to the peers has had a queue for 20 ms, the owner takes the rate from that device's count of bytes, which it reads over netlink. It finds in about a second that a link has mended, and stands aside after a second in which nothing waited.

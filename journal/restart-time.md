@@ -58,3 +58,8 @@ The pacing is unchanged, since a faster backup would be paid for by clients that
 The run at 6 GB skipped its wipe, and the lab counted no skip as a failure. A run now fails if a fault of its scenario is skipped because earlier ones still hold the replicas.
 Two kinds of skip still pass: a fault that the machine cannot inject, as the manual has always allowed, and any in a random schedule, which crowds its faults on purpose.
 `lab.TestARunFailsIfOneOfItsStepsFindsNoFreeReplica` failed before the change.
+
+## What a start does
+
+A start reads on one core, parses on several, builds the state on another, and prepares memory on up to eight. It sorts the chain's keys once, on all cores, and then replays the log.
+If that takes over two seconds, the log and `steadyhand status` say how far it has got. A chain can be twice as large as its base. [performance.md](../docs/performance.md#small-and-large-states) has times.

@@ -56,3 +56,35 @@ One replica had an ext4 capped at 125 MB/s and Zipf-skewed writes. Each is one r
 **Not built: less than twice the data.** The chain is ordered by record, so its oldest files could be rewritten one at a time, each replacing the old ones once a later increment is committed.
 That would need about 1.3 times the data. It also needs a list of files in each trailer, a loader that skips the small states in between, and every rule above worked out again.
 As it is, 15 GB in 12 million keys should just fit on 32 GiB, with 1.5 GB left for the log. That was not run.
+
+## The exact rules
+
+[The manual](../docs/capacity.md#space) has what a user sees of short disks. These are the rules behind it, at cluster version 4.
+
+A new base has to fit beside the old one. Call the size of one *B*: the keys and values, 48 bytes a key, and the history.
+
+| Disk | What to expect |
+|---|---|
+| 3 *B* + 2 × history + 9 GB | A replica needs no more, even while its disk is too busy for checkpoints. It may use spare room [for a peer](../docs/capacity.md#catching-up). |
+| 3 × data + 0.7 GB | The history gives way to the log. It has a quarter of what two bases leave while writes are light, and down to a sixteenth when they are heavy. On a disk of 125 MB a second, 2 GB of data then carry about 30 MB of log a second. |
+| Less | Every checkpoint is a base. If the log uses up the room before one ends, the replica warns, and takes no writes until it does. A leader is replaced if that takes a second, or if another has a larger disk. |
+| About 2.2 × data | Growth is refused with "database space exceeded", as over the quota. Deletes still work. |
+
+The log needs room for as long as a base takes, and for a fault of 15 s. If its rate over the last ten seconds needs more than the disk has, `steadyhand status` says so before writes have to wait, and the replica's log says what size would be ample.
+A base that can wait does so while as many other replicas as the quorum can spare are writing theirs.
+
+Results that are kept for retries are part of a base too. They get a quarter of what the data leaves of its room, up to their usual 64 MiB. The newest is always kept. So on a small disk that is nearly full, a late retry gets `ErrResultDropped` sooner.
+
+Unless its disk holds four times *B* and more, it also keeps that log in memory, up to an eighth of the budget.
+If no peer's disk has that room, a copy [cannot end](bugs/b158-endless-copy-with-leases.md) if more than that is written while its last part, the leases and sessions, is sent and installed.
+
+| What happens | What the replica does |
+|---|---|
+| It takes no writes, and the others go on without it for 1.5 s | It is unready, and [forwards its clients' calls](../docs/etcd.md#when-a-replica-is-behind) until it takes writes again. It gives no backup, and Steadyhand's client and relays need another endpoint. |
+| Something else takes the room that a base needs on a quorum's disks | If their logs have to stop, deletes and renewals go on after about 2 s. Puts wait, or get "too many requests". |
+| That lasts for 15 s | Every put is refused until data is deleted or there is room. Half of the room that was left is kept for this. Writes other than renewals are rationed, and beyond that get "too many requests". A ration is a fifteenth of the room at once, and as much every two minutes. One is kept for connections that wait a second between tries, so no flood keeps out their deletes. |
+| That is so of one disk, and the quorum needs it because another replica is out | Puts are refused after a second, and history is given up after 15 s. But if it has fallen so far behind that it needs a copy which does not fit, it is out too ([B1135](bugs/b1132-small-disks.md)). |
+| The quorum needs it because another's disk hangs | Puts are refused after 4 s, and history is kept. |
+| Its catch-up cannot fit beside its old checkpoints and log | It gives those up after 15 s, if a quorum is present and has committed more without it. Until the copy ends its disk counts as lost. |
+| One disk is quite full | It can store no vote, so for a quorum or a restart it counts as a member that is down. |
+| A majority's disks are quite full | The cluster stops until there is room. A restart frees up to a sixteenth of the log, which is enough for a delete. |
