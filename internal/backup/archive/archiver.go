@@ -99,7 +99,7 @@ func (a *Archiver) begin(ctx context.Context, replicas *replicas) (*recording, e
 	if err := own.Problems(); err != nil {
 		a.Log.Error("the archive has lost some of its past", "error", err)
 	}
-	r := &recording{Archiver: a, replicas: replicas, source: source, from: now, claimed: own.last()}
+	r := &recording{Archiver: a, replicas: replicas, source: source, from: now.seenAt(own.last().Time), claimed: own.last()}
 	endsInGap := slices.ContainsFunc(own.gaps, func(g gap) bool { return g.from.Index == r.claimed.Index })
 	switch span := own.spanAt(r.claimed.Index); {
 	case span != nil && !endsInGap:

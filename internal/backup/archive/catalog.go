@@ -293,6 +293,7 @@ func (h *History) Problems() error {
 func related(a, b api.Ancestry) bool { return a.MaySucceed(b) || b.MaySucceed(a) }
 
 // A Target is a moment to restore. With neither a time nor a revision, it is the newest.
+// A revision stands for the last moment that had it, since changes of users, quotas and leases take none.
 type Target struct {
 	History  uint64 // zero unless the operator has chosen one
 	Time     time.Time
@@ -338,9 +339,13 @@ func locate(histories []*History, t Target) (*History, *Span, error) {
 	var problems []error
 	for _, h := range histories {
 		problems = append(problems, h.Problems())
-		if i := slices.IndexFunc(h.Spans, t.isIn); i >= 0 && found != nil {
-			return nil, nil, fmt.Errorf("both histories %x and %x have that moment: choose one with --history", found.ID, h.ID)
-		} else if i >= 0 {
+		for i := range h.Spans {
+			if !t.isIn(h.Spans[i]) {
+				continue
+			}
+			if found != nil && found != h {
+				return nil, nil, fmt.Errorf("both histories %x and %x have that moment: choose one with --history", found.ID, h.ID)
+			}
 			found, span = h, &h.Spans[i]
 		}
 	}

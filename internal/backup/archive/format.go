@@ -64,7 +64,7 @@ type Position struct {
 	Index    uint64 `json:"index"`
 	Revision int64  `json:"revision"`
 	Hash     uint64 `json:"hash,string"`
-	// Time is by a replica's clock. Every write in the state had been committed by then.
+	// Time is by a replica's clock, or the archiver's if that is earlier. Every write in the state had been committed by then.
 	Time time.Time `json:"time"`
 }
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -80,17 +82,21 @@ func PlanPutBack(ctx context.Context, cluster clientv3.KV, kvs []*mvccpb.KeyValu
 }
 
 // Do creates each missing key, in a transaction that requires it to be absent still. So it can be run again after a failure.
+// It goes on past a key that is too large for such a transaction, since that would stop every run at the same place.
 func (p PutBack) Do(ctx context.Context, cluster clientv3.KV) (created int, _ error) {
 	var count atomic.Int64
+	tooLarge := make([]error, len(p.Missing))
 	err := forEach(ctx, p.Missing, func(ctx context.Context, i int, key string) error {
 		absent := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 		resp, err := cluster.Txn(ctx).If(absent).Then(clientv3.OpPut(key, string(p.Missing[i].Value))).Commit()
 		if err == nil && resp.Succeeded {
 			count.Add(1)
+		} else if errors.Is(err, rpctypes.ErrRequestTooLarge) {
+			tooLarge[i], err = fmt.Errorf("key %.100q: %w", key, err), nil
 		}
 		return err
 	})
-	return int(count.Load()), err
+	return int(count.Load()), errors.Join(append(tooLarge, err)...)
 }
 
 // forEach stops at the first failure. Each call has a minute, which outlasts any election.

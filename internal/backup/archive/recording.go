@@ -35,9 +35,10 @@ type recording struct {
 
 	// mu is held while the head is written, so that it never goes back.
 	mu         sync.Mutex
-	end        Position // of what has been stored since from
-	restorable bool     // a backup leads to end; only takeBackup changes it
-	claimed    Position // the newest restorable moment
+	end        Position  // of what has been stored since from
+	endLogged  time.Time // the time of that entry itself
+	restorable bool      // a backup leads to end; only takeBackup changes it
+	claimed    Position  // the newest restorable moment
 }
 
 // A batch is what becomes one segment. It may have no entries, and only show that time has passed. It never changes once it is passed on.
@@ -193,6 +194,7 @@ func (r *recording) store(ctx context.Context, b *batch) {
 	r.mu.Lock()
 	// An entry's own time would overstate how fresh the archive is, if it came from a replica that was behind.
 	r.end = Position{b.last.Index, b.last.Revision, b.last.Hash, r.end.Time}.seenAt(b.current)
+	r.endLogged = b.last.Time
 	r.mu.Unlock()
 	r.retry(ctx, "storing the log", func() error { return r.publish(ctx) })
 }
@@ -298,6 +300,10 @@ func (r *recording) takeBackup(ctx context.Context, logEnded <-chan struct{}) (a
 	if joined && r.restorable {
 		kind = baseKind
 	}
+	// If its replica's clock is behind, the backup would pass for an earlier moment, and retention would remove all before it.
+	r.mu.Lock()
+	at = at.seenAt(r.end.Time).seenAt(r.endLogged)
+	r.mu.Unlock()
 	r.retry(ctx, "storing a backup", func() error { return r.putMarker(ctx, nameOf(r.source.History, kind, at, id), nil) })
 	if ctx.Err() != nil {
 		return at, ctx.Err()

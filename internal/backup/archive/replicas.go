@@ -183,11 +183,25 @@ func (r *replica) stream(ctx context.Context, req *api.LogRequest, take func(*ap
 			err = errNeedsEncryption
 		} else if err == nil {
 			silence.Stop()
+			capTimes(piece, time.Now())
 			err = take(piece)
 			silence.Reset(r.timeout)
 		}
 	}
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// capTimes brings a piece's times back to that of its arrival. An archive's time never falls, so a clock that
+// was ahead for a moment would otherwise give its time to all that follows.
+func capTimes(piece *api.LogPiece, arrived time.Time) {
+	limit := arrived.UnixMicro()
+	piece.CurrentUnixMicros = min(piece.CurrentUnixMicros, limit)
+	if piece.After != nil {
+		piece.After.UnixMicros = min(piece.After.UnixMicros, limit)
+	}
+	for _, e := range piece.Entries {
+		e.Position.UnixMicros = min(e.Position.UnixMicros, limit)
+	}
 }
 
 // head returns whose log the replica has, and where that ends now.

@@ -47,7 +47,7 @@ func (a Archive) Plan(ctx context.Context, t Target) (*Plan, error) {
 	}
 	at := p.base.at
 	for _, s := range span.segments {
-		if t.excludes(at) || at.Revision == t.Revision {
+		if t.excludes(at) {
 			break
 		}
 		if s.last.Index > at.Index {
@@ -76,9 +76,9 @@ func (p *Plan) Restore(ctx context.Context, st *store.Store, progress io.Writer)
 	err := p.archive.readSegments(ctx, p.segments, progress, func(s segment, logged *api.LoggedEntry, e *wire.Entry) error {
 		next := positionOf(logged.Position)
 		switch {
-		case next.Index != at.Index+1 || at.Revision == p.target.Revision: // It is before the backup, or after the target.
+		case next.Index != at.Index+1: // It is before the backup, or after the target.
 			return nil
-		case p.target.excludes(next) && p.target.Revision == 0:
+		case p.target.excludes(next) && (p.target.Revision == 0 || at.Revision == p.target.Revision):
 			return nil
 		case p.target.excludes(next): // The revision is amid this entry, so there is no hash for it.
 			st.Rerun(next.Index, logged.Term, e, logged.BadTokens, p.target.Revision)
