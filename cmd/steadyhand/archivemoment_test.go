@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -167,4 +168,18 @@ func TestAValueThatIsTooLargeToPutBackKeepsNoOtherOut(t *testing.T) {
 	if got := everythingAt(t, cli, 0); len(got) != others {
 		t.Errorf("%d keys were put back, want %d", len(got), others)
 	}
+}
+
+// B2074
+func TestAnArchiverWhoseFolderIsEmptiedTakesANewBackup(t *testing.T) {
+	t.Parallel()
+	c, parent := localtest.Start(t, 1), t.TempDir()
+	cli, url := connect(t, c.Endpoints()...), parent+"/mounted"
+	archiver := startArchiver(t, c, url)
+	eventually(t, func() error { return logged(archiver.log(), "backup stored") })
+	must(t, os.Rename(url, parent+"/unmounted"))
+	must(t, failure(cli.Put(patient(t), "key", "v")))
+	awaitArchived(t, url)
+	must(t, logged(archiver.log(), "is missing"))
+	sameKeys(t, "the new archive", archivedKeys(t, url), everythingAt(t, cli, 0))
 }

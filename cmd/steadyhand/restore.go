@@ -114,7 +114,7 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore {FILE | --from URL}",
 		Short: "Make the data folder of a new cluster's member from a backup, or from an archive",
 		Long: "Check a backup, or replay an archive to one moment, and make from it the data folder of one member of\n" +
-			"a new cluster. FILE may be in S3. While an archiver runs its newest moment moves, so give --revision.\n" + foundingHelp + "\n\n" + s3Help,
+			"a new cluster. FILE may be in S3. While an archiver runs its newest moment moves, so give an earlier one.\n" + foundingHelp + "\n\n" + s3Help,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			given := cmd.Flags().Changed

@@ -292,3 +292,15 @@ func TestOnlyAnEarlierHistoryExpiresAltogether(t *testing.T) {
 		t.Errorf("%v is left: %v", left, err)
 	}
 }
+
+// B2075. A slow store has a backup end long after its moment, and the log of that time may be lost.
+func TestABackupsTimeCoversNoGap(t *testing.T) {
+	at := func(index uint64, second int64) Position { return Position{Index: index, Time: time.Unix(second, 0)} }
+	h := &History{bases: []base{{at: at(1, 10)}, {at: at(8, 80)}}, segments: []segment{{bucket.Object{Name: "log"}, 1, at(9, 20)}}}
+	h.findSpans()
+	for second, want := range map[int64]bool{20: true, 21: false, 80: false} {
+		if _, _, err := locate([]*History{h}, Target{Time: time.Unix(second, 0)}); (err == nil) != want {
+			t.Errorf("the log ends at second 20, and second %d gives %v", second, err)
+		}
+	}
+}

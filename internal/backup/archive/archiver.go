@@ -104,7 +104,7 @@ func (a *Archiver) begin(ctx context.Context, replicas *replicas) (*recording, e
 	switch span := own.spanAt(r.claimed.Index); {
 	case span != nil && !endsInGap:
 		newest := span.bases[len(span.bases)-1]
-		r.from, r.restorable = span.Last, true
+		r.from, r.restorable, r.newestBase = span.Last, true, newest.name
 		if _, whole := own.states[newest.state]; whole {
 			r.backupAfter = a.BackupEvery - now.Time.Sub(newest.at.Time)
 		}

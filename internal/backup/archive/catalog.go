@@ -204,7 +204,6 @@ func (h *History) findSpans() {
 		}
 		span := &h.Spans[len(h.Spans)-1]
 		span.bases = append(span.bases, b)
-		span.Last = span.Last.seenAt(b.at.Time)
 	}
 	for _, claim := range h.claims() {
 		if span := h.spanAt(claim.Index); span != nil {

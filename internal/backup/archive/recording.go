@@ -38,6 +38,7 @@ type recording struct {
 	end        Position  // of what has been stored since from
 	endLogged  time.Time // the time of that entry itself
 	restorable bool      // a backup leads to end; only takeBackup changes it
+	newestBase string    // the name of that backup's marker
 	claimed    Position  // the newest restorable moment
 }
 
@@ -52,6 +53,8 @@ type batch struct {
 
 // run returns why the log could not be followed any further, once all that came has been stored.
 func (r *recording) run(ctx context.Context) error {
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
 	// A signal ends the following, and leaves a little time to store the rest.
 	storing, stopStoring := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStoring()
@@ -64,6 +67,10 @@ func (r *recording) run(ctx context.Context) error {
 	running.Go(func() {
 		defer close(logEnded)
 		for b := range batches {
+			if lost := r.checkBase(storing); lost != nil {
+				abandon(lost)
+				stopStoring()
+			}
 			r.store(storing, b)
 		}
 		if errors.Is(err, api.ErrLogGone) {
@@ -116,7 +123,7 @@ func (r *recording) follow(ctx context.Context, pieces chan<- *api.LogPiece) err
 			pause(ctx, retryEvery)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 // followReplica returns how far it got, and why it stopped.
@@ -181,6 +188,21 @@ func (b *batch) add(piece *api.LogPiece, decoder *wire.Decoder) {
 	if piece.CurrentUnixMicros != 0 {
 		b.current = time.UnixMicro(piece.CurrentUnixMicros).UTC()
 	}
+}
+
+// checkBase fails only if the backup that the log follows has gone, as when the folder's disk has been unmounted.
+func (r *recording) checkBase(ctx context.Context) error {
+	r.mu.Lock()
+	defer r.mu.Unlock() // Retention may remove it as soon as there is a newer one.
+	if r.newestBase == "" {
+		return nil
+	}
+	if marker, err := r.open(ctx, r.newestBase); err == nil {
+		marker.Close()
+	} else if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // store returns once the batch is in the archive, or ctx has ended.
@@ -304,12 +326,13 @@ func (r *recording) takeBackup(ctx context.Context, logEnded <-chan struct{}) (a
 	r.mu.Lock()
 	at = at.seenAt(r.end.Time).seenAt(r.endLogged)
 	r.mu.Unlock()
-	r.retry(ctx, "storing a backup", func() error { return r.putMarker(ctx, nameOf(r.source.History, kind, at, id), nil) })
+	marker := nameOf(r.source.History, kind, at, id)
+	r.retry(ctx, "storing a backup", func() error { return r.putMarker(ctx, marker, nil) })
 	if ctx.Err() != nil {
 		return at, ctx.Err()
 	}
 	r.mu.Lock()
-	if r.restorable = joined; !joined {
+	if r.restorable, r.newestBase = joined, marker; !joined {
 		r.claimed = at
 	}
 	r.mu.Unlock()
