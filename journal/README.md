@@ -197,6 +197,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
 - [check-of-standbys](check-of-standbys.md): an attempt to break swaps, the reads of standbys, and seconded reads.
 - [check-of-the-fourth-version](check-of-the-fourth-version.md): the promises of the owners, the waiting room, swaps, quotas and the audit log, against recorded histories.
+- [check-of-the-archive](check-of-the-archive.md): what the archive promises, against recorded histories, wrong clocks and damage.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
 - [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
@@ -798,7 +799,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1961](bugs/b1961-deposed-leader-awaited.md): followers waited a second for a leader that had said it was deposed.
 - [B2040](bugs/b2040-password-in-the-audit-log.md): a login that was given in place of a name put its password in the audit log.
 - [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
-- [B2070 to B2075](bugs/b2070-the-archive-and-wrong-clocks.md): one wrong clock could take the past from the archive, and five lesser faults.
+- [B2070 to B2076](bugs/b2070-the-archive-and-wrong-clocks.md): one wrong clock could take the past from the archive, and six lesser faults.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B2000](bugs/b2000-late-feed-bars-a-swap.md): a standby whose feed was a little late could never take a vote.

@@ -304,3 +304,17 @@ func TestABackupsTimeCoversNoGap(t *testing.T) {
 		}
 	}
 }
+
+// B2076
+func TestWhatExpiresDuringAVerificationIsNotDamage(t *testing.T) {
+	s := newSample(t)
+	kept := s.whole.bases[len(s.whole.bases)-1]
+	must(t, s.expire(t.Context(), s.whole.ID, kept.at.Time))
+	st := store.New()
+	defer st.Close()
+	must(t, s.Verify(t.Context(), s.whole, st, io.Discard))
+	must(t, os.Remove(s.path(kept.state)))
+	if err := s.Verify(t.Context(), s.whole, st, io.Discard); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a backup that is kept is missing, and got %v", err)
+	}
+}

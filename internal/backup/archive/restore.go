@@ -195,14 +195,17 @@ func (a Archive) readSegments(ctx context.Context, segments []segment, progress 
 // It returns all that it finds wrong, unless a key or a newer program is needed.
 func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progress io.Writer) error {
 	problems := []error{h.Problems()}
-	proceed := func(err error) bool {
+	proceed := func(from uint64, err error) bool {
+		if errors.Is(err, ErrDamaged) && a.hasExpired(ctx, h, from) {
+			return true
+		}
 		problems = append(problems, err)
 		return ctx.Err() == nil && !errors.Is(err, bucket.ErrNoIdentity) && !errors.As(err, new(*version.FormatError))
 	}
 	replayed := map[string]bool{}
 	for _, p := range a.plansOfEachBackup(h) {
 		st.Reset()
-		if _, err := p.Restore(ctx, st, progress); !proceed(err) {
+		if _, err := p.Restore(ctx, st, progress); !proceed(p.base.at.Index, err) {
 			return errors.Join(problems...)
 		}
 		for _, s := range p.segments {
@@ -211,15 +214,21 @@ func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progre
 	}
 	for _, s := range h.segments {
 		unused := []segment{s}
-		if !replayed[s.Name] && !proceed(a.readSegments(ctx, unused, progress, func(segment, *api.LoggedEntry, *wire.Entry) error { return nil })) {
+		if !replayed[s.Name] && !proceed(s.after, a.readSegments(ctx, unused, progress, func(segment, *api.LoggedEntry, *wire.Entry) error { return nil })) {
 			break
 		}
 	}
 	for _, g := range h.gaps {
 		_, err := a.readMarker(ctx, g.name)
-		problems = append(problems, err)
+		proceed(g.from.Index, err)
 	}
 	return errors.Join(problems...)
+}
+
+// hasExpired reports whether retention has gone past an index since the history was listed.
+func (a Archive) hasExpired(ctx context.Context, listed *History, index uint64) bool {
+	now, err := a.history(ctx, listed.ID)
+	return err == nil && len(now.bases) > 0 && len(listed.bases) > 0 && max(index, listed.bases[0].at.Index) < now.bases[0].at.Index
 }
 
 // plansOfEachBackup together pass through every moment of a history.
