@@ -145,7 +145,7 @@ func BenchmarkUpstreamOfWorkers(b *testing.B) {
 		b.Run(fmt.Sprintf("%+v", shape), func(b *testing.B) {
 			workers := 5000
 			if !shape.sidecar { // This process may have only 20,000 descriptors.
-				workers = 3000
+				workers = 2000
 			}
 			c := localtest.Start(b, 5)
 			var endpoints []string
