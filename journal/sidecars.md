@@ -32,7 +32,26 @@ On a quiet machine, at `9b56d558`, three runs of `BenchmarkBesideAWorker`:
 | Without the flag | 1.9, 1.7, 1.7% | 24.7, 21.5, 23.0 | 28 | 359, 308, 328 µs | 390, 368, 199 µs |
 
 **Two misses.** The resident size is 38 MiB, since the kernel maps 28 MiB of the program's file, even from a cold cache. Unmapping those pages after the start would lower the figure and free nothing, so it was not done.
+In a control group of 25 MiB, on a host that reads 8 MiB ahead, a sidecar made 11,499 major faults, and 1,800 calls through it did not end within a minute.
 And p99 gains 0.5 ms, where the aim was 0.3. That is worse than without the flag. Collections of a small heap on one processor are the suspect, which was not checked.
+
+## Upstream
+
+`BenchmarkUpstreamOfWorkers` adds resting workers in two halves, and reports what each of the second half costs all five replicas, or all four relays of a tier. Each row is one run, under a load average of 50 to 140, which inflates CPU time.
+
+| Workers | Their relays | Upstream | Connections each | CPU for each, in µs a second | Cores in all |
+|--:|---|---|--:|--:|--:|
+| 2,000 | full | replicas | 5 | 866 | |
+| 2,000 | sidecars | replicas | 2.0 | 624 | |
+| 5,000 | sidecars | replicas | 2.0 | 149 | 3.1 |
+| 2,000 | full | tier | 4 | 395 | |
+| 2,000 | sidecars | tier | 2.0 | 485 | |
+| 5,000 | sidecars | tier | 2.6 | 329 | 1.8 |
+
+The cost of a further worker falls as the servers batch more. Memory grew by 34 to 220 KiB for each, garbage included.
+In front of a tier a sidecar saves connections, and these runs show no saving of CPU. It still pings one relay twice a second, gets two notices a second, and probes its watch every 2 s.
+At 329 µs, 40,000 sidecars would take 13 cores of a tier, where workers that connect to it directly take one. That is extrapolated: 8,000 ran the benchmark out of descriptors, and found [B2010](bugs/b2010-stranded-sidecar-panics.md).
+With 3,000 full relays, six renewals were refused, and that run gave no figure. The next saving would be to let the answer to a ping count as that second's notice.
 
 ## Chains
 
@@ -48,6 +67,8 @@ Asking by ping should be the rule for every client, which would delete a conditi
 
 One run also had a write time out in the middle of a freeze, and 48 further runs of that fault alone did not. The test closed a killed relay twice, and the second time closed a raw descriptor that another test in the process may have held.
 That fits all that was seen, and is fixed, but was not proven to be the cause.
+
+`wholenode -sidecar` puts one client behind a sidecar and the two relays. Seeds 17 to 40 passed. In an earlier run, seed 16 hung on a mutex in `datadir`, outside the relay. CI does not give that flag.
 
 ## Stock clients through two relays
 
