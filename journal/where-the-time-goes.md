@@ -120,9 +120,7 @@ No replica used more than 3.2 of its 8 cores. Calls stopped failing 6 s after th
 - A load of writes alone gives `lab check` too little to compare the clocks by, so that run was checked with `--clock-error 150ms`.
 - The `machines` scenario has only 24,500 leases, as its renewals cannot keep more. These runs gave them a TTL of 20 s, to have 40,000.
 
-## Again, after the changes to the write path
+## Why it was not run again
 
-**The question.** Replicas now read their clients once for each batch, prefetch what their loops take, and gather for longer where the quorum is far. Clients pace their backlogs differently.
-Did the stages or the shares move, and does the detector still break first? The first runs were all void, so these may also give the first valid figures.
-
-The cluster and the scripts are the same. The planned runs are the main job on 8 GB, the same at `7a51bb65`, the main job on 24 GB, and the mixed ramp.
+The write path then changed: replicas [read their clients once for each batch](gathered-input.md), and [gather for longer across zones](gate.md). Those save 3 to 13% of the processors' time, and leave the median as it was.
+The healthy median of these machines moved between 18 and 33 ms from run to run, so they could not show such a gain, and none was borrowed. The table is due again once the detector or the third round trip has changed, and still needs a run on calm hosts.
