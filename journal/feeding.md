@@ -37,6 +37,32 @@ A window of 8 MB for a level stream halved how often it ran out of credit, and p
 
 **So it is a trade.** The leader is spared, and nothing that a standby does can reach it. But the standbys' own clients wait one hop longer, and feel their feeder's pauses. At that load, feeding by the leader had the better p99.
 
+## Why standbys raise p99 on busy links
+
+The same load again, with four seeds of 5 s for each row.
+
+| Links | Two standbys | p99, ms | The voters send in all, MB/s |
+|---|---|--:|--:|
+| 10 Gbit/s | none | 17.7 to 20.0 | 287 to 294 |
+| 10 Gbit/s | fed by followers | 18.9 to 22.0 | 320 to 334 |
+| 1 Gbit/s | none | 20.8 to 23.9 | 291 to 292 |
+| 1 Gbit/s | fed by followers | 25.1 to 30.0 | 329 to 344 |
+| 1 Gbit/s | the same, and no client uses them | 25.9 to 30.4 | 407 to 451 |
+| 1 Gbit/s | the leader also sends them copies of its own batches | 25.4 to 30.7 | 328 to 422 |
+
+**The extra hop costs 1 to 3 ms, and the rest is queues on the voters' links.** Every standby must receive every byte, and only the bytes of its own clients do not come from a voter.
+A feeder also sends the leader's batches, so its link is two thirds full, where the busiest was just over half. Three guesses were wrong:
+
+- That standbys miss copies, and fall back to whole entries. That happened one to three times a run.
+- That their own clients make the tail. Without those clients the voters send still more, and p99 is no better.
+- That the leader could relieve the feeders. It only moved the queue to the leader ([the patch](data/leader-copies-to-standbys.patch)).
+
+**This is not fixed.** What is left is to have the standbys pass copies on to each other, over their own idle links. The voters would then send each byte once more, however many standbys there are.
+But a frozen standby would then delay the others, which it now cannot.
+
+**At this load nothing that falls behind catches up.** A standby that was paused once for 300 ms was still falling further behind at the end of each of five runs, and so was a follower in one run of two, with no standbys. In the other it stayed 1.4 s behind.
+A laggard gets no copies, so one donor must send all 60 MB/s beside its own 55. With 10 Gbit/s the standby was level within a second.
+
 ## Faults
 
 In `sim/feeds_test.go`, p99 at a standby is within 1 ms of a follower's. When its feeder freezes, dies, falls silent, or has a slow, narrow or cut link, the worst call takes 15 to 22 ms.
