@@ -77,4 +77,22 @@ Five voters and two standbys had one core each, on a host that was busy with oth
 | Single keys | 280,000, 250,000, 243,000 | 269,000, 252,000, 254,000 | none |
 
 With single keys the followers' cores were a quarter idle, so the limit was the leader's one core, or the generator. With a third as many callers, one pair of runs gave 178,000 and 214,000.
+That is looked into [below](#why-single-key-reads-gain-nothing).
 A follower's median was 2.6 ms for a read and 2.9 for a write. The standbys' were 2.6 and 3.0, and 3.5 and 4.1. Freezing one left the leader's clients as they were.
+
+## Why single-key reads gain nothing
+
+[This program](data/standby-reads.go.txt) ran on an otherwise idle machine, with one core for each replica and 24 for 24 clients. Each caller waits for its answer. Each figure is 3 s, first without two standbys and then with them.
+
+| Callers | Thousand reads a second, without | With | The leader's core | The other voters' | The standbys' |
+|---|---|---|--:|--:|--:|
+| 768 | 162, 292, 269 | 255, 239, 243 | 0.91 to 1.00 | 0.46 to 0.80 | 0.53 to 0.60 |
+| 3,072 | 309, 498, 504 | 469, 540, 530 | 0.98 to 1.00 | 0.68 to 0.81 | 0.73 to 0.81 |
+| 12,288 | 360, 845, 745 | 628, 718, 625 | 0.98 to 0.99 | 0.74 to 0.87 | 0.30 to 0.88 |
+
+The first run of each row was far slower without standbys than the other two, for no known reason, so its gain is not to be believed. The others range from a loss of 18% to a gain of 9%. **The target of a quarter is missed.**
+
+**The leader's core is full in every run, and no other is.** Nor is the generator, which used at most 15 cores. It seems that every round of reads then waits for the leader's loop, so its own clients are no slower than the rest,
+and routing has no reason to give it less than an equal share. Standbys bring it two more peers whose rounds it must answer. Ranges probably gain because their cost is in the scan, and the rounds are few.
+
+The next thing to try is for clients to give the leader a smaller share of their reads. That has not been built.

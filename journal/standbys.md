@@ -88,7 +88,23 @@ abandoning almost no swap: their faults are so dense that the cluster has no lea
 | `TestNoiseBurstsAndOverloadCauseNoSwap -full-length`: three runs of 20 minutes, overloaded for three eighths of the time | No swap. |
 | `lab run standbys --keys 300000 --rate 15000 --clients 1000`, on 16 cores of a machine with a load average of 90 | Swapped after 30.2 and 30.8 s, with no failed command or violation. p99 around the swaps was 1.4 and 1.5 times the healthy 37 ms. The second pair of faults took 1.35 s to recover from, **which misses the limit of 1 s.** |
 
-That lab run is too noisy to judge latency by, and the scenario has not been run at its full size.
+That lab run is too noisy to judge latency by.
+
+## At full size it misses
+
+`lab run standbys --cores-per-replica 3` ran three times on an otherwise idle machine of 32 cores. That is 60,000 commands a second on 2 GB. The generator used 9 of its 11 cores.
+
+| Run | Waits for the host's processors | Swaps | Failed commands | Healthy p99 | Recovery from the first pair of faults; the second |
+|---|--:|---|--:|--:|---|
+| 1 | 54 s | none | 614,913 | 3,242 ms | not to be judged; 21.6 s |
+| 2 | 3 s | none | 0 | 21 ms | 49 s; never, with p99 at 350 ms |
+| 3 | 8 s | after 36 and 45 s | 326,492 | 28 ms | 46 s; 22 s |
+
+No answer was wrong, though the check of linearizability gave up on ten keys in each run, and no lease was lost. Recovery counts until the last spike: in runs 2 and 3, p99 was back at about 20 ms within one and three seconds of the first faults.
+
+**The cause is not known,** since the logs were not kept. In every run p99 was over 2 s soon after the load began, before any fault.
+One guess is that the standbys were still catching up on the 2 GB that had just been stored, and so were not ready. Another is that the voters said that they were overloaded.
+`status` would tell these apart, since it says why a slow voter keeps its vote. The lab should record that.
 
 ## Details beyond the manual
 
