@@ -1,41 +1,48 @@
 # Journal
 
-The decisions behind Steadyhand: the problem, the options, what was measured, and what went wrong. An entry's figures are of the
-commit that it names, and [docs/](../docs/internals/architecture.md) describes the code as it is now. *The referee* is an independent load generator
-and checker, which is not part of this repository. [The lab](../docs/internals/testing.md#the-lab) does the same job here. Older entries call a replica's frontend its *door*.
+The journal says why Steadyhand is built as it is. Each entry has one problem, the options, what was measured, and what went wrong. Its figures are of its own time.
+If you are new, read the first page of [the architecture](../docs/internals/architecture.md), which describes the code as it is now, and then the ten entries below. [The full index](#the-full-index) follows them.
 
 ## The ten decisions that matter most
 
-1. [A slow leader is replaced without its help](who-leads.md), on evidence that load cannot produce. Judging by lateness failed, since the busiest replica is always the latest.
-2. [Each client routes by its own measurements](routing.md). When replicas told clients to move, they all moved to the same place.
-3. [Every write has an identity, and runs once](sessions.md). That is what makes it safe to send a late call to a second replica.
-4. [A replica that starts does not trust its disk](rejoin.md). Raft assumes that a disk never goes back in time, and loses a write if one does.
-5. [The core does no I/O](one-loop.md), so a slow disk cannot stop the protocol. When its one loop filled a core, [the store got a second](state-loop.md).
-6. [A simulator runs the real code](simulator.md) under seeded faults, because the worst bugs need several faults within milliseconds.
-7. [Keys and values live in memory, off the Go heap](store-layout.md). Two layouts on Pebble were built, and needed two or three more cores.
-8. [Leases expire by ticks in the log](lease-clock.md), and not by the leader's timers, which would start again at each of the frequent changes of leader.
-9. [Each replica sends its own clients' writes to the others](fan-out.md), since a leader that sent them all filled its link.
-10. [An overload waits in the clients](congestion.md), because a long queue in a replica lowers what it can answer.
+The first five keep the cluster fast while some replicas are slow.
 
-## Designs that were built and lost
+1. **[A slow leader is replaced without its help](who-leads.md),** on evidence that load cannot produce. Judging by lateness failed, since the busiest replica is always the latest.
+2. **[Each client routes by its own measurements](routing.md),** and sends a late call to a second replica. When replicas told clients to move, up to 48,000 of 60,000 commands a second landed on one.
+3. **[An overload waits in the clients](congestion.md),** because a long queue in a replica lowers what it can answer.
+4. **[One scheduler owns the link](link-owner.md), and [one the disk](disk-owner.md),** so that the log goes first. Before that, a burst on narrow links looked like slowness, and changed the leader three times.
+5. **[A standby takes a slow voter's vote](standbys.md),** since two slow replicas of five leave no slack. A model showed four ways in which that could lose a write, and each has a rule.
 
-Their code is kept, in one of two places. The entry that links each has its figures.
+The next three keep its answers right.
 
-- **Patches in [data/](data),** beside the raw results. Each applies to the code of its time: `git log -- journal/data/NAME.patch` finds that.
-- **Commits that a later one undid,** which `git show` displays. These are the largest:
+6. **[Every write has an identity, and runs once](sessions.md).** That makes second copies safe, and with bounded state, since a write whose result was forgotten is refused.
+7. **[A replica that starts does not trust its disk](rejoin.md).** Raft assumes that a disk never goes back in time, and can lose a write if one does. The price is that after a power cut an election needs every voter.
+8. **[Leases expire by ticks in the log](lease-clock.md),** and not by the leader's timers, which would start again at each change of leader.
 
-| Design | Commit | Entry |
-|---|---|---|
-| The store on Pebble | `a798801` | [store-layout](store-layout.md#against-pebble) |
-| The native protocol on a gRPC stream | `d4ca8ff` | [native-client](native-client.md#against-a-grpc-stream) |
-| Whole checkpoints, with no chain | `ffcce74` | [checkpoint-chain](checkpoint-chain.md#whole-or-incremental) |
-| Replicas that take turns at checkpoints | `0d7268b` | [busy-disk](busy-disk.md) |
-| A fixed limit on the leader's silence | `6281042` | [who-leads](who-leads.md) |
-| A home replica and a standby for each client | `c0ad4b1` | [routing](routing.md) |
-| Hiding packet loss, without counting it | `fb7903c` | [retransmission](retransmission.md) |
-| Spacing batches by the queue between replicas | `4c8f266` | [overload](overload.md) |
+The last two shape the code.
 
-## Consensus
+9. **[The core does no I/O](one-loop.md),** so a slow disk cannot stop the protocol, and [a simulator](simulator.md) can replay it under seeded faults. When its one loop filled a core, [the store got a second](state-loop.md).
+10. **[Keys and values live in memory, off the Go heap](store-layout.md).** On the heap, 200 MB gave a p99 of 43 ms. Two layouts on Pebble were built, and needed two or three more cores.
+
+## Words in the entries
+
+The entries use [the architecture's terms](../docs/internals/architecture.md#terms), and some that the manual does not.
+
+| In an entry | Meaning |
+|---|---|
+| the referee | An independent load generator and checker, which is not part of this repository. [The lab](../docs/internals/testing.md#the-lab) does the same job here. |
+| door | A replica's frontend. |
+| run, boot | One process of a member, and its incarnation. A run may also be a benchmark's. |
+| party | A tenant. |
+| stock client | etcd's own client. |
+| laggard, tail | A follower that is catching up, and the part of the log that is in memory. |
+| B and a number | A [bug](#bugs). |
+
+## The full index
+
+[Consensus](#consensus), [slowness and load](#slowness-and-load), [clients](#clients), [state and disks](#state-and-disks), [etcd's API and operators](#etcds-api-and-operators), [evidence](#evidence), [inventories](#inventories), [designs that lost](#designs-that-were-built-and-lost) and [bugs](#bugs).
+
+### Consensus
 
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
 - [replica-parts](replica-parts.md): the replica's 394 methods become a loop and parts that own their state, with the same simulated runs.
@@ -64,7 +71,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [write-path](write-path.md): why replicas stopped at three cores of four, and what raised the ceiling by a tenth or two, and not by half.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 
-## Slowness and load
+### Slowness and load
 
 - [who-leads](who-leads.md): replace a leader for silence, or on evidence that load cannot produce, within one budget.
 - [link-owner](link-owner.md): one owner sends just under the link's rate, the quorum first, so that load no longer looks like slowness.
@@ -99,7 +106,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
 - [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
 
-## Clients
+### Clients
 
 - [native-client](native-client.md): frames on TCP or TLS, and not a gRPC stream, with a budget for retries.
 - [client-backlog](client-backlog.md): shallow stacks, one timer and gathered commands make a client cheaper when it falls behind.
@@ -127,7 +134,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [lists-and-mirrors](lists-and-mirrors.md): a page is fetched during its round, and a busy watch leaves a slow replica.
 - [caches-traced](caches-traced.md): why lists and calls of etcd's client were slow, and a quicker round for pages that gained nothing.
 
-## State and disks
+### State and disks
 
 - [store-layout](store-layout.md): keys and values live in pages off the Go heap, and not in Pebble.
 - [owners-in-the-store](owners-in-the-store.md): leases, locks' lines and garbage collection get their own types, and nothing embeds the store.
@@ -156,7 +163,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [disk-owner](disk-owner.md): all work on the disk asks one scheduler, and on small disks the history gives way to the log.
 - [offline-salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 
-## etcd's API, and operators
+### etcd's API, and operators
 
 - [rolling-upgrades](rolling-upgrades.md): a cluster version in the roster switches formats at one entry, and an old program ends by itself.
 - [packaging](packaging.md): the chart follows the restart rule, and its containers are checked under runc. With B790, an update that never ended, and B820, a token that could change.
@@ -178,7 +185,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [jwt](jwt.md): who checks what, and why the log holds a claim.
 - [http2-limits](http2-limits.md): the HTTP/2 server passes all of h2spec, and charges what a call holds to its caller.
 
-## Evidence
+### Evidence
 
 - [gate-with-the-owners](gate-with-the-owners.md): the first runs of the gate after the disk and the link got their owners, all but one of them void.
 - [gate](gate.md): where the gate's time goes, and why a client with TLS holds a third connection.
@@ -226,7 +233,7 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
-- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by a reader new to the code.
+- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names to change.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
@@ -242,7 +249,32 @@ Their code is kept, in one of two places. The entry that links each has its figu
 - [final-runs](final-runs.md): the last full-size runs, and which goals they meet.
 - [larger-target](larger-target.md): what zones, disks, the fleet, large state and throughput still lack.
 
-## Bugs
+### Inventories
+
+Unlike the other entries, these are kept up to date.
+
+- [every-wait](every-wait.md): each place that waits for another machine or a disk, its limit, and the way round it.
+- [every-queue](every-queue.md): each queue, its limit, and what happens when it is full.
+
+### Designs that were built and lost
+
+Their code is kept, in one of two places. The entry that links each has its figures.
+
+- **Patches in [data/](data),** beside the raw results. Each applies to the code of its time: `git log -- journal/data/NAME.patch` finds that.
+- **Commits that a later one undid,** which `git show` displays. These are the largest:
+
+| Design | Commit | Entry |
+|---|---|---|
+| The store on Pebble | `a798801` | [store-layout](store-layout.md#against-pebble) |
+| The native protocol on a gRPC stream | `d4ca8ff` | [native-client](native-client.md#against-a-grpc-stream) |
+| Whole checkpoints, with no chain | `ffcce74` | [checkpoint-chain](checkpoint-chain.md#whole-or-incremental) |
+| Replicas that take turns at checkpoints | `0d7268b` | [busy-disk](busy-disk.md) |
+| A fixed limit on the leader's silence | `6281042` | [who-leads](who-leads.md) |
+| A home replica and a standby for each client | `c0ad4b1` | [routing](routing.md) |
+| Hiding packet loss, without counting it | `fb7903c` | [retransmission](retransmission.md) |
+| Spacing batches by the queue between replicas | `4c8f266` | [overload](overload.md) |
+
+### Bugs
 
 One file for each bug that was found at or after `db2dd87`. Those that are still open are the [known issues](../docs/known-issues.md).
 
@@ -693,6 +725,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1301](bugs/b1301-in-step-amid-a-roll.md): amid a rolling upgrade, renewals stayed at a cut-off replica.
 - [B1302](bugs/b1302-stand-in-lost-on-redial.md): a relay's short outage cost a client with an expired JWT its leases.
 - [B1166](bugs/b1166-busy-client-stays.md): by chance, a busy client stayed at a slow replica for over five seconds.
+- [B1167](bugs/b1167-proxy-takes-a-place.md): a proxy was taken for a Go client that had been sent away, and its calls timed out.
 - [B927](bugs/b927-copy-holds-both.md): a follower that caught up held old and new values at once.
 - [B1030](bugs/b1030-relay-ignores-memory-limit.md): a relay ignored its memory limit, and was killed.
 - [B1031](bugs/b1031-past-read-keeps-all-history.md): one read of the past got a start with less memory killed.

@@ -55,3 +55,77 @@ Run `auth enable` as the last write, kill all three replicas, and restart one. I
 By reading, `authority.Judge` uses the users at the end of the log only while it hears a quorum, and the status goes by those users without asking `LacksAuth`.
 To withhold the names whenever the users may be lacking would hide them from every operator of a lone replica that never had users. To use the end of the log whenever there is no leader looks right, but it also changes who may log in and accept a risk.
 It was then fixed in another way, as [B1601](bugs/b1601-restart-forgets-authentication.md).
+
+## A second reading
+
+After standbys, zones, sidecars, the archive and the two owners had landed, another model that had seen none of the code followed the same three paths. These judgements are model-labelled too.
+It had read the style guide, two of the user's pages and the notes above, so it was not wholly cold. It read the page first, then every product package's opening comment, and then these files:
+
+| Path | Read in the source |
+|---|---|
+| Write | `frontend/batches.go`, `proposer/proposer.go`, `replica`'s `consensus.go`, `apply.go` and `rest.go`, and the loop in `node/loop.go`. Only the comments and signatures of `client`'s `dispatch.go` and `scheduler.go`, and of `node`'s `backend.go`, `backlog.go` and `gathering.go`. |
+| Change of leader | `failover/failover.go`, `replacement/replacement.go`, `replica/replacement.go`, and the constants of `health` and `gossip`. |
+| Restart | `rejoin/rejoin.go` and `replica/rejoin.go`. Only the comments of `rejoin/resume.go` and `datadir/storage.go`. |
+
+### What the page hid
+
+- **The restart had no heading.** It was "One catch-up", whose five steps were mostly about donors. The reason why a rejoin entry is safe was only in `rejoin`'s package comment.
+- **It did not say when the rejoin entry is logged.** The reader guessed once, before the catch-up, and was wrong. The leader logs one every 100 ms, except while the process copies state.
+- **A glossary of 20 rows came before the first path,** and the text set some thirty words in italics. The page now defines eight terms in a table, and a few where they are used.
+- **It did not mention** the owners of the disk and the link, zones, sidecars, the archive or `steadyhandtest`.
+- **Batches were said to be 0.4 or 0.8 ms apart.** With a distant quorum that is now 1.2 ms.
+
+### Words that it had to guess
+
+None of these is used in that sense in `docs/internals/` now, except as a file's name, a metric's label or a field of the lab.
+
+| Path | On the page | The pages now say |
+|---|---|---|
+| Write | gathers, backlog, tasks, repeat | batches, queues it, calls, hedge or retry |
+| | tail, gaps, set | the log in memory, an append that only names a batch, a lease's ID |
+| | flusher, shard, handler, broadcast, crowd, postponed | the goroutines that write sockets, an event for thousands of connections |
+| | summary, slices, released, polls | short steps, permitted by the leader, asks a quorum |
+| Change of leader | unfit, raises the bar, lane | asks to be replaced, changes back off, connection |
+| | noise, leeway, narrow, padding, row (on the page about slowness) | normal pause, allowance for distance, carries little, filler traffic |
+| Restart | standing, admitted, rejoin mark, run record | unconfirmed and confirmed, a record in `--runtime-dir` |
+| | laggard, piece, chunk, small state, credit, outrun | a follower that is catching up, flow control |
+| | tag, epoch, greeting, a call to an address, in step | identifies the history, connects, has caught up |
+| | forged (on the page about Raft) | synthetic |
+
+### Identifiers and comments to rename
+
+None has been renamed, and neither have those of [the first list](#identifiers-to-rename). Counts are lines of product code that match the word, without tests or generated files. They include any ordinary use of it.
+
+| Now | Mostly in | Lines | Better | Why |
+|---|---|--:|---|---|
+| party | `share`, `store/session`, `h2/room.go` | 235 | tenant | The type already has that name. |
+| door, `doorBytes` | `store/session`, `relay`, `admission` | 34 | frontend | The same. The metric's label `door` has to stay. |
+| `Boot`, `ToBoot` | `wire.Message`, `replica`, `rejoin` | 44 | `Incarnation`, `ToIncarnation` | It names a process, and a reboot is something else here. |
+| `Born`, `bornIsFresh`, `bearAgain` | `api.Command`, `store/session`, `client/pool.go` | 82 | `IssuedAtIndex`, `reissue` | It is a log index. The comment on `routing.Reissue` still calls that `BearAgain`. |
+| `Stranded` | `catchup`, `replica`, `forward`, `relay`, `h2` | 65 | `MustReload`, `PeersUnusable`, `hasNoUpstream`, `HasNoOtherEndpoint` | It has four meanings. |
+| `doubted`, `DoubtCalls`; `Doubt` | `frontend`; `rejoin/doubts.go` | 177 | `mayHaveRun`; `EvidenceOfLaterCluster` | The two are unrelated. |
+| `nudge`, `NudgeAfter` | `client/scheduler.go`; `frontend` | 44 | `reschedule`; `EmptyBatchAfter` | The same. |
+| `agenda`, appointment, `look`, `mind` | `client/scheduler.go` | 19 for the first two | `timers`, deadline, `checkCall`, `onTimer` | It is a heap of timers. |
+| `asideOn`, `setAside` | `client` | | `abandonedOn`, `abandonTransfer` | `etcdapi/aside.go` means something else. |
+| `takeLot`, `lotCalls`, `backlog`, `task` | `node/backlog.go` | | `takeBatch`, `clientQueue` | A backlog is also unsynced log, a device's queue, and a client's held calls. |
+| `cadence`, `gatherer`, `Rest` | `node/gathering.go` | | `readSchedule`, `NextReadIn` | Clients and relays also "gather" other things. |
+| crowd, crowded | `watch`, `epoll`, `frontend/spacing.go`, `linkowner` | 168 | large group, busy, `NearlyFull` | It covers watchers, sockets, a batch of two calls, and a link. |
+| room | everywhere | 944 | free bytes, window, queue | It is memory, disk space and a waiting queue. |
+| `Elider`, `Filler`, gap | `fanout` | 71 | `BatchStripper`, `BatchRestorer` | A gap is also a hole in the archive. |
+| released | `direct` | | committable | Held messages and log files are released too. |
+| `IsSeconded` | `readindex` | 13 | `RequestIsQuorum` | It cannot be guessed. |
+| laggard, `TailBytes` | `replica` | 30 for the first | `catchingUp`, `RetainedLogBytes` | A healthy standby is one too. A latency has a tail too. |
+| `Unfit` | `wire.Report`, `replica`, `disklimit` | 50 | `CannotLead` | It does not say for what. |
+| `Noise`, `Leeway` | `health`, `failover` | 33, 23 | `NormalPause`, `DistanceAllowance` | Both are durations. |
+| `spent`, tenure, row, `Proven`, `relieved` | `failover` | | `recentChanges`, `minLeadTime`, streak | The comments define one by another. |
+| `hemmedInRow`, `heir` | `replacement/links.go`, `handover` | 11, 32 | `slowLinkStreak`, `transferee` | They cannot be guessed. |
+| testimony, word, convict, sentence, probation | `health`, `node/starvation.go` | 173 | report, verdict, hold time | One legal word, verdict, is enough. |
+| patience | everywhere | 200 | timeout | That is all it means, except in `health`, where it is a total of late time. |
+| `Whole`, `Provisional` | `wal.State`, `rejoin` | 101, 14 | `NoKnownLoss`, `OnlyFoundingVote` | "Whole" promises more than the flag does. |
+| `Claim`, `CanAttest` | `rejoin/resume.go` | | `RecordedPosition`, `KnowsAllMarks` | Locks, JWTs and `h2` have claims too. |
+| `EntersAt`, `enteredAt` | `rejoin` | | `IsRejoinEntry`, `rejoinedAt` | Nothing else is said to enter. |
+| twin | `routing/twins.go`; `group`, `model/twins.pml` | 22 | alias; duplicate process | The two are unrelated. |
+| lobby, glimpse | `etcdapi`, `h2/glimpse.go` | 52 | parked connections, brief opening | The types were renamed, but not these. |
+
+The comments on `replica.TestScripts` and `election.TestLimitsAgree` say that `raft.md` lists every script. It now links to [that list](scripted-tests.md#every-departure-and-guard).
+The failure message of `TestImportsPointDown` asks for a row in `packages.md`, which now groups small packages by folder.

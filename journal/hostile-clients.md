@@ -83,3 +83,30 @@ which is more than the 10 that a leader may be silent, and [fixed that](late-sec
 `kept-results` had a p99 of about 5 ms in the other three. The eighteen reproducers all held at `872c2b8`.
 
 **A bulk load can still change the leader.** Storing 2 GB as fast as the cluster takes it cost up to three changes on a shared machine. In the six such loads at `dc8698b` on a machine of its own it cost none.
+
+## The attacks
+
+These are the attacks of [`steadyhand lab attack`](../docs/internals/testing.md#attacks), at cluster version 4.
+
+Each attack gets a fresh cluster of five on loopback, with authentication on and a memory budget of 2 GiB. A checked load of 20,000 commands a second
+runs beside one hostile client of the leader, which has a process of its own and never backs off. The table at the end gives the bystanders' latency and
+failures during the attack, the new terms, the highest resident memory of any replica, and what the attacker met with. The command fails on a wrong
+answer, a failed command, a p99 over 25 ms, an election, or memory over the budget. The data is in `/dev/shm`, and syncs are not slowed.
+
+| Attack | What it sends |
+|---|---|
+| `none` | nothing, for comparison |
+| `copy-values`, `nested-reads` | small transactions that rewrite 24 MiB, or read it at a depth of 100 |
+| `deleted-keys`, `crowded-lease` | 2,000 counts of 100,000 deleted keys; 2,000 puts on a lease of 20,000 keys |
+| `copies-under-limit`, `visits-under-limit` | a stream of the costliest transaction that is accepted, found by bisection |
+| `huge-delete` | one delete of 500,000 keys, which must succeed |
+| `fragmentation` | values of ever larger sizes, of which it deletes nearly all |
+| `watch-fan-out` | 300 unread watches, over deletions of 24 MiB |
+| `sessions`, `kept-results` | a new session for each command; large results that it never acknowledges |
+| `greedy-team`, `greedy-team-relay` | new keys, lists and leases without end, under [quotas](../docs/quotas.md); the second shares the bystanders' relay |
+| `full-store` | the same with no quota, once it has filled the store. The bystanders then make no keys but their locks'. |
+| `forged-headers` | Lock calls with a header name that is not valid |
+| `anon-wide-txns`, `anon-repeated-fields`, `anon-json` | with no credential, like those below: requests that are costly to parse or check |
+| `anon-watch-creates`, `anon-watch-streams`, `anon-idle-calls` | watches and calls, by the thousand |
+| `anon-pinned-frames`, `anon-health-watches`, `anon-unfinished` | large requests that stay open, or never end |
+| `anon-relay-logins` | 4,000 wrong passwords at a time, to a relay that the bystanders use too |

@@ -73,3 +73,61 @@ When only those sent to the frozen replica were, as no client could arrange, it 
   A server has a goroutine for each, and now the model has.
 - Every change of status was pushed to every connection, which the server did only for verdicts. That alone took p99 from 5 to 15 ms with a
   change of leader each second, which shows what such a push costs.
+
+## The scenarios
+
+[The manual](../docs/internals/testing.md#simulated-scenarios) says how to run them. These are the main ones at cluster version 4, and the package has some forty more, most of them for single bugs.
+`-logs` adds the replicas' logs, and `-messages` all that they send each other. Use those with one scenario and one seed.
+
+| Test | What happens | What it requires |
+|---|---|---|
+| `TestTheModelMatchesRealReplicas` | 60,000, 180,000 and 300,000 writes a second | about the latency, processor use and saturation of real replicas |
+| `TestAFaultUnderSteadyLoad` | a slow disk, quota, slow core, loss or freeze | recovery in 0.5 s; a slow leader is replaced |
+| `TestAFaultAtPeak` | the like, a second into a burst | recovery in 1 s; the burst alone changes no leader |
+| `TestTwoLossyReplicasAtPeakDrawFewCopiesOfCalls` | 10% loss on two, with a retransmission timeout of 200 ms | recovery in 1 s; at most a tenth more copies of calls in any second |
+| `TestAMildlySlowLeaderInZonesIsLeftWithinASecond` | delay or 2% loss, with round trips of 2 ms | recovery in 1 s |
+| `TestABusyHost` | every replica is paused for a tenth of the time | recovery in 5 s; no change of leader without a fault |
+| `TestNoisyVMs` | steal, pauses, slow links with short queues | the same, but one such change is allowed |
+| `TestLoadThatCreepsPastSaturation` | up to twice saturation and back, with and without quotas | at most one change; 90% of peak goodput; no lease lost; normal in 2 s |
+| `TestALastingOverloadEndsWithItsCause`, `TestASurgeEndsWithItsCause` | three times the capacity of processors, disks or links for 60 s, or 1.5 times for 5 s, with callers that retry at once | 90% of the capacity throughout; no lease lost; no change; normal in 2 s |
+| `TestAnOverloadWaitsInTheClients` | more writes than equal quotas allow | the replicas hold no more than an eighth of a second's worth |
+| `TestFullLinksDrawNoVerdictAndChangeNoLeader` | links of 200 Mbit/s, and more than they carry for 5 s | no verdict or change; every link is nine tenths used |
+| `TestALeaderWithANarrowLinkIsReplacedBeforeAFollowerSlowsToo` | its link falls to 100 Mbit/s, between zones | a change within 0.2 s; recovery in 1 s |
+| `TestLinksThatAreAllNarrow` | load steps from nothing to most of a link, or creeps to twice it | at most one change |
+| `TestLeadersStopChangingWhenEveryLinkIsOverloaded` | every link narrows for 30 s, under large writes or small | at most six changes |
+| `TestABacklogDoesNotFloodTheLeadersLink` | a burst to nearly twice what any link can carry | at most one change; a median under 150 ms |
+| `TestDisksThatCannotKeepUpHarmNobody` | two disks of 125 MB/s fall to 8, and the other three write checkpoints | recovery in 1 s, and no window over 25 ms |
+| `TestTwoSlowOnSmallDisks` | 2.3 GB on disks of 7.2 GB and 125 MB/s; three pairs of replicas go slow for 12 s | recovery in 1 s, and each is level again within 12 s |
+| `TestTwoLeadersInTurnLoseTheirBandwidth` | each is cut to the same rate | recovery in 1 s |
+| `TestAFollowerThatCatchesUpDelaysNobody` | it thaws while the leader's link is 73% full | no change; p99 within twice healthy in every second |
+| `TestAFaultOnSomeLinksIsLeftBehind` | 504 runs at a light load: 5 or 100 ms, 10% loss or 2 Mbit/s, either way or both, on some links of one or two machines, alone or beside a slow disk or a frozen replica | recovery in 5 s, and at most two changes. Where no majority sees the fault, each client has one endpoint. Some faults on clients' links are [open bugs](../docs/known-issues.md) |
+| `TestReplicasThatAreStillSlowCatchUpOnlyWithWhatIsSpare` | quotas or delay on two at peak, with round trips of 2 ms and links of 1 Gbit/s | recovery in 5 s |
+| `TestLateRenewalsAtASlowReplicaSwampNoOther` | quotas on two at peak, between zones, and the other three use nearly all their processors | recovery in 5 s |
+| `TestAChangeOfLeaderEverySecond` | `MoveLeader` at full load | p99 within twice healthy |
+| `TestHedgesDoNotProlongAChangeOfLeader` | the leader freezes at 180,000 a second | p99 within 25 ms in that second |
+| `TestTwoSlowDisksStallNobody` | slow disks on the leader and a follower | no window over three times healthy; both keep their clients |
+| `TestClientsEndUpEvenlySpread` | two replicas freeze and return | no replica has 1.4 times its share, then or 35 s later |
+| `TestClientsThatPreferTheirZoneLeaveItWhenItIsSlow` | both replicas of one zone freeze, or are 20 ms late | until then 95% of calls stay in their zone; recovery in 1 s |
+| `TestStandbysGiveTheSlackBack` | two voters go slow, the leader among them, and later two more | both are swapped within three times the delay; recovery in 1 s |
+| `TestNoiseBurstsAndOverloadCauseNoSwap`, `TestSwapsStayWithinTheirBudget` | no fault; every machine slow in turn. The delay is 3 s, or 30 with `-full-length` | no swap; four |
+| `TestRandomFaultsAndBursts` | one or two faults and a burst, drawn from the seed | recovery in 5 s |
+
+No command may fail, except past saturation. *Recovery* is the time from a fault's start until p99 is within twice the healthy one, both
+over the next second and over the rest of the fault. *Stalled* adds up the 100 ms windows whose p99 is over 25 ms. A change of leader is
+*unprovoked* if the old one had no injected fault. *Imbalance* is the busiest replica's calls over the mean of those in use.
+
+### The model
+
+| Package | What it models |
+|---|---|
+| `sim/cpu` | threads; a CFS quota with a 100 ms period; pauses of one machine or of all; steal; slow cores |
+| `sim/nic` | a card's rate and finite queue, shared by peers and clients; TCP's windows, retransmissions and timeouts; faults on single paths |
+| `sim` (`hardware.go`, `dial.go`) | what each step, message, command and byte costs, and on which thread; notices and hints |
+| `sim/load` | Poisson arrivals, bursts, ramps and leases. Package `routing` itself directs each client |
+| `sim/score` | the figures |
+
+One simulated command stands for ten real ones, and one client for ten. Costs are multiplied by that and `replica.Limits` divided by it, so a
+constant in bytes or commands that is not in `Limits` sees a tenth of the load. `-scale 1` runs at full size, more slowly.
+
+Not modelled: garbage collection, watches, a disk's limit on operations, the clients' own processors, and threads that
+outnumber cores. Most scenarios use only 5,000 keys, so a copy of the state is far quicker than one of 2 GB.

@@ -48,3 +48,17 @@ The heir's own link to the leader must be sound. At first it could be a follower
 - A catch-up stays on the slow link, since it would fill any other and make that look slow too.
 - Only one hop is tried. A link that is late for under a sixth of the time is not bypassed.
 - Replicas see nothing of their links to clients: [B1040 and B1041](bugs/b1040-late-to-clients.md).
+
+## The exact rules
+
+[The manual](../docs/internals/slowness.md#slow-links) has the outline. These are the rules in full, at cluster version 4.
+
+| Step | When |
+|---|---|
+| The link is late | Its round trip is 2 ms over one and a half times the best by way of a third replica. Each 1% of packets lost counts as 2 ms. |
+| It is slow | It has been late for a second. Spells add up if they fill over a sixth of the time. A replica that a majority finds slow to reach makes no link slow. |
+| A third replica carries its messages | That way has stayed prompt for 300 ms, under padding as large as the messages. One that fails is passed over for 2 s, which doubles up to a minute. One whose pause cost more than the link does is left at once, for 5 s. |
+| The leader hands over | It needs a slow link, or a replica with a verdict, for every quorum. Or the detours to it prove as slow, at its end. Only two leaders in a row do so; the row ends after two minutes without a cause. |
+| The link is used again | It has been prompt for 5 s, the last 1.5 of them under padding. |
+
+A catch-up stays on a slow link. A follower whose own card has been full under a verdict sends the other followers no copies of its batches for 30 s, unless the leader's has a queue too.

@@ -148,3 +148,88 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
 - On separate machines one set of three [missed the 5 s](noisy-machines.md).
 - [The sweep](sweep.md) is somewhat worse than before on busy hosts.
 - `laggard` and `rebuild` have been run only once each. They stalled for 100 and 400 ms, where [an older commit](baseline.md#every-workload-three-times-on-the-final-code) had 0 and 200.
+
+## The exact rules
+
+[The manual](../docs/internals/slowness.md) has the outline. These are the rules in full, at cluster version 4.
+
+### What counts as slow
+
+Every replica reports to every other, each 5 ms under load, and each 50 ms when idle or while most links are congested. A replica accuses another that does much worse than
+a quorum does, and a majority's accusations make a *verdict*. At most a minority can have one. It outlasts the fault by a probation of 1.5 s, which doubles with each relapse.
+An accusation counts for 300 ms. One that comes with a verdict counts for 3 s at the accused, whose own fault may keep newer reports away.
+Two voters or more also judge the learners, which count towards neither the majority nor the minority.
+
+The leader is always the busiest replica, so the evidence is of kinds that load does not produce (package `health`).
+
+| Evidence | Why load does not produce it | Accused when |
+|---|---|---|
+| Silence: no message of any kind | A backlog delays messages, but they keep coming. | overdue by 25 ms, or by 4 ms for over 1% of the time |
+| Standing delay: every probe is late | A burst drains, and one prompt answer clears the evidence. | 2 ms beyond twice a quorum's, for 60 to 350 ms |
+| A longer path: every probe is later than that link's best | Load and pauses lengthen the slowest replies, not the quickest. | by the p99 of a quorum's round trips plus half a sync, for 350 ms; or on two replicas at once, by a quarter of that and a quorum's average. Three spells of 45 ms will do, if they come close together and each is one step, not a queue that wanders |
+| A longer path in very short spells: late probes are all late by the same step | Pauses and queues make each late by another amount. | 24 more of them are like the one before than are not, and over four a second |
+| A narrow link: work waits for it, at a low rate | The kernel shows both, and load does not lower the rate. | under two thirds of what some link has carried, for 30 ms |
+| A link that is only just wide enough: replies are often late | Data waits for it, and not for another that carries as much. | twice a quorum's slowest, for over 15% of the time |
+| Packets lost | The kernel counts them for each link. | 0.1% beyond twice a quorum's share |
+| Time to sync | Every replica writes the same log. | 150 ms once, or 3 ms beyond twice a quorum's for a fifth of the time |
+| Time to apply a command | Every replica applies the same ones. It finds a slow processor that the kernel cannot see. | three times a quorum's, with slower replies |
+| A state loop that stands still | A busy one takes new work after each step, and steps are bounded. | 60 ms once, or 25 ms for over 2% of the time |
+| Lag in applying | Every replica applies the same entries. | 60 ms once, or 6 ms for over 2% of the time |
+
+These are the limits on quiet machines. They widen with the *noise*: the longest pause that most replicas have made in the last 4 to 8 s.
+A silence of over 25 ms, and twice the noise, is enough if it follows another within 3 s.
+Between machines that are not in one rack there is also a *leeway*, of 32 times what a round trip takes beyond 0.4 ms, and at most 30 ms. It widens the limit on lag, and those on the leader below.
+For the leader it is at most eight times the jitter (the p99 of round trips, less the least), or two round trips if that is more.
+A sync is not charged for time that its replica spent waiting for a processor, nor for the time that its bytes need on a disk whose [rate is known](../docs/capacity.md#speed).
+An observer never counts its own pauses against another.
+
+One thing that load does produce is throttling by a CPU quota. Each replica reports its quota and its use. If it is near a quota that the others
+share, another would do no better, and it is allowed one period of the quota, 100 ms. So is one that has under half a core to spare, if the others have no more cores. A replica's own word can earn it no more than that.
+
+Load also fills links. Each replica reports what [its link](../docs/capacity.md#the-link) sends when full, and how long its own traffic makes probes wait. That wait, up to 100 ms, counts as load, unless
+some link has carried half as much again. Once a quorum's links are as narrow, only what another carries now counts. A leader whose link is narrow in that sense goes at once.
+While a leader's link has a queue, the followers take turns at testing theirs with padding, which stops as soon as it waits.
+
+A queue outside the machine shows only in what the connections to peers deliver (package `uplink`), and draws a verdict. A leader whose link is full keeps its place if another's was full at about
+that rate, and none has ever carried a quarter more. Its verdict stands, and moves clients off that link. But both may be sick. So a follower whose link has never been full
+then tests it, by sending the others padding for up to 350 ms at one and a half times that rate. If it carries a quarter more, the leader goes. Links may mend, so while the leader is accused the followers go on testing, one each half second, unless its link is under 64 Mbit/s.
+That excuses neither gross loss nor a small quota.
+
+Rates mislead if all the links have narrowed, or the load comes in bursts. So once three leaders in a row (two, among three replicas) have been accused while their links were full, the last stays for 16 s.
+It goes sooner if it is far later or lossier than the others were, or if another link now carries twice as much. The followers take turns at testing that.
+
+### Who leads
+
+Each follower decides for itself (package `failover`), and a majority must agree. It wants a change when:
+
+- the leader is overdue by 5 ms plus the leeway plus 2.5 times the noise, which is 10 ms of silence on quiet machines. Leeway never takes that past 75 ms.
+  Machines that pause briefly also pause for 15 ms now and then, so it is at least 16 ms for a minute after any other has paused for 3 to 10; or
+- a majority still accuses it when its verdict has stood for 16 times the noise and 64 times the leeway, so that one long pause is not enough.
+  A link that loses what it sends waits only for the leeway. There is no wait if packets are lost on their way to the leader, or it has used up a smaller quota or a narrower link than its peers'. A leader whose replies take 150 ms, or that has a second verdict within 3 s, need only have led for that long.
+
+One large write can fill a modest link for seconds. It then goes in parts, paced to keep the link's queue short, which heartbeats, probes and reads can pass.
+A connection that has once carried long messages at 8 MB/s, or others at 1 MB/s, sends them whole. Either way their bytes count as signs of life as they arrive. While a write of 64 KiB or more is crossing, a verdict on the
+leader's link must have stood for 3 s, or 1.5 s against a second leader that is slow from the start, unless some link has been seen to do four times better.
+A third stays for 15 s. If its link is full at under 32 Mbit/s, followers test theirs meanwhile, as above. Once a quorum's have been full at under twice
+that rate, and none has ever carried as much, it stays until the write has crossed, and may be overdue by 150 ms.
+
+A follower whose own disk is slow waits longer, since an election that needs its vote would too.
+The successor is the follower with the best log that has no verdict, and whose disk is prompt at that moment. Among equals, it is the one that has just lost packets on the fewest links. One whose link proved narrow, or whose CPU quota is smaller than its peers', is passed over if the rest are a quorum. The old leader
+[takes no part](../docs/internals/architecture.md#one-change-of-leader), unless its only fault is its disk. That delays nobody, so it hands over by itself.
+
+**One budget** stops a chain of changes. Each doubles the silence that is allowed, and keeps a leader with a verdict in place for longer: 0.25, 1, 4 and
+then 16 s. One change is forgotten every 15 s. But two leaders in a row may both be sick, so each of the first two stays only for a second after its verdict.
+A leader that has no verdict for 5 s ends the row. So does one whose replies take 150 ms, if the last one's were under that and four times as quick; or the reverse, for 5 s.
+Under large writes, so does one that began well. The budget never protects a leader that is grossly slow: overdue by 150 ms, losing 5% of the packets sent to it,
+taking 150 ms to sync beyond four times a quorum's time, or carrying under half the commands that a leader lately has.
+After one change, a leader that is sending a large write may be overdue by two and a half times its peers' own pauses, up to 1 s.
+
+Each change is logged with its evidence, as `replacing the leader`. A second later the new leader logs `reviewed the change of leader`, with one of:
+
+| Outcome | Meaning | Budget |
+|---|---|---|
+| `helped` | The old leader is still slow, and the new one is not. | refunded |
+| `unproven` | Both look well: the trouble had passed, or shows only under a leader's load. | spent |
+| `no better` | The new leader is slow too. | spent |
+
+A replica that is still slow catches up only with what its donor's link has spare. One that is merely behind always outruns the writes.
