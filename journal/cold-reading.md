@@ -89,7 +89,7 @@ None of these is used in that sense in `docs/internals/` now, except as a file's
 | | noise, leeway, narrow, padding, row (on the page about slowness) | normal pause, allowance for distance, carries little, filler traffic |
 | Restart | standing, admitted, rejoin mark, run record | unconfirmed and confirmed, a record in `--runtime-dir` |
 | | laggard, piece, chunk, small state, credit, outrun | a follower that is catching up, flow control |
-| | tag, epoch, greeting, a call to an address, in step | identifies the history, connects, has caught up |
+| | tag, epoch, greeting, a call to an address, in step | a random name, connects, has caught up |
 | | forged (on the page about Raft) | synthetic |
 
 ### Identifiers and comments to rename
