@@ -56,3 +56,5 @@ This is **open**, and was found by an independent test of the turns. A start rem
 A lone short disk gives up its files in the same way, so this outlasts the turns. No fix was tried. A start could keep those files until the next base needs their room.
 
 `checkpoint.TestADiscardedChainKeepsItsRoomAcrossARestart` is expected to fail.
+
+**How soon B1033 shows.** With 40,000 leases and under about 10 MiB free, renewals and ticks use up the rest in 80 s at 13,000 renewals a second.

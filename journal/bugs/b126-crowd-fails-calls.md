@@ -46,3 +46,7 @@ Either of the first two would close this bug, and cost clients with default sett
 No trial can be harmless either. A client shows its other endpoints only by leaving a call, and the one refusal that always costs no attempt fails a write when it comes twice.
 
 A [login that is passed on](b1104-logins-mislead-steering.md) can fail likewise, in the last step of `TestHealthyReplicasFailNoLoginOfAClientWithOneAttempt`.
+
+## When it shows
+
+Healthy replicas have 200 connections or more, and etcd's Go client has several of them as endpoints, and `MaxUnaryRetries` of 1. With one endpoint or two attempts it is rare, except for calls of over 256 KiB. No crowd is needed if one replica gets the client's calls of `Authenticate` with no other between them, each requiring a leader and with no deadline.
