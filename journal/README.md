@@ -165,6 +165,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 
 ### etcd's API, and operators
 
+- [releases](releases.md): which commit each numbered release is, and how a user tells them apart.
 - [rolling-upgrades](rolling-upgrades.md): a cluster version in the roster switches formats at one entry, and an old program ends by itself.
 - [packaging](packaging.md): the chart follows the restart rule, and its containers are checked under runc. With B790, an update that never ended, and B820, a token that could change.
 - [etcd-metrics](etcd-metrics.md): data for etcd's alerts and dashboard, without false alerts. With B821, a quota of 0.
