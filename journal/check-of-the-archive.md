@@ -25,7 +25,7 @@ An earlier run of 109,000 revisions verified too, and then stopped on a mistake 
 | `--at` includes no later write. | A backup's replica a minute behind; the log's replica a day ahead for a second | **B2070 and B2071.** A clock that is behind at the log's replica or the archiver still breaks it, as the manual now says. |
 | Retention never removes what a kept moment needs. | A backup's replica 200 hours behind | **B2070: it removed everything.** |
 | The same | `--keep 2s` with two archivers, and 92 reads of the oldest and the newest revision | Kept. 55 were right, and 37 of the oldest were refused, two of them as damage. The newest moment never failed. |
-| `verify` proves the archive, and `list` fails if objects are missing. | The same run | **B2076.** `list` also reported damage once in 46 times, probably as its listing was overtaken by a deletion. That is not fixed. |
+| `verify` proves the archive, and `list` fails if objects are missing. | The same run | **B2076.** After its fix, `verify` passed 33 runs of 33. `list` also reported damage once in 46 times, probably as its listing was overtaken by a deletion. That is not fixed. |
 | `status` shows the newest restorable moment. | A clock ahead; the folder moved away | **B2071 and B2074.** |
 | Moments in a gap are refused. | The author's test, and reading | Kept, but for **B2075**. |
 | Histories are never joined or guessed between. | A copy that ran beside its original, and then a second restore, all archived to one place; the author's tests of `accept-risk` and of old disks | Kept. Ambiguous moments ask for `--history`, and a revision inside the jump is refused. |
@@ -40,3 +40,17 @@ An earlier run of 109,000 revisions verified too, and then stopped on a mistake 
 - An archiver that restarts with another `--encrypt-to` takes no new backup. Until the next one, a restore needs both private keys, in one file. This was read, and not run.
 - Encryption does not show who wrote an object. Whoever can write to the bucket can forge an archive.
 - `--put-back` does not ask whether the cluster is the archive's own.
+
+## Sidecars and zones
+
+One run had five voters and two standbys in three zones, a tier of three relays, and four sidecars, two of them behind the tier. Sixteen writers used plain gRPC, with no retries.
+In 14 rounds, two of the tier were frozen, or one restarted, or a zone was frozen for 6 s with one relay, or a zone's members were killed. [The scripts](data/check-of-sidecars_test.go.txt) are kept too.
+
+| Promise | Check | Result |
+|---|---|---|
+| No call, lease or event is lost while one relay of the tier works. | 68,069 puts, each followed by a read of its version and of the newest acknowledged revision; four watches of all of them; four leases | Kept. No call failed or ran twice, no read was stale, and each watch had every event once. |
+| The same | Every relay of a chain of three restarted in turn, under renewals | **B2077:** a relay that stopped with a call in doubt failed it at the sidecar. |
+| No swap gives a zone a quorum. | Three asked for, two of them at once; a delay of 2 s during the faults | Kept. Two were refused, and none of the four swaps gave a zone a third vote. |
+| A sidecar is not listed, and may name a zone that has no member. | `status`; the run | Kept. |
+
+The leader's zone and clients' preference for their own were not judged, nor were `--lend-cert` and Unix sockets.

@@ -690,9 +690,23 @@ The restorations and new tests of earlier readings, which say that they had no s
 
 ## The backlog's pace
 
-These changed with [the pace](backlog-pace.md), and have yet to be checked independently.
+These changed with [the pace](backlog-pace.md).
 
 | Test | Change | Why |
 |---|---|---|
 | The expected failures of B1915 and B1916 are cases of `scenario.TestASurgeEndsWithItsCause` and `TestALastingOverloadEndsWithItsCause` again | Stricter. Loads, seeds and limits are the first ones. | Both are fixed. |
 | `client.TestOverloadIsKeptAtTheClient` | The backlog must end within 1 s of the load, where it had until 300 ms after a last call of up to 1 s. A call after that must now succeed within 300 ms. | The old check failed in 12 runs of 30 at `7a51bb65`: whenever that last call was answered *promptly*, as fresh calls are meant to be. The load and the other limits are the same. |
+
+## A second reader for the archive, sidecars and the backlog's pace
+
+These verdicts are model-labelled, by a reader that wrote none of the changes. It read every change to an existing Go test from `7a51bb65` to `5cc65208` that removes a line, but for the chart's. **None is weaker.**
+
+| Change | Verdict |
+|---|---|
+| `TestAURLIsRefusedWhereverABackupsPathIsExpected` | As strict. All eight calls are still refused, now with two schemes, and make no data folder. The four that now take S3 stop for want of an endpoint, which `TestMain` clears from the environment. It passes. |
+| B1404's test is replaced | Stricter: an expected failure about one frame became real leases and watches. **It failed in 2 runs of 4,** on a busy machine. The test was right, and the fault is B2077. |
+| B1360's test | Stricter. It must pass, and waits for a call to reach the other replica, where a dial was enough. Its twins are those that the client adds. It passes. |
+| B1100's last step | Stricter, with the same limit. It passed 4 runs of 4. |
+| The cases of B1915 and B1916 | Stricter, by reading; they were not run again. The first 5 s of goodput count again, and recovery is held to 2 s. |
+| `client.TestOverloadIsKeptAtTheClient` | The old check was wrong, since a slow last call passed it and a prompt one failed it. The new limit of 1 s proves little, as each call of the load gives up by then, but the old one passed in just that way. The added call is a real check, so it is stricter in all. It passed 30 runs of 30. |
+| Not listed: renamed constants and helpers, rigs that leave out twins, moved pages, and `wholenode`'s `-sidecar` | As strict. No figure changed, and that flag is off by default. The table of layers gains the new packages, and lets `native` import `prefetch`. |
