@@ -48,3 +48,8 @@ A quiet client cannot tell the two apart: an unlucky one in the first has as lon
 
 We kept an eighth and 8, since the 2 s are the promise. B1914's present, shorter form then fails 300 calls, where it failed 110.
 The replica knows what the client cannot. Requests already carry their age, so a frontend could take old writes only while it has no queue. That is what to try next.
+
+## On real processes
+
+[B1540's load](bugs/b1540-far-and-lossy.md), on replicas far apart that lose packets, ran alternately on a machine with five times as much work as cores. Before the change 1,304 and 24,738 calls failed, and after it 81,095 and 7,296.
+Only Steadyhand's own clients failed, in their windows. Those runs cannot show whether the new pace is worse there. It may be, since few of their answers count as prompt.
