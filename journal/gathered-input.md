@@ -1,7 +1,113 @@
-# Reading clients once for each batch
+# Reading clients once for each batch, and what bounds the write path
 
-**Problem.** At 60,000 writes a second from 1,000 connections, a replica of three switched threads 16,600 times a second, and Go's scheduler took a fifth of its processor time.
-Each client's packet woke the poller, though its call could only wait for the next batch.
+RESULTS
 
-**Choice.** While calls come faster than batches go, the pollers rest on a kernel timer, and read every 0.8 ms. What they have read is forwarded at once.
-In slots of 0.4 s that took turns in one cluster, that saved 3 to 13% of the replicas' processor time, and left the median as it was.
+## Method
+
+Whole runs in turn [cannot resolve a few percent](cost-of-right-answers.md#leads) on these machines. So one build had a switch for each variant, and every replica changed variant by the time of day, in slots of 0.4 s, or 0.8 s in a flood.
+The generator sorted its answers and the replicas' processor time by the same slots, and left out the first fifth of each slot's answers. A figure is the mean of the middle half of 5 to 11 slots.
+Within one cluster, 3% then shows at a fixed rate, and about 7% in a flood. No answer was checked.
+
+Puts were of 1 KB, on 300,000 keys drawn by Zipf's law. Disks were in memory, with a sync of 1 ms. Three replicas had three cores each, and five had four.
+The *quiet* machine waited under 1 s for its host in each series, and the *busy* one 5 to 44 s. The switches are in [two](data/gathered-input-first-switches.patch) [patches](data/gathered-input-second-switches.patch), against `7a51bb65` and about `e9a5b5c1`. Several are unsafe.
+
+## Where the time goes
+
+These are microseconds of processor time for each of the cluster's writes, before the changes, on the quiet machine. Profiling adds up to a third where threads switch often.
+
+| Part, leader / follower | 60,000 a second, three replicas, 1,000 connections | 440,000 a second, five replicas, 24 connections |
+|---|--:|--:|
+| Clients' sockets | 7.7 / 7.5 | 0.4 / 0.9 |
+| Consensus loop | 6.0 / 4.7 | 1.8 / 1.4 |
+| Go's scheduler, with the kernel's sleeping and waking | 5.4 / 5.2 | 0.5 / 0.5 |
+| Peers' sockets, beside what the loop writes itself | 2.6 / 2.9 | 1.0 / 1.2 |
+| State loop | 2.2 / 2.0 | 2.1 / 1.9 |
+| Log and checkpoint files | 1.5 / 1.3 | 1.2 / 1.1 |
+| Collector and fresh memory | 0.5 / 0.3 | 0.3 / 0.3 |
+| **All** | **26.0 / 23.9** | **7.3 / 7.3** |
+
+**At 60,000 a second the replicas pay for packets and wake-ups.** Each switched threads 16,600 times a second, and its threads together waited 0.7 s of every second for a core, though half of the cores were idle.
+A server that only replicates, syncs and answers took 1.26 cores on average, and had a median of 3.5 ms. Steadyhand took 1.55 cores and 5.1 ms.
+
+A write's time inside a follower, on the busy machine and after the change, had these means. The median at the client was 6.7 ms, and p99 12.9.
+
+| Socket and frontend | To the leader, its next entry, and back | Syncs: an earlier one and its own | Quorum | Apply | Answer |
+|--:|--:|--:|--:|--:|--:|
+| 0.4 ms, and up to 0.8 unread | 2.1 | 1.9 | 0.5 | 0.6 | 0.5 |
+
+**At the ceiling both of the leader's loops are saturated.** Its state loop ran for 0.91 of each second, and its consensus loop for 0.79, and both also wait for a core.
+The replicas stop at about three cores of four because the other threads only feed those two, and because this kernel leaves threads waiting beside idle cores: 1.2 s in every second.
+So a gain needs both loops to be faster. Making one faster shows nothing, which may explain the [earlier trials](write-path.md#what-was-not-kept).
+
+## What was kept
+
+**The pollers rest.** Each client's packet woke the poller, though its call could only wait for the next batch. Now, while four calls or more come in 0.8 ms with a write among them, no packet wakes a poller.
+A kernel timer does, every 0.8 ms, and what the pollers then read is forwarded at once. A serializable read stops that for 100 ms, since it waits for no batch.
+A hedge, a ping or a watch's request can wait 0.8 ms longer at a busy replica, and the `socket` stage does not show that wait.
+
+| Without, and then with | Cores | Median, ms | p99, ms | Switches a second |
+|---|--:|--:|--:|--:|
+| Three replicas, quiet; a trial that rested 0.8 ms after each round | 1.58, 1.38 | 5.59, 5.52 | 9.3, 8.6 | 16,600, 12,000 |
+| Five, quiet; the same trial | 1.66, 1.49 | 5.32, 5.29 | 7.9, 7.4 | 19,000, 15,000 |
+| Three, busy; as kept | 1.80, 1.73 | 7.60, 7.31 | 14.0, 12.4 | 13,700, 11,200 |
+| Five, busy, half gets; as kept | 2.18, 2.11 | 5.08, 5.10 | 9.0, 9.2 | 19,300, 17,300 |
+GATHER
+
+With 64 callers that each wait for their answers, puts changed by -6 to +7% in six pairs. Resting under gets alone cost those 1 to 6%, so it needs a write.
+
+**Calls are prefetched wherever a loop takes them from a queue.** Writes' answers already were. In a flood of gets, about a third of the consensus loop was waiting for one cache miss after another.
+
+PREFETCH
+
+**A transaction's operations are prefetched.** Only its first key was. In `BenchmarkBulkLoad`, which is what a restart does after a load, a put took 1,452, 1,792 and 1,639 ns.
+Asking for keys and values made that 1,419, 1,472 and 1,299. Also asking for the next operations while parsing made it 1,115, 1,114 and 1,349.
+
+**The netlink socket stays open.** It was opened for each look at the device's counter, and those looks were 1.2% of a replica's profile. Its gain is too small to time.
+
+## What lost
+
+Each row is against the slots beside it, at 60,000 a second.
+
+| Variant | Cores | Median | Why it was not kept |
+|---|--:|--:|---|
+| Syncs overlap, with an entry every 0.8 ms | 0 to +6% | 0 to -2% | We expected a millisecond. It was tried only on the busy machine. |
+| An entry does not wait for the last sync | +20% | +1% | It waits at every disk instead. |
+| Pollers read just in time for the leader's next entry | -5 to -8% | +5 to +14% | Larger batches take longer at every stage, and a batch that is late waits a whole sync. |
+| One entry for each commit, with batches beside the acknowledgements | -12% | +36% | |
+| Pollers rest for 1.2 ms | -3% | +4 to +7% | |
+| Near followers count the quorum themselves | +3 to +4% | -1 to +2% | |
+| The state loop, the log's writer and the flusher wait on a futex of their own, outside Go's scheduler | 0 to +2% | -1 to +3% | It saved no switches: waking the consensus loop still goes through the scheduler. |
+| The loop writes up to 64 or 128 KB to a peer itself | -1 to +1% | -1 to +2% | |
+| No copies of batches to followers | -2 to -4% among three; **-12% among five** | +1 to +2% | [A link of 1 Gbit/s needs them](fan-out.md). `--link-mbit` gives this gain on a wider one. |
+| No spare processors | -1 to -7% | -1 to +13% | p99 rose by up to 17%. |
+| Time slices of 0.1 ms | +1% | -1 to +1% | It cost the ceiling 7%. |
+| Timer slack of 1 µs | 0 to +3% | -1 to -4% | The gain is small, and a Go program cannot simply set it on all its threads. |
+| `SCHED_BATCH` | -2 to -3% | -4 to -5% | It also raised the ceiling by 11%. But a woken thread would then wait behind any other busy program, which is one of the faults that we must bear. |
+
+At the ceiling:
+
+| Variant | Writes a second | Why it was not kept |
+|---|--:|---|
+| Admission's window is at least 4 MB | -3% from 24 connections; +7 to +9% from 1,000 | Five such windows take 160 ms to cross a link of 1 Gbit/s, ahead of heartbeats and renewals. |
+| The pipeline is never drained to measure it | +11% from 24, and 0 from 1,000, both on the busy machine | The window would never learn a longer round trip. |
+| Entries of 256 KB, and not 1 MB | -14 to -19% | |
+| The loop does not look up which commands it awaits | -2% | This was the cheapest piece of "nothing for each command on the consensus loop". |
+| [One call maps a large value's fresh memory](data/large-slots-populated.patch) | no change in a benchmark | The cost is clearing the pages, and not the faults. |
+
+## The redesign was not built
+
+The plan was one thread for each shard that reads, admits, encodes and answers. The profiles put a bound on it.
+At 60,000 a second, admitting, batching and answering are 1.2 to 1.6 µs of 24 to 26, and would only move to another thread. The pollers' rest already saves the wake-ups that it would.
+At the ceiling those three are 0.4 µs of the leader's loop, and the state loop would stay as full as it is.
+
+## What stands in the way
+
+- **The ceiling:** the state loop takes 2 µs for each write, which allows 500,000 a second. Its profile is flat: no function has a tenth of it, and the benchmark's 1.1 µs doubles beside the other threads.
+  Applying on two threads would need the store to be split by key, with revisions given out in order. The leader's 7.3 µs in all allow only 550,000 on four cores, so that alone would gain a tenth.
+- **Processor time:** a call that has a packet to itself costs 12 µs to answer and 4 to read in the kernel, whatever the server does. Over these virtual links that includes the client's half.
+  Among five replicas a follower also sent its peers about 12,000 packets a second, at 30,000 mixed commands. By our estimate half were TCP's bare acknowledgements, and a third copies of batches. Sending and receiving was a quarter of its profile.
+- **The median:** by our count a write passes through about twenty threads' wake-ups, and waits three times for a turn: for a batch, an entry and a sync. Every way to wait less made more messages, and those cost as much time as was saved.
+- **Bytes written:** on ext4 over a loop device, with 100,000 keys drawn evenly, each replica wrote 4.6 KB for a put of 1 KB at 1,000 a second, and 2.4 at 8,000. etcd wrote 5.8, and 2.8 at the 5,400 a second that it reached. Each is one run of 30 s.
+  A value is written once to the log and once to a checkpoint, and each sync writes whole blocks. So 2 KB is the floor of this design, and half of etcd's figure would need checkpoints so rare that restarts were long.
+- **Restarts:** half of the processor time of a restart with 1 GB was the kernel supplying the store's memory, on a busy host.
+- **Locks:** etcd's mutex needs a write and two reads in turn, [which allows 1.65 times etcd's rate](width.md#rates-through-etcds-client).
