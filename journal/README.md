@@ -67,7 +67,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [wake-ups](wake-ups.md): one entry for each sync, a loop that sleeps longer, and what made the tail at 180,000 writes a second.
-- [gathered-input](gathered-input.md): clients are read once for each batch; a dozen other ways to cut wake-ups or waits, and what bounds the write path now.
+- [gathered-input](gathered-input.md): clients are read once for each batch; the other trials that lost, the aims that are missed, and what bounds the write path.
 - [write-path](write-path.md): why replicas stopped at three cores of four, and what raised the ceiling by a tenth or two, and not by half.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 

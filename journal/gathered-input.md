@@ -1,6 +1,43 @@
 # Reading clients once for each batch, and what bounds the write path
 
-RESULTS
+**Every aim was missed.** Reading clients once for each batch saves 6% of the processor time at 60,000 writes a second, which about pays for what was added since `dd9a6d4a`.
+Replaying a bulk load takes 30% less time. No other trial gave a gain that we could keep, and the flood of gets is still 13% behind.
+
+## Results
+
+`dd9a6d4a` and `39937131` ran in turn, three times, with a new cluster for each run. The host took 4, 19 and 47 s from the three rounds of floods, which lasted 105 s each. Ratios are of medians.
+
+| | `dd9a6d4a` | `39937131` | Ratio | Aim |
+|---|---|---|--:|--:|
+| Thousands of writes a second, 24 connections | 345; 349; 340 | 402; 415; 400 | 1.17 | 1.5 |
+| The same, 1,000 connections | 300; 269; 278 | 318; 322; 326 | 1.16 | 1.35 |
+| Median at 60,000 a second, three replicas, ms | 5.54; 5.24; 5.16 | 5.27; 5.69; 5.43 | 1.04 | 0.8 |
+| Their p99, ms | 9.0; 8.8; 9.0 | 8.8; 10.2; 10.0 | 1.11 | |
+| Their cores, each | 1.53; 1.50; 1.43 | 1.46; 1.55; 1.48 | 0.99 | 0.85 |
+| Thousands of linearizable gets a second, 1,000 connections | 1,782; 1,734; 1,583 | 1,583; 1,511; 1,463 | 0.87 | 1 |
+
+The first version, `492c113d`, answered 281, 270 and 280 thousand writes a second from 24 connections, in shorter floods. That makes today's ratio 1.44.
+
+**The loss in gets is real, but it is not a quarter.** Before this work, three pairs lost 6, 6 and 13%. Afterwards they lost 11, 13 and 8%.
+A get takes about 0.9 µs more on 9.7, which is what [the checks of frames and records](cost-of-right-answers.md) were found to cost.
+
+**250,000 checked writes a second,** from 300 clients, ran twice. On a calm host none failed, the median was 15 ms and p99 31, where the aim was 25. The replicas used 2.9 cores each, and the clients 7.8.
+In the other run the host took 1.9 cores, **2.3 million commands of 10 million failed,** and the leader changed once. No answer was wrong in either.
+
+Through etcd's client, three replicas of two cores each ran in turn with etcd 3.7.4. The restarts ran side by side, a second after a million keys of 1 KB had been stored.
+
+| Each second | `39937131` | etcd | Ratio |
+|---|---|---|--:|
+| Puts, 64 callers | 16,310; 15,399; 14,757 | 8,333; 8,550; 7,768 | **1.85** |
+| Gets, 64 callers | 54,332; 51,892; 50,605 | 28,921; 24,455; 23,924 | 2.1 |
+| Puts of 100 KB | 3,354; 3,564; 3,338 | 1,679; 1,626; 1,440 | 2.1 |
+| Gets of 100 KB | 17,400; 18,002; 18,007 | 12,696; 12,011; 10,690 | **1.5** |
+| Hand-offs of a lock, 64 contenders | 251; 241; 238 | 186; 169; 172 | **1.4** |
+| One caller's puts, at a follower | 402; 408; 379 | 425; 404; 413 | **1.0** |
+| One caller's gets, at a follower | 1,429; 1,472; 1,358 | 1,210; 1,045; 1,100 | **1.3** |
+| Restart with 1 GB, seconds | 1.80; 1.60; 1.74 | 3.28; 3.33; 3.17 | **1.9** |
+
+Nothing here changed the path of large puts, whose ratio rose because etcd was slower than [before](width.md#rates-through-etcds-client).
 
 ## Method
 
@@ -51,13 +88,22 @@ A hedge, a ping or a watch's request can wait 0.8 ms longer at a busy replica, a
 | Five, quiet; the same trial | 1.66, 1.49 | 5.32, 5.29 | 7.9, 7.4 | 19,000, 15,000 |
 | Three, busy; as kept | 1.80, 1.73 | 7.60, 7.31 | 14.0, 12.4 | 13,700, 11,200 |
 | Five, busy, half gets; as kept | 2.18, 2.11 | 5.08, 5.10 | 9.0, 9.2 | 19,300, 17,300 |
-GATHER
+| **Three, quiet; as kept** | 1.53, 1.44 | 5.16, 5.14 | 8.2, 7.9 | 17,400, 13,500 |
 
 With 64 callers that each wait for their answers, puts changed by -6 to +7% in six pairs. Resting under gets alone cost those 1 to 6%, so it needs a write.
 
-**Calls are prefetched wherever a loop takes them from a queue.** Writes' answers already were. In a flood of gets, about a third of the consensus loop was waiting for one cache miss after another.
+**Calls are prefetched wherever a loop takes them from a queue.** In a flood of gets, about a third of the consensus loop was waiting for one cache miss after another.
+**That gains only where memory is contended.** The table has thousands of calls a second from 1,000 connections, and microseconds for each at the replica that took it.
 
-PREFETCH
+| | Without | With |
+|---|--:|--:|
+| Gets, three replicas on a machine with much other work | 630; 11.4 µs | 673; 10.3 µs |
+| The same, for the flusher's prefetch of values alone, three ahead (two were kept) | 660; 11.0 µs | 690; 10.4 µs |
+| Puts there, for the prefetch of queues alone | 129 | 154 |
+| Gets, five replicas on a machine of their own, whose host was busy in that round | 1,528; 10.3 µs | 1,471; 10.4 µs |
+| Puts, five replicas on that machine with a calm host, for the prefetch of queues alone | 348 | 338 |
+
+So the commit's claim of a tenth holds only for the first machine. The last two rows are within the noise, and on the wrong side of it. If another series agrees with them, delete these prefetches.
 
 **A transaction's operations are prefetched.** Only its first key was. In `BenchmarkBulkLoad`, which is what a restart does after a load, a put took 1,452, 1,792 and 1,639 ns.
 Asking for keys and values made that 1,419, 1,472 and 1,299. Also asking for the next operations while parsing made it 1,115, 1,114 and 1,349.
@@ -88,9 +134,10 @@ At the ceiling:
 
 | Variant | Writes a second | Why it was not kept |
 |---|--:|---|
-| Admission's window is at least 4 MB | -3% from 24 connections; +7 to +9% from 1,000 | Five such windows take 160 ms to cross a link of 1 Gbit/s, ahead of heartbeats and renewals. |
+| Admission's window is at least 4 MB | -3% from 24 connections; +7 to +11% from 1,000 | Five such windows take 160 ms to cross a link of 1 Gbit/s, ahead of heartbeats and renewals. |
 | The pipeline is never drained to measure it | +11% from 24, and 0 from 1,000, both on the busy machine | The window would never learn a longer round trip. |
 | Entries of 256 KB, and not 1 MB | -14 to -19% | |
+| Entries of 3 MB | +4%, within the noise | They lengthen the leader's steps. |
 | The loop does not look up which commands it awaits | -2% | This was the cheapest piece of "nothing for each command on the consensus loop". |
 | [One call maps a large value's fresh memory](data/large-slots-populated.patch) | no change in a benchmark | The cost is clearing the pages, and not the faults. |
 

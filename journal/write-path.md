@@ -3,6 +3,8 @@
 **The aim was 1.5 times the writes a second of `dd9a6d4a`, and the gain is 1.1 to 1.2.** From 1,000 connections nothing shows, where the aim was 1.35.
 At 60,000 writes a second, the median and the processor time are unchanged, where the aims were 0.8 and 0.85. A put allocates fewer objects than it did, but as many bytes.
 
+[gathered-input.md](gathered-input.md) has later trials and figures.
+
 The builds that were timed also [used each call's objects again](#what-was-not-kept), which was then taken out, and lacked the slice for answers.
 
 ## Method
