@@ -102,6 +102,29 @@ func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
 	}
 }
 
+// B2077
+func TestAWriteThatAnotherRelayLeftInDoubtIsAskedForAgain(t *testing.T) {
+	inDoubt := rpctypes.ErrGRPCTimeoutDueToConnectionLost
+	p := passWrite(t)
+	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
+	p.wait(100 * time.Millisecond)
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	if p.expect(service.Final, nil); p.lent.Latest() != 1 {
+		t.Errorf("it had %d identities", p.lent.Latest())
+	}
+
+	p = passWrite(t) // Its time runs out.
+	p.now = p.now.Add(time.Second)
+	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
+	p.expect(service.Unknown, inDoubt)
+
+	p = passWrite(t) // A refusal of the second copy says nothing of the first.
+	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
+	p.wait(100 * time.Millisecond)
+	p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
+	p.expect(service.Unknown, inDoubt)
+}
+
 func TestAnExpiredTokenIsRefusedThoughOneVoterIsSilent(t *testing.T) {
 	expired := new(service.Caller).Credential(nil, []byte(api.Token{}.String()))
 	p := passWriteAs(t, expired)

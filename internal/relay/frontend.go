@@ -438,7 +438,8 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	if wantsRoom {
 		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0
 	}
-	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
+	lostUpstream := errors.Is(a.Err, rpctypes.ErrGRPCTimeoutDueToConnectionLost) // as a relay says if it stops with the call in doubt
+	again := wantsRoom || lostUpstream || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
