@@ -438,7 +438,8 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	if wantsRoom {
 		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0
 	}
-	lostUpstream := errors.Is(a.Err, rpctypes.ErrGRPCTimeoutDueToConnectionLost) // as a relay says if it stops with the call in doubt
+	// A relay upstream says this if it stops with the call in doubt. Only a call with an identity is safe to repeat.
+	lostUpstream := errors.Is(a.Err, rpctypes.ErrGRPCTimeoutDueToConnectionLost) && c.Command.Session != 0
 	again := wantsRoom || lostUpstream || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
 	switch {
