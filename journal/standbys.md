@@ -106,6 +106,12 @@ No answer was wrong, though the check of linearizability gave up on ten keys in 
 One guess is that the standbys were still catching up on the 2 GB that had just been stored, and so were not ready. Another is that the voters said that they were overloaded.
 `status` would tell these apart, since it says why a slow voter keeps its vote. The lab should record that.
 
+**A fourth run, at `3a88f80e` on another idle machine, kept its logs.** It had no spike before the faults, so neither guess was tested. No command failed, the healthy p99 was 12.6 ms, and the swaps came 30 and 40 s into the faults.
+p99 was back within twice that in the second after each pair of faults, apart from three later seconds of 26 to 58 ms in the second pair and one in the first. **But each swap raised p99 to about 400 ms for one or two seconds,** so the scenario still misses.
+
+In the first swap, the three steps took 117 ms at the leader, and the followers that we read applied the last one 45 ms after it. Calls that began in the next 100 ms took about 500 ms, of which 440 to 560 were in the `client` stage and under 100 in the replicas.
+So a short pause seems to be multiplied in the clients, by their windows, their hedges or their dials. That stage does not tell those apart. Begin there, and with why the followers were late to apply the demotion.
+
 ## Details beyond the manual
 
 - A follower feeds a standby each entry once that is committed, so no write waits for it, and its own clients wait one hop longer. It moves to another follower when that is 10 ms ahead of its feeder, and to the leader only if no follower can feed it.

@@ -18,3 +18,6 @@ BBR's cost is probably its search for the least round trip, for which it keeps f
 That needs a kernel that has BBR, and allows it to the replica's user. Without it the connection keeps CUBIC, and the bug.
 
 **Test.** `peer.TestOnlyAFarConnectionThatLossHoldsBackLeavesCUBIC` has the rule. No test in the repository runs real connections over a far and lossy path.
+
+**It needs processors to spare.** On a machine with three to five times as much work as cores, five runs failed 1,304 to 81,095 calls, both [before and after](../backlog-pace.md) a change to the clients' pace.
+One run at `3a88f80e` on the same machine, when idle, failed none of 225,459, with one change of leader.
