@@ -53,3 +53,6 @@ The replica knows what the client cannot. Requests already carry their age, so a
 
 [B1540's load](bugs/b1540-far-and-lossy.md), on replicas far apart that lose packets, ran alternately on a machine with five times as much work as cores. Before the change 1,304 and 24,738 calls failed, and after it 81,095 and 7,296.
 Only Steadyhand's own clients failed, in their windows. Those runs cannot show whether the new pace is worse there. It may be, since few of their answers count as prompt.
+
+**The referee's `surge`** (round trips of 2 ms, links of 200 Mbit/s) ran once at `3a88f80e`, and is void: the host took 13 cores, and the machine stopped for 4 s. It failed 42,511 commands, lost no lease and changed no leader.
+One replica sent almost nothing to clients and kept passing over donors for the rest of the run, which is worth a look on a calm host.
