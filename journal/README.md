@@ -835,6 +835,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
 - [B2070 to B2076](bugs/b2070-the-archive-and-wrong-clocks.md): one wrong clock could take the past from the archive, and six lesser faults.
 - [B2077](bugs/b2077-stopping-relay-fails-a-sidecars-call.md): a relay that stopped with a call in doubt failed that call at its sidecar.
+- [B2100](bugs/b2100-rest-ended-early.md): a poller's rest could end at once.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B2000](bugs/b2000-late-feed-bars-a-swap.md): a standby whose feed was a little late could never take a vote.

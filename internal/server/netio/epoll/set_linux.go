@@ -28,6 +28,7 @@ const (
 //
 // Invariants:
 //   - Unless it is resting, a ready socket is reported at once.
+//   - A rest lasts its whole time.
 //   - It rests only after a round that had sockets and left no backlog, and only if it is crowded or was told to.
 type Set struct {
 	size    atomic.Int64
@@ -42,7 +43,8 @@ type Set struct {
 	events       [MaxReady]unix.EpollEvent
 	rest         time.Duration
 	resting      bool
-	rested       bool // before the round in hand
+	restUntil    time.Time // no later than the timer's expiry
+	rested       bool      // before the round in hand
 	crowdedUntil time.Time
 }
 
@@ -116,7 +118,10 @@ func (s *Set) Run(serve ServeFunc) {
 	defer s.running.Unlock()
 	polled, _ := s.polled.SyscallConn() // It fails only for a nil file.
 	_ = polled.Read(func(uintptr) (done bool) {
-		s.setRest(s.serveAll(serve))
+		// The runtime may still hold a wake-up from before the rest. The timer gives another.
+		if !s.resting || !time.Now().Before(s.restUntil) {
+			s.setRest(s.serveAll(serve))
+		}
 		return s.closed.Load()
 	})
 }
@@ -158,6 +163,7 @@ func (s *Set) isCrowded() bool {
 func (s *Set) setRest(d time.Duration) {
 	resting := d > 0
 	if resting || s.resting { // Setting the timer also clears its last expiry.
+		s.restUntil = time.Now().Add(d)
 		after := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0)
 	}
