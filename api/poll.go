@@ -9,13 +9,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Once an endpoint has been heard serving, silent ones are awaited for pollPatience if they are the more. Otherwise they are
-// awaited for twice as long as that endpoint took, and at least leastPollPatience, which is well below a usual call's timeout.
-// If the cluster has judged as many members slow, that least is judgedPollPatience. It cannot be zero: the cluster may be a stranger.
+// Once an endpoint has been heard serving, silent ones are awaited for pollTimeout if they are the more. Otherwise they are
+// awaited for twice as long as that endpoint took, and at least leastPollTimeout, which is well below a usual call's timeout.
+// If the cluster has judged as many members slow, that least is judgedPollTimeout. It cannot be zero: the cluster may be a stranger.
 const (
-	pollPatience       = time.Second
-	leastPollPatience  = pollPatience / 4
-	judgedPollPatience = pollPatience / 40
+	pollTimeout       = time.Second
+	leastPollTimeout  = pollTimeout / 4
+	judgedPollTimeout = pollTimeout / 40
 )
 
 // PolledEndpoints is the most that a new client asks which cluster they lead to: all of a usual cluster, but not all of a fleet's relays.
@@ -48,7 +48,7 @@ func (p *Poll) Conflict() error { return p.conflict }
 // Pending reports whether a call that needs no chosen cluster should wait all the same: an endpoint serves or may yet
 // be heard to, and it is not known whether the others agree. A call for a member that does not serve is thus held only briefly.
 func (p *Poll) Pending(endpoints []string, now time.Time) bool {
-	mayServe := !p.began.IsZero() || len(p.heard) < len(endpoints) && now.Sub(p.opened) < pollPatience
+	mayServe := !p.began.IsZero() || len(p.heard) < len(endpoints) && now.Sub(p.opened) < pollTimeout
 	return !p.closed && p.conflict == nil && mayServe
 }
 
@@ -96,8 +96,8 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 		return nil, time.Time{}
 	}
 	p.forgetDeparted(now)
-	waited, usual := now.Sub(p.began), min(2*p.began.Sub(p.opened), pollPatience)
-	briefest, brief := max(usual, judgedPollPatience), max(usual, leastPollPatience)
+	waited, usual := now.Sub(p.began), min(2*p.began.Sub(p.opened), pollTimeout)
+	briefest, brief := max(usual, judgedPollTimeout), max(usual, leastPollTimeout)
 	for _, endpoint := range endpoints {
 		n := p.heard[endpoint]
 		if !n.GetServing() || p.mayBeBettered(n, endpoints, waited) {
@@ -112,7 +112,7 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 		}
 	}
 	p.conflict = p.findConflict(endpoints)
-	for _, limit := range []time.Duration{briefest, brief, pollPatience, StrandedAfter} {
+	for _, limit := range []time.Duration{briefest, brief, pollTimeout, StrandedAfter} {
 		if waited < limit {
 			return nil, p.began.Add(limit)
 		}
@@ -157,7 +157,7 @@ func (p *Poll) findConflict(endpoints []string) error {
 func (p *Poll) mayBeBettered(n *Notice, endpoints []string, waited time.Duration) bool {
 	return n.Leader == 0 && slices.ContainsFunc(endpoints, func(endpoint string) bool {
 		other, tried := p.heard[endpoint]
-		return !tried && waited < pollPatience || other.isLed() && other.History() == n.History()
+		return !tried && waited < pollTimeout || other.isLed() && other.History() == n.History()
 	})
 }
 
@@ -177,12 +177,12 @@ func (p *Poll) count(n *Notice, endpoints []string, waited time.Duration) (ayes,
 			replaced := len(n.Ancestry) > 1 && Ancestry(n.Ancestry).MaySucceed(theirs) && (len(theirs) > 0 || waited >= StrandedAfter)
 			if other.isLed() || !replaced {
 				noes++
-			} else if !tried && waited < pollPatience { // It may know a leader, though its advertiser does not.
+			} else if !tried && waited < pollTimeout { // It may know a leader, though its advertiser does not.
 				awaited++
 			}
 		case n.advertises(endpoint) || n.ClusterId == 0:
 			ayes++
-		case !tried && waited < pollPatience:
+		case !tried && waited < pollTimeout:
 			awaited++
 		default:
 			unclaimed++

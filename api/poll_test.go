@@ -19,7 +19,7 @@ func TestAPollChoosesNoClusterWhileEndpointsDisagree(t *testing.T) {
 	all := []*Member{{ClientUrls: []string{"http://a", "http://b", "http://c"}}}
 	meant, twin, troubled := serving(1), serving(2), serving(1)
 	meant.Members, twin.Members, troubled.Slow = all, all, []uint64{7}
-	const brief, never = leastPollPatience, StrandedAfter
+	const brief, never = leastPollTimeout, StrandedAfter
 	type heard = map[string]*Notice
 	three, five := []string{"a", "b", "c"}, []string{"a", "b", "c", "d", "e"}
 	for name, test := range map[string]struct {
@@ -42,19 +42,19 @@ func TestAPollChoosesNoClusterWhileEndpointsDisagree(t *testing.T) {
 		"two that advertise all":          {three, 3, heard{"a": twin, "c": meant}, never, nil},
 		"two that are enough":             {five, 2, heard{"a": ours, "b": ours}, 0, ours},
 		"two agree, and one is silent":    {three, 3, heard{"a": ours, "b": ours}, brief, ours},
-		"and it has a verdict":            {three, 3, heard{"a": troubled, "b": troubled}, judgedPollPatience, troubled},
+		"and it has a verdict":            {three, 3, heard{"a": troubled, "b": troubled}, judgedPollTimeout, troubled},
 		"one that advertises another":     {three, 3, heard{"a": named}, brief, named},
 		"the others have failed":          {three, 3, heard{"a": ours, "b": nil, "c": nil}, 0, ours},
 		"an advertised one has failed":    {three, 3, heard{"a": named, "b": nil}, brief, named},
 		"one has failed, and two agree":   {three, 3, heard{"a": ours, "b": nil, "c": ours}, 0, ours},
-		"one has failed, one is silent":   {three, 2, heard{"a": ours, "b": nil}, pollPatience, ours},
+		"one has failed, one is silent":   {three, 2, heard{"a": ours, "b": nil}, pollTimeout, ours},
 		"a stranger, and a member down":   {three, 2, heard{"a": stranger, "b": nil, "c": named}, never, nil},
 		"a stranger, and one frozen":      {three, 2, heard{"a": stranger, "c": named}, never, nil},
 		"the first knows no leader":       {five, 2, heard{"a": cutOff, "c": ours}, 0, ours},
 		"and a copy is beside them":       {five, 2, heard{"a": cutOff, "b": restored, "c": ours}, never, nil},
-		"a copy, and one cut off":         {five, 2, heard{"a": restored, "b": cutOff}, pollPatience, restored},
-		"only one that is cut off":        {five, 2, heard{"a": cutOff}, pollPatience, cutOff},
-		"the others are silent":           {three, 3, heard{"a": ours}, pollPatience, ours},
+		"a copy, and one cut off":         {five, 2, heard{"a": restored, "b": cutOff}, pollTimeout, restored},
+		"only one that is cut off":        {five, 2, heard{"a": cutOff}, pollTimeout, cutOff},
+		"the others are silent":           {three, 3, heard{"a": ours}, pollTimeout, ours},
 		"the others never come to serve":  {three, 3, heard{"a": stranger, "b": starting, "c": starting}, StrandedAfter, nil},
 		"and one has been restored":       {three, 3, heard{"a": restored, "b": starting, "c": starting}, StrandedAfter, restored},
 		"the others' backup was restored": {three, 3, heard{"a": restored, "b": forgotten, "c": forgotten}, 0, restored},
@@ -119,9 +119,9 @@ func TestAPollIsPendingOnlyWhileAnEndpointMayServe(t *testing.T) {
 		want  bool
 	}{
 		"none has answered yet":           {nil, 0, true},
-		"one stays silent":                {heard{"a": starting}, pollPatience, false},
+		"one stays silent":                {heard{"a": starting}, pollTimeout, false},
 		"neither serves":                  {heard{"a": starting, "b": nil}, 0, false},
-		"only another cluster's one does": {heard{"a": starting, "b": serving}, pollPatience, true},
+		"only another cluster's one does": {heard{"a": starting, "b": serving}, pollTimeout, true},
 	} {
 		var p Poll
 		endpoints, now := []string{"a", "b"}, time.Unix(1, 0)

@@ -34,7 +34,7 @@ const (
 )
 
 // A call is one command, from the caller's first attempt to its last. The caller's goroutine
-// sends the first copy and the scheduler any others; everyone else only records news and nudges it.
+// sends the first copy and the scheduler any others; everyone else only records news and reschedules it.
 type call struct {
 	wake chan struct{} // for the caller, once it is done or stopped
 
@@ -56,24 +56,24 @@ type call struct {
 	route  routing.Call[*endpoint] // its unanswered copies
 	sentAt time.Time               // of the latest
 	routing.RetryState
-	failures int
-	failedOn *link
-	notUntil time.Time  // no further copy before this
-	paid     bool       // the next copy is the first, or the retry budget has allowed it
-	queued   bool       // waiting in a lane for that
-	heldBack bool       // that lane is heldBackLane
-	slot     queue.Slot // in the scheduler's agenda, unless it is looked at only when nudged
-	nudged   bool
+	failures    int
+	failedOn    *link
+	notUntil    time.Time  // no further copy before this
+	paid        bool       // the next copy is the first, or the retry budget has allowed it
+	queued      bool       // waiting in a lane for that
+	heldBack    bool       // that lane is heldBackLane
+	slot        queue.Slot // in the scheduler's timers, unless it is checked only when rescheduled
+	rescheduled bool
 
 	turn           routing.Turn[*call]
 	budgeted       bool // the retry budget paces it, in place of a window
 	refusedForLoad bool // its latest copy was
 
-	upload    upload
-	arrivesOn *link   // which is bringing its large answer, so that no further copy is wanted
-	asideOn   []*link // may yet bring its only result; see setAside
-	fetched   bool    // see fetchFromAside
-	bypassing bypassing
+	upload      upload
+	arrivesOn   *link   // which is bringing its large answer, so that no further copy is wanted
+	abandonedOn []*link // may yet bring its only result; see abandonTransfer
+	fetched     bool    // see fetchFromAbandoned
+	bypassing   bypassing
 
 	stopped error // why it ended without an answer
 	done    bool
@@ -214,7 +214,7 @@ func requiresLeader(md metadata.MD) bool {
 
 // recycle takes a call that has ended out of every part.
 func (r *router) recycle(c *call) {
-	r.scheduler.agenda.Delete(&c.slot)
+	r.scheduler.timers.Delete(&c.slot)
 	r.retries.leave(c)
 	r.leaveWindow(c)
 	r.calls.remove(c)

@@ -76,8 +76,8 @@ func (t *callTable) owesWrite(l *link) bool {
 	return false
 }
 
-func (t *callTable) nudgeAll() {
+func (t *callTable) rescheduleAll() {
 	for _, c := range t.byID {
-		t.scheduler.nudge(c)
+		t.scheduler.reschedule(c)
 	}
 }

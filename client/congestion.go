@@ -22,7 +22,7 @@ func (c *call) kind() routing.Kind {
 	return routing.Write
 }
 
-// enterWindow reports whether c may be sent. If not, it is nudged when it may.
+// enterWindow reports whether c may be sent. If not, it is rescheduled when it may.
 func (r *router) enterWindow(c *call, now time.Time) bool {
 	// A short disk refuses only puts, which would otherwise keep out the deletes. The retry budget paces them instead.
 	if c.turn.Inside() && c.failures > 0 && c.route.Copies() == 0 && !c.MayRun && !c.paid {
@@ -57,7 +57,7 @@ func (r *router) fillWindow(kind routing.Kind, now time.Time) {
 	w, clock := r.windows.Of(kind), r.clock.read(now)
 	for c, ok := w.Next(clock); ok; c, ok = w.Next(clock) {
 		c.route.Queued()
-		r.scheduler.nudge(c)
+		r.scheduler.reschedule(c)
 	}
 	if at := w.WakeAt(clock); at != routing.Never && !r.closed {
 		r.fillDue.advanceTo(r.clock.timeOf(at), now)

@@ -22,7 +22,7 @@ const (
 )
 
 // advance sends the call's next copy if one is due. It returns when to call it again, or zero to
-// wait until nudged.
+// wait until rescheduled.
 func (r *router) advance(c *call, now time.Time) time.Time {
 	if c.route.Prune() {
 		// The delay between dials limits how often this can happen, so it needs no budget.
@@ -36,13 +36,13 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	switch step := c.Next(c.route.Copies(), ownsIdentity); step {
 	case routing.GoOn:
 	case routing.Reissue:
-		r.bearAgain(c, refusal)
+		r.reissue(c, refusal)
 	case routing.AwaitCopies, routing.End:
-		if step == routing.End && len(c.asideOn) == 0 {
+		if step == routing.End && len(c.abandonedOn) == 0 {
 			c.done, c.err = true, c.Inconclusive
 			signal(c.wake)
 		}
-		r.fetchFromAside(c, now)
+		r.fetchFromAbandoned(c, now)
 		return time.Time{}
 	}
 	if l := c.arrivesOn; l != nil && !l.closed && l.endpoint.route.State() < routing.Silent {
@@ -110,9 +110,9 @@ func (r *router) routeCopy(c *call, now time.Time) time.Time {
 	return r.clock.timeOf(next)
 }
 
-// bearAgain gives c a later born.
+// reissue gives c a later born.
 // If its copies were refused because the client is now another user, c gets another session too.
-func (r *router) bearAgain(c *call, refusal error) {
+func (r *router) reissue(c *call, refusal error) {
 	if errors.Is(refusal, api.ErrNotOwner) {
 		c.settle()
 		r.sessions.retire(c.session)
@@ -193,7 +193,7 @@ func (r *router) overdue() time.Duration {
 	return max(minOverdue, overdueFactor*max(r.floors[routing.Read].value, r.floors[routing.Write].value))
 }
 
-// answered handles an answer, which is valid only until it returns. The calls that it lets go on are looked at by
+// answered handles an answer, which is valid only until it returns. The calls that it lets go on are checked by
 // the reader, once that has handled all that it has read. They then share a packet, and need no timer.
 func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.mu.Lock()
@@ -201,12 +201,12 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.scheduler.byReader = true
 	r.takeAnswer(l, a, frames)
 	r.scheduler.byReader = false
-	l.owesLook = len(r.scheduler.nudged) > 0
+	l.owesLook = len(r.scheduler.rescheduled) > 0
 }
 
 func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 	if l.closed {
-		r.answeredAside(l, a, frames) // Its calls have been, or are about to be, sent elsewhere.
+		r.answeredOnAbandoned(l, a, frames) // Its calls have been, or are about to be, sent elsewhere.
 		return
 	}
 	now := time.Now()
@@ -228,14 +228,14 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED || elsewhere:
 		if r.policy.NeedsCopy(&c.route) {
 			c.paid = true
-			r.scheduler.nudge(c)
+			r.scheduler.reschedule(c)
 		}
 	case a.Outcome != api.Outcome_OUTCOME_FINAL:
 		r.turnedDown(c, l, a, now)
 		if r.account.canSettleDoubt(c, a) {
 			r.account.renewToken(c)
 		}
-		r.scheduler.nudge(c)
+		r.scheduler.reschedule(c)
 	case !routing.OutcomeOf(a).Ends():
 		r.pool.hearIndex(l, a.Index, now)
 		r.retries.succeeded(r.clock.read(now))
@@ -256,7 +256,7 @@ func (r *router) awaitOthers(c *call, err error, notRun bool) {
 			l.release() // It may have been gathered.
 		}
 	}
-	r.scheduler.nudge(c)
+	r.scheduler.reschedule(c)
 }
 
 // finish ends c with a final answer.

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A renewal made for KeepAlive gets another beside it after renewalPatience, up to maxRenewals for a lease.
+	// A renewal made for KeepAlive gets another beside it after renewalTimeout, up to maxRenewals for a lease.
 	// They are given up once clientv3, which asks twice a second until it has an answer, has not asked for as long.
-	renewalPatience = 2 * time.Second
-	maxRenewals     = 4
+	renewalTimeout = 2 * time.Second
+	maxRenewals    = 4
 	// gatherFor is how long a renewal waits for the others that clientv3 asks for in the same round.
 	gatherFor = time.Millisecond
 )
@@ -108,7 +108,7 @@ func (s *keepAliveStream) Send(in *pb.LeaseKeepAliveRequest) error {
 		s.renewing[in.ID] = lease
 	}
 	lease.askedAt, lease.unasked = time.Now(), false
-	if lease.running < maxRenewals && lease.askedAt.Sub(lease.began) >= renewalPatience {
+	if lease.running < maxRenewals && lease.askedAt.Sub(lease.began) >= renewalTimeout {
 		s.begin(lease)
 	}
 	return nil
@@ -170,7 +170,7 @@ func (s *keepAliveStream) renewSet(set ...*renewing) {
 
 // cancelOnceUnwanted gives a set up when clientv3 has stopped asking for all of its leases.
 func (s *keepAliveStream) cancelOnceUnwanted(ctx context.Context, cancel context.CancelFunc, set []*renewing) {
-	for left := renewalPatience; left > 0; left = s.wantedFor(set) {
+	for left := renewalTimeout; left > 0; left = s.wantedFor(set) {
 		select {
 		case <-ctx.Done():
 			return
@@ -184,7 +184,7 @@ func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, lease := range set {
-		left = max(left, renewalPatience-time.Since(lease.askedAt), renewalPatience-time.Since(lease.restedAt))
+		left = max(left, renewalTimeout-time.Since(lease.askedAt), renewalTimeout-time.Since(lease.restedAt))
 	}
 	return left
 }
@@ -193,7 +193,7 @@ func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 func (s *keepAliveStream) end(lease *renewing, began time.Time, resp *pb.LeaseKeepAliveResponse, err error) {
 	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
 	took, usedUp := time.Since(began), false
-	if delay := took - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
+	if delay := took - renewalTimeout; delay > 0 && resp.GetTTL() > 0 {
 		resp.TTL -= int64(delay / time.Second)
 		usedUp = resp.TTL <= 0
 	}
@@ -214,7 +214,7 @@ func (s *keepAliveStream) end(lease *renewing, began time.Time, resp *pb.LeaseKe
 	lease.began = time.Time{} // Whatever it asks for next is due.
 	switch lease.running--; {
 	case lease.running > 0:
-	case took > renewalPatience && resp.GetTTL() > 0 && !lease.unasked:
+	case took > renewalTimeout && resp.GetTTL() > 0 && !lease.unasked:
 		// It rests for a third of the TTL after each answer, and one as slow as this might then come too late.
 		lease.unasked = true
 		s.begin(lease)

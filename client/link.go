@@ -106,7 +106,7 @@ func (l *link) lookIfOwed() {
 		l.owesLook = false
 		l.router.mu.Lock()
 		defer l.router.unlock()
-		l.router.lookAtNudged(time.Now())
+		l.router.checkRescheduled(time.Now())
 	}
 }
 
@@ -235,7 +235,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	l.written.Store(0)
 	written.release()
 	if wasFull && !l.full() {
-		l.router.calls.nudgeAll()
+		l.router.calls.rescheduleAll()
 	}
 	next, l.out = l.out, nil
 	l.flushing = next != nil

@@ -198,7 +198,7 @@ func (a *account) awaitLogin(ctx context.Context, before int) error {
 // That was sent earlier, perhaps in time, and logInAgain would stop listening for it.
 func (a *account) outlivesToken(c *call, answer *api.Answer) bool {
 	return answer.Failure != nil && refusesToken(answer.Failure.Err()) && a.hasPassword && c.renewals < maxLogins &&
-		c.class == write && (c.route.Copies() > 0 || len(c.asideOn) > 0) && mayReturnKeys(&c.command)
+		c.class == write && (c.route.Copies() > 0 || len(c.abandonedOn) > 0) && mayReturnKeys(&c.command)
 }
 
 // canSettleDoubt reports whether a newer token would get a call past a replica that cannot tell if this one has expired.
@@ -219,7 +219,7 @@ func (a *account) renewToken(c *call) {
 func (a *account) resumeWithToken(c *call) {
 	c.command.Credential, c.logins, c.login = a.token, a.logins, nil
 	c.fetched, c.paid = false, c.route.Copies() == 0
-	a.scheduler.nudge(c)
+	a.scheduler.reschedule(c)
 }
 
 // logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
@@ -230,7 +230,7 @@ func (r *router) logInAgain(c *call) error {
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
 	c.MayRun = c.InDoubt(c.route.Copies())
 	r.calls.rename(c)
-	c.asideOn, c.login = nil, nil
+	c.abandonedOn, c.login = nil, nil
 	r.beginRouting(c)
 	if r.mayBypass(c) {
 		r.beginBypassing(c) // The scheduler does not look at it meanwhile.

@@ -12,7 +12,7 @@ const (
 	calmShare = 0.5
 	// A call takes about a third of maxTimeACall, and pacing saves a fifth of that. A process that uses more is busy with other work.
 	maxTimeACall = 150 * time.Microsecond
-	// That is looked at after every sampleCalls calls, but at most once in minSampleTime. A client that needs over
+	// That is checked after every sampleCalls calls, but at most once in minSampleTime. A client that needs over
 	// maxSampleTime for so many has too few for them to share packets.
 	sampleCalls   = 64
 	minSampleTime = 100 * time.Millisecond

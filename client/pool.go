@@ -159,21 +159,21 @@ func (p *pool) useEndpoints(names []string) {
 				known++
 			}
 		}
-		for ; known <= routing.Twins(len(names)); known++ {
+		for ; known <= routing.Aliases(len(names)); known++ {
 			e := &endpoint{name: name, address: addressOf(name, p.config)}
 			if known == 0 {
 				e.route = p.policy.Add(e)
 			} else {
-				e.route = p.policy.AddTwin(e)
+				e.route = p.policy.AddAlias(e)
 			}
 			p.endpoints = append(p.endpoints, e)
 		}
 	}
 }
 
-// distinct returns one endpoint for each name, leaving out the twins.
+// distinct returns one endpoint for each name, leaving out the aliases.
 func (p *pool) distinct() []*endpoint {
-	return slices.DeleteFunc(slices.Clone(p.endpoints), func(e *endpoint) bool { return e.route.IsTwin() })
+	return slices.DeleteFunc(slices.Clone(p.endpoints), func(e *endpoint) bool { return e.route.IsAlias() })
 }
 
 // drop closes a link that the policy knows to be gone. The next reroute tells the calls and watches that were using it.

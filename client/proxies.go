@@ -154,7 +154,7 @@ func (r *router) tokenInUse(token []byte, now time.Time) {
 		if now.Sub(e.reopenedAt) >= reopenRest || e.reopenedLogins != r.account.logins {
 			e.reopenedAt, e.reopenedLogins = now, r.account.logins
 			r.policy.Reset(e.route)
-			r.setAside(e.link)
+			r.abandonTransfer(e.link)
 			r.schedulePlan(now)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// retries keeps the calls that have no copy out, and must wait for a budget before they get another. Each is nudged when it may.
+// retries keeps the calls that have no copy out, and must wait for a budget before they get another. Each is rescheduled when it may.
 type retries struct {
 	scheduler *scheduler
 	lanes     [heldBackLane + 1]lane
@@ -63,7 +63,7 @@ func (q *retries) release(l *lane, now time.Duration) {
 		c := l.waiting[0]
 		l.leave(c)
 		c.paid = true
-		q.scheduler.nudge(c)
+		q.scheduler.reschedule(c)
 	}
 }
 

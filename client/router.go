@@ -74,12 +74,12 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		Zone:        opts.zone,
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	r.scheduler.clock = r.clock
-	r.scheduler.due.run, r.rerouteDue.run, r.fillDue.run = r.mind, r.rerouteOnTime, r.fillWindowsOnTime
+	r.scheduler.due.run, r.rerouteDue.run, r.fillDue.run = r.onTimer, r.rerouteOnTime, r.fillWindowsOnTime
 	r.calls = callTable{scheduler: &r.scheduler, byID: map[uint64]*call{}}
 	r.retries.scheduler = &r.scheduler
 	r.pool = pool{
 		cli: cli, config: &r.config, policy: r.policy, clock: r.clock, latestToken: r.account.token,
-		owner: poolOwner{dial: r.newLink, bornRefreshed: r.calls.nudgeAll, historyChanged: r.historyChanged},
+		owner: poolOwner{dial: r.newLink, bornRefreshed: r.calls.rescheduleAll, historyChanged: r.historyChanged},
 	}
 	if main != nil {
 		r.isBypass = true
@@ -125,7 +125,7 @@ func (r *router) close() {
 	r.rerouteDue.cancel()
 	r.fillDue.cancel()
 	r.pool.resetAll()
-	r.calls.nudgeAll()
+	r.calls.rescheduleAll()
 	b := r.bypass
 	r.mu.Unlock()
 	if b != nil {

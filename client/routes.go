@@ -29,7 +29,7 @@ func (r *router) reroute(now time.Time) {
 		r.pool.logFailure(e.Value, errSilent)
 	}
 	for _, e := range plan.Close {
-		r.setAside(e.Value.link)
+		r.abandonTransfer(e.Value.link)
 	}
 	for _, e := range plan.Dial {
 		r.pool.connect(e.Value)
@@ -43,7 +43,7 @@ func (r *router) reroute(now time.Time) {
 	next := earlier(pollAt, earlier(r.pool.trackLeader(now), r.clock.timeOf(r.retries.releaseAll(r.clock.read(now)))))
 	changed := r.pool.takeChanged()
 	if plan.RouteCalls || changed {
-		r.calls.nudgeAll()
+		r.calls.rescheduleAll()
 	}
 	if plan.CheckWatches || changed {
 		for _, w := range r.watches {

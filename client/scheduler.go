@@ -8,10 +8,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 )
 
-// lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
-const lookSpacing = time.Millisecond
+// checkSpacing is the least time between two rounds of checks, so that what they send shares packets.
+const checkSpacing = time.Millisecond
 
-// While input waits to be read, appointments are put off by restFactor times as long as it has, up to maxRest.
+// While input waits to be read, deadlines are put off by restFactor times as long as it has, up to maxRest.
 const (
 	restFactor = 8
 	maxRest    = time.Second
@@ -21,34 +21,34 @@ const (
 // until its call has ended. With a timer for each call, a stall woke every caller again and
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type scheduler struct {
-	clock     clock
-	due       deadline
-	paced     *time.Timer           // for the calls that the pacer holds; nil until it has held one
-	pacedAt   time.Time             // when that fires, or zero
-	restUntil time.Time             // no appointment is kept before this
-	agenda    queue.Schedule[*call] // the calls that are to be looked at by some time
-	nudged    []*call               // to be looked at now; some may have ended
-	byReader  bool                  // whoever nudges the first will look at them all; see router.answered
-	spare     []*call               // the other list, for reuse
+	clock       clock
+	due         deadline
+	paced       *time.Timer           // for the calls that the pacer holds; nil until it has held one
+	pacedAt     time.Time             // when that fires, or zero
+	restUntil   time.Time             // no timer fires before this
+	timers      queue.Schedule[*call] // the calls that are to be checked by some time
+	rescheduled []*call               // to be checked now; some may have ended
+	byReader    bool                  // whoever reschedules the first will check them all; see router.answered
+	spare       []*call               // the other list, for reuse
 }
 
-// nudge has c looked at soon.
-func (m *scheduler) nudge(c *call) {
-	if !c.nudged {
-		c.nudged, m.nudged = true, append(m.nudged, c)
-		if len(m.nudged) == 1 && !m.byReader {
+// reschedule has c checked soon.
+func (m *scheduler) reschedule(c *call) {
+	if !c.rescheduled {
+		c.rescheduled, m.rescheduled = true, append(m.rescheduled, c)
+		if len(m.rescheduled) == 1 && !m.byReader {
 			now := time.Now()
 			m.due.advanceTo(now, now)
 		}
 	}
 }
 
-// keepAgenda sets the timer for the first appointment, but not before soonest.
-func (m *scheduler) keepAgenda(soonest, now time.Time) {
-	if m.agenda.Len() == 0 {
+// setTimer sets the timer for the first deadline, but not before soonest.
+func (m *scheduler) setTimer(soonest, now time.Time) {
+	if m.timers.Len() == 0 {
 		return
 	}
-	if first := m.clock.timeOf(m.agenda.Due()); first.After(soonest) {
+	if first := m.clock.timeOf(m.timers.Due()); first.After(soonest) {
 		soonest = first
 	}
 	if m.restUntil.After(soonest) {
@@ -60,12 +60,12 @@ func (m *scheduler) keepAgenda(soonest, now time.Time) {
 // rest stops the timer once there are no calls.
 func (m *scheduler) rest() {
 	m.due.cancel()
-	clear(m.nudged)
-	m.nudged = m.nudged[:0]
+	clear(m.rescheduled)
+	m.rescheduled = m.rescheduled[:0]
 }
 
-// mind runs on the timer.
-func (r *router) mind() {
+// onTimer runs on the timer.
+func (r *router) onTimer() {
 	r.mu.Lock()
 	defer r.unlock()
 	m, now := &r.scheduler, time.Now()
@@ -74,38 +74,38 @@ func (r *router) mind() {
 		m.restIfBehind(r.pool.links, r.clock.read(now), now)
 	}
 	for m.hasDue(now) {
-		c := m.agenda.First()
-		m.agenda.Delete(&c.slot)
-		if !c.nudged {
-			m.nudged = append(m.nudged, c)
+		c := m.timers.First()
+		m.timers.Delete(&c.slot)
+		if !c.rescheduled {
+			m.rescheduled = append(m.rescheduled, c)
 		}
 	}
-	r.lookAtNudged(now)
+	r.checkRescheduled(now)
 }
 
-// lookAtNudged takes the calls oldest first, and what they send leaves together.
-func (r *router) lookAtNudged(now time.Time) {
+// checkRescheduled takes the calls oldest first, and what they send leaves together.
+func (r *router) checkRescheduled(now time.Time) {
 	r.pool.reportHeard()
 	m := &r.scheduler
-	due := m.nudged
-	m.nudged = m.spare
+	due := m.rescheduled
+	m.rescheduled = m.spare
 	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range due {
-		if c.nudged = false; r.calls.byID[c.id] == c {
-			r.look(c, now)
+		if c.rescheduled = false; r.calls.byID[c.id] == c {
+			r.checkCall(c, now)
 		}
 	}
 	clear(due)
 	m.spare = due[:0]
-	m.keepAgenda(now.Add(lookSpacing), now)
+	m.setTimer(now.Add(checkSpacing), now)
 	r.schedulePlan(now)
 }
 
 func (m *scheduler) hasDue(now time.Time) bool {
-	return m.agenda.Due() <= m.clock.read(now) && !now.Before(m.restUntil)
+	return m.timers.Due() <= m.clock.read(now) && !now.Before(m.restUntil)
 }
 
-// restIfBehind puts off the appointments if it is this process that is late. When it is short of CPU, it runs its
+// restIfBehind puts off the deadlines if it is this process that is late. When it is short of CPU, it runs its
 // timers before it reads its sockets, so hedges and the timers themselves would keep it from ever catching up.
 // A link that has been read lately shows no such thing, however much more has come.
 func (m *scheduler) restIfBehind(links []*link, clock time.Duration, now time.Time) {
@@ -114,7 +114,7 @@ func (m *scheduler) restIfBehind(links []*link, clock time.Duration, now time.Ti
 			continue
 		}
 		if waited, unread := l.unreadFor(clock); unread {
-			m.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
+			m.restUntil = now.Add(min(max(restFactor*waited, 2*checkSpacing), maxRest))
 			return
 		}
 	}
@@ -128,7 +128,7 @@ func (r *router) start(c *call, now time.Time) {
 		return
 	}
 	r.sendPaced(now)
-	r.scheduler.keepAgenda(now, now)
+	r.scheduler.setTimer(now, now)
 	r.schedulePlan(now)
 }
 
@@ -160,16 +160,16 @@ func (r *router) sendPacedOnTime() {
 		if !m.pacedAt.IsZero() {
 			r.sendPaced(now)
 		}
-		if len(m.nudged) == 0 && m.clock.timeOf(m.agenda.Due()).After(m.due.at) {
+		if len(m.rescheduled) == 0 && m.clock.timeOf(m.timers.Due()).After(m.due.at) {
 			m.due.cancel() // Its call has ended, and a new timer costs less than waking for nothing.
 		}
-		m.keepAgenda(now, now)
+		m.setTimer(now, now)
 		r.schedulePlan(now)
 		r.unlock()
 	}
 }
 
-// sendPaced looks at the calls that the pacer has held.
+// sendPaced checks the calls that the pacer has held.
 func (r *router) sendPaced(now time.Time) {
 	if m := &r.scheduler; !m.pacedAt.IsZero() {
 		m.paced.Stop()
@@ -184,13 +184,13 @@ func (r *router) sendPaced(now time.Time) {
 		if sent {
 			c.route.Follow()
 		}
-		r.look(c, now)
+		r.checkCall(c, now)
 		sent = sent || c.route.Copies() > 0
 	}
 }
 
-// look sends c's next copy if one is due, or stops c if it should not go on.
-func (r *router) look(c *call, now time.Time) {
+// checkCall sends c's next copy if one is due, or stops c if it should not go on.
+func (r *router) checkCall(c *call, now time.Time) {
 	if c.done || c.stopped != nil {
 		return
 	}
@@ -199,8 +199,8 @@ func (r *router) look(c *call, now time.Time) {
 		return
 	}
 	if next := earlier(r.advance(c, now), r.bypassIfLate(c, now)); next.IsZero() {
-		r.scheduler.agenda.Delete(&c.slot)
+		r.scheduler.timers.Delete(&c.slot)
 	} else {
-		r.scheduler.agenda.Set(&c.slot, c, r.clock.read(next))
+		r.scheduler.timers.Set(&c.slot, c, r.clock.read(next))
 	}
 }

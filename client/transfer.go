@@ -20,12 +20,12 @@ const (
 	keptResultBytes = api.DefaultBodyBytes
 	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
 	stalledAfter = 100 * time.Millisecond
-	// An answer that is still arriving is looked at every reviewEvery. One that is not needed is
+	// An answer that is still arriving is checked every reviewEvery. One that is not needed is
 	// worth its connection if it has under shortRest to go.
 	reviewEvery = 200 * time.Millisecond
 	shortRest   = 500 * time.Millisecond
-	// A link that has been set aside is given up after asideSilence.
-	asideSilence = 5 * time.Second
+	// A link that has been abandoned is closed after abandonedSilence.
+	abandonedSilence = 5 * time.Second
 )
 
 // An upload is a call's latest copy, if that is large.
@@ -139,34 +139,34 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 		r.policy.Keep(sooner.endpoint.route, true)
 	}
 	r.policy.Reset(l.endpoint.route)
-	r.setAside(l)
+	r.abandonTransfer(l)
 	r.reroute(now)
 }
 
-// setAside is drop for a link that works, and so may have a write's only result: the cluster keeps no large one, and not
+// abandonTransfer is drop for a link that works, and so may have a write's only result: the cluster keeps no large one, and not
 // all of a burst's. Its calls are sent again on another, but it is read for as long as such a write waits.
-func (r *router) setAside(l *link) {
+func (r *router) abandonTransfer(l *link) {
 	for _, c := range r.calls.byID {
 		if c.class == write && c.route.Awaited(l.endpoint.route) && mayReturnKeys(&c.command) {
-			c.asideOn = append(c.asideOn, l)
+			c.abandonedOn = append(c.abandonedOn, l)
 		}
 	}
 	l.release() // They may have been gathered.
 	r.pool.unlist(l)
-	r.reviewAside(l)
+	r.reviewAbandoned(l)
 }
 
-// reviewAside closes l once no write waits for it, or it has fallen silent.
-func (r *router) reviewAside(l *link) {
+// reviewAbandoned closes l once no write waits for it, or it has fallen silent.
+func (r *router) reviewAbandoned(l *link) {
 	now := r.clock.read(time.Now())
 	_, unread := l.unreadFor(now)
-	alive := unread || now-time.Duration(l.heard.Load()) < asideSilence
+	alive := unread || now-time.Duration(l.heard.Load()) < abandonedSilence
 	awaited := false
 	for _, c := range r.calls.byID {
 		if !alive {
 			r.stopAwaiting(c, l)
 		}
-		awaited = awaited || slices.Contains(c.asideOn, l)
+		awaited = awaited || slices.Contains(c.abandonedOn, l)
 	}
 	if !awaited {
 		l.cancel()
@@ -175,18 +175,18 @@ func (r *router) reviewAside(l *link) {
 	time.AfterFunc(reviewEvery, func() {
 		r.mu.Lock()
 		defer r.unlock()
-		r.reviewAside(l)
+		r.reviewAbandoned(l)
 	})
 }
 
-// fetchFromAside is for a write whose result the cluster has not kept. If that waits on a link which has been set aside,
+// fetchFromAbandoned is for a write whose result the cluster has not kept. If that waits on a link which has been abandoned,
 // the same replica can send it on a new one.
-func (r *router) fetchFromAside(c *call, now time.Time) {
-	if c.fetched || len(c.asideOn) == 0 || c.route.Copies() > 0 || c.history.Differs(r.pool.history) {
+func (r *router) fetchFromAbandoned(c *call, now time.Time) {
+	if c.fetched || len(c.abandonedOn) == 0 || c.route.Copies() > 0 || c.history.Differs(r.pool.history) {
 		return
 	}
 	to, _ := r.policy.Route(&c.route, r.clock.read(now), func(e *route) bool {
-		return !e.Value.link.full() && slices.ContainsFunc(c.asideOn, func(l *link) bool { return l.endpoint == e.Value })
+		return !e.Value.link.full() && slices.ContainsFunc(c.abandonedOn, func(l *link) bool { return l.endpoint == e.Value })
 	})
 	if to != nil {
 		c.fetched = true
@@ -195,18 +195,18 @@ func (r *router) fetchFromAside(c *call, now time.Time) {
 	}
 }
 
-// stopAwaiting reports whether c was waiting for l, which has been set aside.
+// stopAwaiting reports whether c was waiting for l, which has been abandoned.
 func (r *router) stopAwaiting(c *call, l *link) bool {
-	i := slices.Index(c.asideOn, l)
+	i := slices.Index(c.abandonedOn, l)
 	if i >= 0 {
-		c.asideOn = slices.Delete(c.asideOn, i, i+1)
-		r.scheduler.nudge(c)
+		c.abandonedOn = slices.Delete(c.abandonedOn, i, i+1)
+		r.scheduler.reschedule(c)
 	}
 	return i >= 0
 }
 
-// answeredAside takes a final answer from a link that has been set aside. Any other is left to the call's later copies.
-func (r *router) answeredAside(l *link, a *api.Answer, frames *api.FrameReader) {
+// answeredOnAbandoned takes a final answer from a link that has been abandoned. Any other is left to the call's later copies.
+func (r *router) answeredOnAbandoned(l *link, a *api.Answer, frames *api.FrameReader) {
 	c := r.calls.byID[a.Id]
 	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.pool.history) {
 		return

@@ -1,4 +1,4 @@
-/* Whether voters that have all rebooted may go on by the word of their disks: internal/core/recovery/rejoin's doubts.go.
+/* Whether voters that have all rebooted may go on by the word of their disks: internal/core/recovery/rejoin's evidence.go.
  * A cluster writes, grows and shrinks, while its operator brings the flags up to date, or does not, and copies the disks.
  * Then either its voters reboot, or those of the copy reboot and are cut off. Some of the latter get their disks back, and the
  * rest have been down since the copy, or since they logged the next promotion. Sets of members are bit masks. */

@@ -12,7 +12,7 @@
  *   - A member may not have learned that the last change in its log is committed, or may know of any later roster.
  *   - A lost disk is empty, or is any earlier copy, whichever does most harm.
  *
- * What a standby says is taken to be true at the time of the election, although real reports can be late. rejoin's doubtOfSwaps
+ * What a standby says is taken to be true at the time of the election, although real reports can be late. rejoin's evidenceOfSwaps
  * makes up for that: each voter needs a report that is later than its own start, and so one has a report from after the last loss.
  *
  * At most LOST voters have lost disks at once. Any number of standbys may, former voters included. With SUDDEN, disks are

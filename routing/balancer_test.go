@@ -12,8 +12,8 @@ import (
 func behindBalancer(unlucky int) (left time.Duration, held int) {
 	r := &rig{Router: New[int](Config{Connections: LeastConnections, DialTimeout: 2 * time.Second}, rand.New(rand.NewPCG(1, 2)))}
 	r.Add(0)
-	for range Twins(1) {
-		r.AddTwin(0)
+	for range Aliases(1) {
+		r.AddAlias(0)
 	}
 	r.complete(r.Plan(r.now))
 	var renewal Call[int]
@@ -54,7 +54,7 @@ func TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime(t *testing.T) {
 func TestNoTwinIsDialledBesideAReplicaThatIsSlowOrDown(t *testing.T) {
 	r := &rig{Router: New[int](Config{Connections: LeastConnections, DialTimeout: 2 * time.Second}, rand.New(rand.NewPCG(1, 2)))}
 	sole := r.Add(0)
-	r.AddTwin(0)
+	r.AddAlias(0)
 	r.complete(r.Plan(r.now))
 	var call Call[int]
 	r.Begin(&call, 1, Write, 0)
@@ -65,7 +65,7 @@ func TestNoTwinIsDialledBesideAReplicaThatIsSlowOrDown(t *testing.T) {
 			r.Noticed(sole, Notice{Member: 1, Serving: true, HasLeader: true, Slow: []uint64{1}}, r.now)
 		}
 		r.Route(&call, r.now, nil)
-		if slices.ContainsFunc(r.Plan(r.now).Dial, (*Endpoint[int]).IsTwin) {
+		if slices.ContainsFunc(r.Plan(r.now).Dial, (*Endpoint[int]).IsAlias) {
 			t.Fatalf("a twin was dialled after %v", r.now)
 		}
 	}

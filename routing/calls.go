@@ -14,9 +14,9 @@ const (
 	// delayPerByte allows for a large request's own transfer, at 50 MB/s.
 	delayPerByte = 20 * time.Nanosecond
 	// A request of bulkyBytes may need seconds to cross the links between replicas, and each copy would cross them too.
-	// It is hedged only when a ping has had no reply for pingPatience. So is any call for which an overloaded client cannot pay.
-	bulkyBytes   = 256 << 10
-	pingPatience = 100 * time.Millisecond
+	// It is hedged only when a ping has had no reply for pingTimeout. So is any call for which an overloaded client cannot pay.
+	bulkyBytes  = 256 << 10
+	pingTimeout = 100 * time.Millisecond
 
 	// Each call earns hedgeShare of a hedge. A client can save what it earns in a second, or minBurst, so
 	// however busy it is, it can hedge all that is caught in a change of leader.
@@ -251,7 +251,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	case r.tokens >= 1:
 		r.tokens--
 		return to, r.send(c, sentCopy[T]{to: to, at: now, paid: true})
-	case (overloaded || r.config.AsksByPing) && r.hasStopped(last.to, to, max(pingPatience, delay), now):
+	case (overloaded || r.config.AsksByPing) && r.hasStopped(last.to, to, max(pingTimeout, delay), now):
 		// Overloaded replicas fall behind by turns, so there is always lesser evidence against one.
 		return to, r.send(c, sentCopy[T]{to: to, at: now})
 	}
@@ -268,20 +268,20 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 // awaitBulky keeps asking whether the replica with c's latest copy is running, and returns until when to believe so.
 func (r *Router[T]) awaitBulky(c *Call[T], now time.Duration) time.Duration {
 	last := c.copies[len(c.copies)-1]
-	patience := max(pingPatience, c.delay)
+	timeout := max(pingTimeout, c.delay)
 	asked := c.pingedAt > last.at
 	replied := last.to.heardAt >= c.pingedAt
-	if !asked || replied && now >= c.pingedAt+patience {
+	if !asked || replied && now >= c.pingedAt+timeout {
 		r.ping(last.to, now)
 		c.pingedAt = now
 	}
-	return c.pingedAt + patience
+	return c.pingedAt + timeout
 }
 
-// hasStopped reports whether e has left a ping unanswered for patience, while other has been heard. It sends the pings
+// hasStopped reports whether e has left a ping unanswered for timeout, while other has been heard. It sends the pings
 // that will tell, at most one for each such time of silence.
-func (r *Router[T]) hasStopped(e, other *Endpoint[T], patience, now time.Duration) bool {
-	if now < e.heardAt+patience {
+func (r *Router[T]) hasStopped(e, other *Endpoint[T], timeout, now time.Duration) bool {
+	if now < e.heardAt+timeout {
 		return false
 	}
 	r.ping(e, now)
@@ -289,7 +289,7 @@ func (r *Router[T]) hasStopped(e, other *Endpoint[T], patience, now time.Duratio
 		r.ping(other, now)
 		return false
 	}
-	return now >= e.pingedAt+patience
+	return now >= e.pingedAt+timeout
 }
 
 // mayBeAnswered reports whether nothing shows a copy's replica to be the cause of its delay. If something does,

@@ -14,7 +14,7 @@ type RetryState struct {
 	MayRun bool
 	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better; see api.Inconclusive.
 	Inconclusive error
-	// Rebirths counts the times that Next has said BearAgain.
+	// Rebirths counts the times that Next has said Reissue.
 	Rebirths int
 }
 
@@ -44,7 +44,7 @@ type Step uint8
 const (
 	// GoOn sends copies as usual.
 	GoOn Step = iota
-	// BearAgain does so with a later born, since all copies were refused as too old and none can have run. That happens
+	// Reissue does so with a later born, since all copies were refused as too old and none can have run. That happens
 	// when others open sessions so fast that the cluster has forgotten some since the command's born.
 	Reissue
 	// AwaitCopies sends no more, but one that is out may bring the result.

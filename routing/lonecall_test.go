@@ -16,7 +16,7 @@ func TestALoneCallWithNoHedgeLeftLeavesAFrozenReplicaByPing(t *testing.T) {
 	var call Call[int]
 	r.Begin(&call, 1, Write, 0)
 	frozen, _ := r.Route(&call, r.now, nil)
-	for ; r.now < 4*pingPatience; r.now += time.Millisecond {
+	for ; r.now < 4*pingTimeout; r.now += time.Millisecond {
 		for _, e := range r.Plan(r.now).Ping {
 			if e != frozen {
 				r.Heard(e, r.now)

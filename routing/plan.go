@@ -28,8 +28,8 @@ const (
 	earnDialEvery = 30 * time.Second
 	// An answer that takes longer than earningAnswer earns nothing, however usual that has become.
 	earningAnswer = 250 * time.Millisecond
-	// A client that has no replica with a leader may dial every strandedDialEvery, whatever it has saved.
-	strandedDialEvery = 5 * time.Second
+	// A client that has no replica with a leader may dial every leaderlessDialEvery, whatever it has saved.
+	leaderlessDialEvery = 5 * time.Second
 
 	firstRedialDelay = 50 * time.Millisecond
 	maxRedialDelay   = time.Second
@@ -70,7 +70,7 @@ func (r *Router[T]) affordableAt(urgent bool) time.Duration {
 	case r.config.Connections == All:
 		return 0
 	case r.Best() >= Leaderless:
-		return min(at, r.paidAt+strandedDialEvery)
+		return min(at, r.paidAt+leaderlessDialEvery)
 	case urgent:
 		return at
 	}
@@ -344,7 +344,7 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		}
 		// If the last dial is slow too, and no answer has since been prompt, the cause is an overload or this client. Another would not help.
 		inVain := r.promptSentAt < r.paidAt && !r.dialWasQuick && healthy > 0 && len(r.verdicts) == 0
-		if further && inVain && r.pending(r.paidAt+strandedDialEvery, now) {
+		if further && inVain && r.pending(r.paidAt+leaderlessDialEvery, now) {
 			return
 		}
 		if e := r.candidate(toBeat, now); e != nil {

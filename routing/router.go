@@ -83,7 +83,7 @@ type Endpoint[T any] struct {
 	suspect         bool // its penalty stands out, so it gets only hedges
 	surplus         bool // it is to be closed once it has answered what it was sent
 	kept            bool // see Keep
-	twin            bool // see AddTwin
+	alias           bool // see AddAlias
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
 	reading         reading

@@ -23,7 +23,7 @@ func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
 		state = n.replica.LatestAuth()
 		reliable <- !n.replica.LacksAuth()
 	}
-	if !n.looping.Load() || !n.backlog.offer(share.Holder{}, task{do: read}, 0) {
+	if !n.looping.Load() || !n.clientQueue.offer(share.Holder{}, task{do: read}, 0) {
 		return nil, api.ErrNotServing
 	}
 	select {

@@ -64,7 +64,7 @@ func (s localState) Look(ctx context.Context, look func(store.LeaseView)) error 
 		look(view)
 		result <- nil
 	}
-	if !n.status.Load().Serving || !n.backlog.offer(share.Holder{}, n.stateTask(do, 0), 0) {
+	if !n.status.Load().Serving || !n.clientQueue.offer(share.Holder{}, n.stateTask(do, 0), 0) {
 		return api.ErrNotServing
 	}
 	select {

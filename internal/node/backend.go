@@ -40,7 +40,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 	s.TokenLife = n.cfg.Login.TokenLife()
 	s.AuthEnabled = n.auth.Load().Enabled()
 	s.Received = n.received.Load()
-	s.Forwarding = s.Behind && !n.forwarder.Stranded()
+	s.Forwarding = s.Behind && !n.forwarder.PeersUnusable()
 	s.DataDir = n.cfg.DataDir
 	previous := n.status.Load()
 	if previous != nil && !changed {
@@ -78,7 +78,7 @@ func (n *node) FreshStatus(ctx context.Context) *service.Status {
 	defer cancel()
 	published := make(chan struct{})
 	ask := func(time.Duration) { n.statusWaiters = append(n.statusWaiters, published) }
-	asked := n.backlog.offer(share.Holder{}, task{do: ask}, 0)
+	asked := n.clientQueue.offer(share.Holder{}, task{do: ask}, 0)
 	if asked {
 		select {
 		case <-published:
@@ -118,7 +118,7 @@ func (n *node) Pass(call *service.Call) {
 		call.Done(service.Answer{Err: err, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
-	case !n.backlog.offer(call.Holder(), task{call: call, kind: kind, at: n.now()}, len(call.Command.Body)):
+	case !n.clientQueue.offer(call.Holder(), task{call: call, kind: kind, at: n.now()}, len(call.Command.Body)):
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
 			RetryAfter: 100 * time.Millisecond, Full: true, Index: status.Applied})
 	}
@@ -172,7 +172,7 @@ func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share
 			w.stream.As(credential).OnDenial(n.auditor.WatchDenials(sink)).For(holder)
 		}
 	}
-	if err != nil || !n.status.Load().Serving || !n.backlog.offer(holder, n.stateTask(open, streamOverhead), streamOverhead) {
+	if err != nil || !n.status.Load().Serving || !n.clientQueue.offer(holder, n.stateTask(open, streamOverhead), streamOverhead) {
 		w.refused = true
 		sink.End(api.ErrNotServing)
 	}
@@ -232,14 +232,14 @@ func (w *watchStream) offer(bytes int, do func()) {
 	if w.refused || w.overrun.Load() {
 		return
 	}
-	if !w.node.backlog.offer(w.holder, w.whileOpen(bytes, do), bytes) {
+	if !w.node.clientQueue.offer(w.holder, w.whileOpen(bytes, do), bytes) {
 		w.giveUp()
 	}
 }
 
 func (w *watchStream) giveUp() {
 	if !w.refused && !w.overrun.Swap(true) {
-		w.node.backlog.force(w.holder, w.whileOpen(0, func() {
+		w.node.clientQueue.force(w.holder, w.whileOpen(0, func() {
 			w.close()
 			w.sink.End(api.ErrNotServing) // the client resumes, here or elsewhere
 		}))
@@ -250,7 +250,7 @@ func (w *watchStream) Resume() {
 	if w.refused || w.resuming.Swap(true) {
 		return
 	}
-	w.node.backlog.force(w.holder, w.whileOpen(0, func() {
+	w.node.clientQueue.force(w.holder, w.whileOpen(0, func() {
 		w.resuming.Store(false)
 		w.stream.Resume()
 	}))
@@ -259,13 +259,13 @@ func (w *watchStream) Resume() {
 // Written comes at most once for each time that the sink is filled.
 func (w *watchStream) Written() {
 	if !w.refused {
-		w.node.backlog.force(w.holder, w.whileOpen(0, func() { w.stream.Written() }))
+		w.node.clientQueue.force(w.holder, w.whileOpen(0, func() { w.stream.Written() }))
 	}
 }
 
 func (w *watchStream) Close() {
 	if !w.refused {
-		w.node.backlog.force(w.holder, w.whileOpen(0, w.close))
+		w.node.clientQueue.force(w.holder, w.whileOpen(0, w.close))
 	}
 }
 

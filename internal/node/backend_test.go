@@ -20,7 +20,7 @@ func TestAFullInboxStillTakesRenewalsUpToTheirOwnLimit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{cfg: Config{Budget: plan}, backlog: newBacklog(plan.InboxBytes, plan.Limits.RenewalBytes/2)}
+	n := &node{cfg: Config{Budget: plan}, clientQueue: newClientQueue(plan.InboxBytes, plan.Limits.RenewalBytes/2)}
 	n.status.Store(&publishedStatus{Status: &service.Status{Serving: true}})
 	// fill returns how many such calls are taken before one is refused. No loop is running.
 	fill := func(op api.Op, request proto.Message) (taken int) {
@@ -38,7 +38,7 @@ func TestAFullInboxStillTakesRenewalsUpToTheirOwnLimit(t *testing.T) {
 }
 
 func TestNothingWaitsForALoopThatHasNotStarted(t *testing.T) {
-	n := &node{backlog: newBacklog(1<<20, 1<<20), inbox: queue.New[event](1 << 20)}
+	n := &node{clientQueue: newClientQueue(1<<20, 1<<20), inbox: queue.New[event](1 << 20)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := n.CurrentAuth(ctx); !errors.Is(err, api.ErrNotServing) {

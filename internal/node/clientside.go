@@ -11,7 +11,7 @@ const (
 	// The kernel's figure includes delayed acknowledgements, of up to 40 ms.
 	farFactor = 1.5
 	farMargin = 45 * time.Millisecond
-	// Those that wait in the lobby have none, so it stays far while they are stillFarMargin more.
+	// Those that are parked have none, so it stays far while they are stillFarMargin more.
 	stillFarMargin = 10 * time.Millisecond
 	// Vitals are believed for vitalsLast.
 	vitalsLast = 2 * time.Second

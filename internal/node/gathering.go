@@ -13,12 +13,12 @@ const (
 	promptLasts = 100 * time.Millisecond
 )
 
-// A cadence says when the clients' sockets should next be read.
+// A readSchedule says when the clients' sockets should next be read.
 //
 // A busy frontend sends a batch of writes once in a period, and its rounds of reads go with those. A call that is read
 // sooner only waits here and not in its socket, having woken a thread. So the pollers read once in a period, all at the same
 // moment, and what they have read goes at once (journal/gathered-input.md).
-type cadence struct {
+type readSchedule struct {
 	period      time.Duration
 	began       time.Duration // the latest period
 	calls       [2]int        // in that, and in the one before
@@ -27,7 +27,7 @@ type cadence struct {
 }
 
 // note is told of each call as it comes.
-func (c *cadence) note(kind store.Kind, now time.Duration) {
+func (c *readSchedule) note(kind store.Kind, now time.Duration) {
 	c.advance(now)
 	c.calls[0]++
 	if kind == store.Write {
@@ -38,7 +38,7 @@ func (c *cadence) note(kind store.Kind, now time.Duration) {
 	}
 }
 
-func (c *cadence) advance(now time.Duration) {
+func (c *readSchedule) advance(now time.Duration) {
 	switch began := now.Truncate(c.period); {
 	case began == c.began+c.period:
 		c.began, c.calls = began, [2]int{0, c.calls[0]}
@@ -48,7 +48,7 @@ func (c *cadence) advance(now time.Duration) {
 }
 
 // rest returns the time until the next reading, or zero if input should be read as it comes.
-func (c *cadence) rest(now time.Duration) time.Duration {
+func (c *readSchedule) rest(now time.Duration) time.Duration {
 	c.advance(now)
 	if max(c.calls[0], c.calls[1]) < gatheredCalls || c.writeAt < c.began-c.period || now < c.promptUntil {
 		return 0
@@ -57,25 +57,25 @@ func (c *cadence) rest(now time.Duration) time.Duration {
 }
 
 // gatherFor changes the period.
-func (b *backlog) gatherFor(period time.Duration) {
+func (b *clientQueue) gatherFor(period time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.cadence.period = period
+	b.readSchedule.period = period
 }
 
-// A gatherer makes the backlog a poll.Gatherer.
-type gatherer struct {
-	*backlog
+// A readScheduler makes the queue a poll.Gatherer.
+type readScheduler struct {
+	*clientQueue
 	clock func() time.Duration
 }
 
-func (g gatherer) BeginGathered() {
+func (g readScheduler) BeginGathered() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.filling++
 }
 
-func (g gatherer) EndGathered() {
+func (g readScheduler) EndGathered() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.filling--; g.filling == 0 && g.tasks.Len() > 0 {
@@ -84,8 +84,8 @@ func (g gatherer) EndGathered() {
 	}
 }
 
-func (g gatherer) Rest() time.Duration {
+func (g readScheduler) NextReadIn() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.cadence.rest(g.clock())
+	return g.readSchedule.rest(g.clock())
 }

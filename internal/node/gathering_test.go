@@ -27,7 +27,7 @@ func TestPollersRestOnlyWhileCallsWouldWaitAnyway(t *testing.T) {
 		"after a serializable read":      {kind: store.Write, calls: 100, staleBefore: promptLasts / 2, askAt: 100 * us},
 		"well after a serializable read": {kind: store.Write, calls: 100, staleBefore: promptLasts, askAt: 100 * us, want: 700 * us},
 	} {
-		c := cadence{period: period}
+		c := readSchedule{period: period}
 		if test.staleBefore > 0 {
 			c.note(store.StaleRead, start-test.staleBefore)
 		}
@@ -41,7 +41,7 @@ func TestPollersRestOnlyWhileCallsWouldWaitAnyway(t *testing.T) {
 }
 
 func TestGatheredCallsReachTheLoopTogether(t *testing.T) {
-	g := gatherer{backlog: newBacklog(1<<20, 1<<20)}
+	g := readScheduler{clientQueue: newClientQueue(1<<20, 1<<20)}
 	offer := func(kind store.Kind) {
 		g.offer(share.Holder{}, task{call: &service.Call{Command: new(api.Command)}, kind: kind}, 1)
 	}
@@ -71,10 +71,10 @@ func TestGatheredCallsReachTheLoopTogether(t *testing.T) {
 	offer(store.Write)
 	offer(store.StaleRead)
 	expect("with a serializable read", 2)
-	for range lotCalls {
+	for range batchCalls {
 		offer(store.Write)
 	}
-	expect("with a whole lot", lotCalls)
+	expect("with a whole lot", batchCalls)
 	offer(store.Write)
 	g.close()
 	if _, ok := g.next(); !ok {

@@ -78,9 +78,9 @@ func (s *setup) serve(ctx context.Context, folder vfs.FS) error {
 		if c != nil {
 			err = s.runAs(ctx, *c, folder)
 		}
-		var stranded strandedError
-		again := errors.As(err, &stranded)
-		if s.trusted = stranded.confirmed; again {
+		var mustReload reloadError
+		again := errors.As(err, &mustReload)
+		if s.trusted = mustReload.confirmed; again {
 			s.cfg.Log.Warn(err.Error())
 			continue
 		}
@@ -193,7 +193,7 @@ func (n *node) whyUncalled() string {
 // standBy answers probes and `status` for a node that has no replica, until stop is called.
 func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (stop func(), err error) {
 	n.inbox.Close()
-	n.backlog.close()
+	n.clientQueue.close()
 	n.publishIdle(why)
 	stopConsole, err := n.serveConsole()
 	if err != nil {

@@ -31,10 +31,10 @@ type event struct {
 	do func(now time.Duration)
 }
 
-// A strandedError ends a run that is to be followed by another: see replica.Stranded.
-type strandedError struct{ confirmed bool }
+// A reloadError ends a run that is to be followed by another: see replica.MustReload.
+type reloadError struct{ confirmed bool }
 
-func (strandedError) Error() string {
+func (reloadError) Error() string {
 	return "this replica was elected amid a copy of the state that no peer can complete, or was restored with its memory, and is reading its data folder again"
 }
 
@@ -85,8 +85,8 @@ func (n *node) loop(ctx context.Context) error {
 		if n.mistookIdentity() {
 			return errMistakenIdentity
 		}
-		if stranded, confirmed := n.replica.Stranded(); stranded {
-			return strandedError{confirmed}
+		if mustReload, confirmed := n.replica.MustReload(); mustReload {
+			return reloadError{confirmed}
 		}
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {
 			return nil
@@ -115,7 +115,7 @@ func (n *node) loop(ctx context.Context) error {
 
 // step must follow the taking of clients' tasks, so that none which has gathered is taken unannounced.
 func (n *node) step() (next time.Duration) {
-	if n.backlog.gathered.Swap(false) {
+	if n.clientQueue.gathered.Swap(false) {
 		n.replica.CallsGathered()
 	}
 	return n.replica.Step(n.now())
@@ -128,9 +128,9 @@ func (n *node) wantedTasks() <-chan struct{} {
 	case n.stateLoopFull:
 		return nil // Its next results will wake this one.
 	case n.replica.CallsCanWait():
-		return n.backlog.urgent
+		return n.clientQueue.urgent
 	}
-	return n.backlog.ready
+	return n.clientQueue.ready
 }
 
 func (n *node) wantedEvents() <-chan struct{} {
@@ -162,7 +162,7 @@ func (n *node) runTasks(clock func() time.Duration) (more bool) {
 		if n.stateLoopFull {
 			return false // The state loop's next results will wake this one.
 		}
-		t, ok := n.backlog.next()
+		t, ok := n.clientQueue.next()
 		switch {
 		case !ok:
 			return false
@@ -185,8 +185,8 @@ func (n *node) refuseRemaining() {
 	n.publishIdle("stopped")
 	n.cfg.Idle.Stir()
 	n.inbox.Close()
-	n.backlog.close()
-	for t, ok := n.backlog.next(); ok; t, ok = n.backlog.next() {
+	n.clientQueue.close()
+	for t, ok := n.clientQueue.next(); ok; t, ok = n.clientQueue.next() {
 		if t.call != nil {
 			t.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 		}

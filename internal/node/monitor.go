@@ -97,7 +97,7 @@ func (n *node) takeFigures(now time.Duration) {
 	if now-m.takenAt < figuresEvery {
 		return
 	}
-	n.backlog.gatherFor(n.replica.GatherPeriod())
+	n.clientQueue.gatherFor(n.replica.GatherPeriod())
 	f := n.replica.Figures()
 	f.Syncs, m.takenAt = m.syncs, now
 	select {
@@ -240,7 +240,7 @@ func (n *node) Figures() *service.Figures {
 	f.Archive = n.archiveHealth.Vitals(st.HistoryID, time.Now())
 	f.Calls, f.CostlyCalls, f.Stages = n.recorder.Calls(n.auth.Load(), n.now()), n.recorder.CostlyCalls(), n.observer.Figures()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
-	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
+	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.clientQueue.figure())
 	n.auditor.AddFigures(&f)
 	if o := n.cfg.LogOutput; o != nil {
 		f.Queues = append(f.Queues, service.Bytes("log_lines", o.Bytes(), logqueue.MaxBytes))

@@ -71,20 +71,20 @@ type node struct {
 
 	clientListeners, peerListeners []net.Listener
 
-	inbox      *queue.Queue[event]
-	backlog    *backlog
-	unread     unread.Gauge
-	status     atomic.Pointer[publishedStatus]
-	auth       atomic.Pointer[auth.State]
-	tokenUses  *uses.Table
-	logins     *login.Authenticator
-	received   atomic.Uint64
-	transport  *peer.Transport
-	link       *egress.Link
-	forwarder  *forward.Switch
-	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
-	starvation *starvation
-	hedges     hedge.Gate
+	inbox       *queue.Queue[event]
+	clientQueue *clientQueue
+	unread      unread.Gauge
+	status      atomic.Pointer[publishedStatus]
+	auth        atomic.Pointer[auth.State]
+	tokenUses   *uses.Table
+	logins      *login.Authenticator
+	received    atomic.Uint64
+	transport   *peer.Transport
+	link        *egress.Link
+	forwarder   *forward.Switch
+	goodbyes    atomic.Pointer[<-chan struct{}] // see makeWay
+	starvation  *starvation
+	hedges      hedge.Gate
 
 	movedWatches movedWatches
 
@@ -181,8 +181,8 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, witnesses: s.newWitnesses(), started: time.Now()}
 	n.founds, n.named, n.trusted = s.founds, s.named, s.trusted
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
-	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
-	n.backlog.cadence.period = 2 * cfg.Budget.Limits.BatchSpacing
+	n.clientQueue = newClientQueue(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
+	n.clientQueue.readSchedule.period = 2 * cfg.Budget.Limits.BatchSpacing
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
 	n.auditor = s.audit.Auditor(audited{n}, request.Limits(cfg.Budget.Requests))
@@ -276,7 +276,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	defer others.Wait()
 	defer stop()
 	defer n.inbox.Close()
-	defer n.backlog.close()
+	defer n.clientQueue.close()
 	others.Go(func() { n.notifySystemd(running) })
 	others.Go(func() { n.serveClients(running, clientListeners) })
 	started := make(chan struct{})
@@ -377,7 +377,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	defer n.loading.Store(false)
 	// Unlike a newcomer, a founder gets here without having met a peer that it can work with.
 	mayNeverJoin := n.founds && len(n.flags.roster.Members) > 1
-	options := datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4, LeaveEmpty: mayNeverJoin}
+	options := datadir.Options{RetainedLogBytes: n.cfg.Budget.Limits.RetainedLogBytes / 4, LeaveEmpty: mayNeverJoin}
 	var spared []int64
 	shed := func() {
 		st.Shedder().Spare(spared)

@@ -150,6 +150,6 @@ func (n *node) heapNeededFor(responseBytes int) int {
 }
 
 func awaitHeap(neededBytes, heapBytes int) bool {
-	const patience = 2 * time.Second
-	return heap.AwaitBelow(heapBytes/8*7-neededBytes, patience)
+	const timeout = 2 * time.Second
+	return heap.AwaitBelow(heapBytes/8*7-neededBytes, timeout)
 }

@@ -37,7 +37,7 @@ func (w *witnesses) checkProgram(ctx context.Context) error {
 	return nil
 }
 
-func (w *witnesses) objection(answer testimony) error {
+func (w *witnesses) objection(answer witnessReply) error {
 	switch {
 	case peer.IsOtherVersion(answer.err):
 		return answer.err

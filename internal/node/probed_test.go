@@ -35,7 +35,7 @@ func TestProbesDoNotPassWhileCallsAreStillTurnedAway(t *testing.T) {
 
 func TestReadyzFailsWhileCallsAreStillTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{backlog: newBacklog(1<<20, 1<<20), readiness: newReadiness(slog.New(slog.DiscardHandler))}
+		n := &node{clientQueue: newClientQueue(1<<20, 1<<20), readiness: newReadiness(slog.New(slog.DiscardHandler))}
 		n.status.Store(&publishedStatus{Status: &service.Status{Serving: true, Leader: 1}})
 		answer := httptest.NewRecorder()
 		n.httpHandler(nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/readyz/serializable_read", nil))

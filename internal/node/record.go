@@ -110,10 +110,10 @@ func (k *recordKeeper) keep(record []byte) (failed bool) {
 	return false
 }
 
-// afterLoop passes on why the loop ended. The run after a stranded one is trusted even if it cannot
+// afterLoop passes on why the loop ended. The process after one that had to reload is trusted even if it cannot
 // open the record, which would then fall behind, so none is left for it.
 func (k *recordKeeper) afterLoop(err error) error {
-	if errors.Is(err, strandedError{confirmed: true}) {
+	if errors.Is(err, reloadError{confirmed: true}) {
 		k.discard()
 	}
 	return err

@@ -42,7 +42,7 @@ func (s *relayStarvation) woke(late time.Duration, now time.Time) {
 		s.pauses = s.pauses[1:]
 	}
 	if late >= relayPause && s.hardlyRuns() {
-		s.convict(now)
+		s.startProbation(now)
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *relayStarvation) hardlyRuns() bool {
 	return max(len(s.pauses), s.inARow) >= relayPauses && lost >= relayWindow/2
 }
 
-func (s *relayStarvation) convict(now time.Time) {
+func (s *relayStarvation) startProbation(now time.Time) {
 	switch {
 	case s.starved(now):
 	case now.Sub(s.until) < longestRelayProbation:

@@ -15,12 +15,12 @@ const (
 	longPauses    = 4
 	starvedWindow = 2 * time.Second
 	// A starved process reads its peers' reports only now and then.
-	convictionLasts = 10 * time.Second
+	verdictLasts = 10 * time.Second
 	// A loop that has stood still for hungAfter, in a process that has run all that time, is stuck.
 	hungAfter = time.Second
 )
 
-// starvation notices that this process gets next to no CPU and that its peers have convicted
+// starvation notices that this process gets next to no CPU and that its peers have a verdict against
 // it. The loop cannot be relied on for that: it then waits its turn behind a goroutine for
 // every connection, for seconds, whereas a timer's goroutine goes to the front.
 type starvation struct {
@@ -32,14 +32,14 @@ type starvation struct {
 	starved   bool
 	inARow    int
 	pauses    []time.Time // the latest
-	excusedAt time.Time   // when it was last paused, or not convicted
+	excusedAt time.Time   // when it was last paused, or had no verdict
 }
 
 type verdictOnSelf struct {
-	boot      uint64
-	sentAt    int64
-	convicted bool
-	heardAt   time.Time
+	incarnation uint64
+	sentAt      int64
+	hasVerdict  bool
+	heardAt     time.Time
 }
 
 func (s *starvation) setQuorum(quorum int) {
@@ -52,15 +52,15 @@ func (s *starvation) setQuorum(quorum int) {
 func (s *starvation) heard(from uint64, m *wire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if last := s.reports[from]; last.boot != m.Boot || last.sentAt < m.Report.SentAt {
-		s.reports[from] = verdictOnSelf{m.Boot, m.Report.SentAt, slices.Contains(m.Report.Convicts, s.self), time.Now()}
+	if last := s.reports[from]; last.incarnation != m.Boot || last.sentAt < m.Report.SentAt {
+		s.reports[from] = verdictOnSelf{m.Boot, m.Report.SentAt, slices.Contains(m.Report.SlowMembers, s.self), time.Now()}
 	}
 }
 
 type cpuState uint8
 
 const (
-	fed     cpuState = iota // or not convicted
+	fed     cpuState = iota // or had no verdict
 	paused                  // a moment ago
 	starved                 // and it stays so until its peers release it
 	hung                    // the process runs, but not its loop
@@ -75,22 +75,22 @@ func (s *starvation) woke(late, loopSilent time.Duration, now time.Time) cpuStat
 	} else {
 		s.pauses = append(s.pauses[max(0, len(s.pauses)+1-longPauses):], now)
 	}
-	convictions := 0
+	verdicts := 0
 	for _, report := range s.reports {
-		if report.convicted && now.Sub(report.heardAt) < convictionLasts {
-			convictions++
+		if report.hasVerdict && now.Sub(report.heardAt) < verdictLasts {
+			verdicts++
 		}
 	}
-	s.starved = convictions >= s.quorum && (s.starved || s.inARow >= 2 || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
-	if convictions < s.quorum || s.inARow > 0 {
+	s.starved = verdicts >= s.quorum && (s.starved || s.inARow >= 2 || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
+	if verdicts < s.quorum || s.inARow > 0 {
 		s.excusedAt = now
 	}
 	switch {
 	case s.starved:
 		return starved
-	case convictions >= s.quorum && s.inARow > 0:
+	case verdicts >= s.quorum && s.inARow > 0:
 		return paused
-	case convictions > 0 && min(now.Sub(s.excusedAt), loopSilent) >= hungAfter:
+	case verdicts > 0 && min(now.Sub(s.excusedAt), loopSilent) >= hungAfter:
 		return hung
 	}
 	return fed

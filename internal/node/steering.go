@@ -35,7 +35,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		now := time.Now()
 		status, _ := n.Status()
 		n.movedWatches.observe(status, n.monitor.servers.Load().native.ARelayIsTroubled(), now)
-		server.ReadLessWhenSlow(!status.Lesser)
+		server.ReadLessWhenSlow(!status.HasLowerCapacity)
 		if n.cfg.KeepStockClients {
 			server.KeepClients()
 			n.readiness.observe(status, etcdapi.Welcoming)
@@ -95,7 +95,7 @@ func (w *wayMaker) due(stance etcdapi.Mode, s *service.Status) bool {
 }
 
 // makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers
-// have convicted it, so nobody else is waiting for it.
+// have a verdict against it, so nobody else is waiting for it.
 func (n *node) makeWay() {
 	if n.goodbyes.Load() != nil {
 		select {

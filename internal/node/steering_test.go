@@ -55,7 +55,7 @@ func TestAReplicaWhoseLoopHangsPassesItsClientsOn(t *testing.T) {
 		look := func(late time.Duration, now time.Time) etcdapi.Mode {
 			return stanceFor(&service.Status{Serving: true}, s.woke(late, c.loopSilent, now), true)
 		}
-		s.heard(2, &wire.Message{Report: &wire.Report{SentAt: 1, Convicts: c.convicts}})
+		s.heard(2, &wire.Message{Report: &wire.Report{SentAt: 1, SlowMembers: c.convicts}})
 		now := time.Now()
 		if look(time.Minute, now); look(0, now.Add(steerEvery)) != etcdapi.Welcoming {
 			t.Errorf("%s: a pause of the whole process was taken for a hang", name)

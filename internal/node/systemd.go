@@ -7,8 +7,8 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 )
 
-// bootPatience is how long a replica holds up its machine's boot while it hears of no leader.
-const bootPatience = 5 * time.Second
+// bootTimeout is how long a replica holds up its machine's boot while it hears of no leader.
+const bootTimeout = 5 * time.Second
 
 // notifySystemd keeps a unit of Type=notify up to date. The start ends when the replica is ready, or when it
 // can only wait for absent peers. While it loads its folder or catches up, it keeps asking for more time.
@@ -20,7 +20,7 @@ func (n *node) notifySystemd(ctx context.Context) {
 			busyAt = time.Now()
 		}
 		message := "EXTEND_TIMEOUT_USEC=30000000"
-		if started = started || time.Since(busyAt) >= bootPatience; started {
+		if started = started || time.Since(busyAt) >= bootTimeout; started {
 			message = daemon.SdNotifyReady
 		}
 		if sent, _ := daemon.SdNotify(false, message+"\nSTATUS="+status.Waiting); !sent || reached == nil {

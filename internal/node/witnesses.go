@@ -73,21 +73,21 @@ func (w *witnesses) check(ctx context.Context, folderCluster uint64) error {
 		"correct the flags, or start on an empty folder", w.dataDir, datadir.ErrOtherCluster, folderCluster, claimant)
 }
 
-// A testimony is a witness's answer, or else nil and the reason.
-type testimony struct {
+// A witnessReply is a witness's answer, or else nil and the reason.
+type witnessReply struct {
 	*wire.Hello
 	name string
 	err  error
 }
 
-// ask yields one testimony for each witness.
-func (w *witnesses) ask(ctx context.Context) <-chan testimony {
-	answers := make(chan testimony, len(w.flags.roster.Members))
+// ask yields one reply for each witness.
+func (w *witnesses) ask(ctx context.Context) <-chan witnessReply {
+	answers := make(chan witnessReply, len(w.flags.roster.Members))
 	for _, m := range w.flags.roster.Members {
 		if m.Id != w.flags.self {
 			go func() {
 				answer, err := w.inquire(ctx, addressesOf(m.PeerUrls))
-				answers <- testimony{answer, m.Name, err}
+				answers <- witnessReply{answer, m.Name, err}
 			}()
 		}
 	}

@@ -84,7 +84,7 @@ func (t *Transport) sendBack(ctx context.Context, to *route, lane wire.Lane) {
 
 // keepCalling returns a connection on which the peer has answered the greeting, or nil once ctx has ended.
 func (t *Transport) keepCalling(ctx context.Context, to *route, lane wire.Lane) *link {
-	patience := helloTimeout
+	timeout := helloTimeout
 	var failures *outage
 	if lane == wire.Control { // One lane speaks for all.
 		failures = newOutage(t.cfg.Log)
@@ -94,15 +94,15 @@ func (t *Transport) keepCalling(ctx context.Context, to *route, lane wire.Lane) 
 		socket, address, err := t.dialAny(ctx, slices.Concat(to.addresses[first:], to.addresses[:first]), failures)
 		if err == nil {
 			var l *link
-			if l, err = t.greet(ctx, socket, address, to, lane, patience); err == nil {
+			if l, err = t.greet(ctx, socket, address, to, lane, timeout); err == nil {
 				return l
 			}
 			_ = socket.Close()
 			t.complain(address, err)
 			failures.note(address, err)
 		}
-		if patience = min(2*patience, maxHelloTimeout); !errors.Is(err, os.ErrDeadlineExceeded) {
-			patience = helloTimeout
+		if timeout = min(2*timeout, maxHelloTimeout); !errors.Is(err, os.ErrDeadlineExceeded) {
+			timeout = helloTimeout
 		}
 		pause(ctx, redialEvery)
 	}
@@ -146,10 +146,10 @@ func (t *Transport) dialAny(ctx context.Context, addresses []string, failures *o
 }
 
 // greet makes a new connection ready for use, within the time given.
-func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, to *route, lane wire.Lane, patience time.Duration) (*link, error) {
+func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, to *route, lane wire.Lane, timeout time.Duration) (*link, error) {
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	began := time.Now()
-	_ = socket.SetDeadline(began.Add(patience))
+	_ = socket.SetDeadline(began.Add(timeout))
 	hello := &wire.Hello{
 		ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, Lane: uint32(lane),
 		ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster,
@@ -159,7 +159,7 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 	}
 	l, answer, err := t.exchange(ctx, socket, address, hello, func(notice *wire.Hello) {
 		if notice.ClusterId == t.cfg.ClusterID && notice.From == to.id {
-			to.startingUntil.Store(new(began.Add(patience + helloTimeout))) // by when the next call has had one
+			to.startingUntil.Store(new(began.Add(timeout + helloTimeout))) // by when the next call has had one
 		}
 	})
 	if !errors.Is(err, os.ErrDeadlineExceeded) { // It has started, or stopped.

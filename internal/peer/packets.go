@@ -9,9 +9,9 @@ import (
 const (
 	// countEvery is the least time between two looks at the kernel's counts for one connection.
 	countEvery = 5 * time.Millisecond
-	// If one packet in a thousand is lost, CUBIC's window stays near 56 KB. With lossPatience losses in each lossSpan
+	// If one packet in a thousand is lost, CUBIC's window stays near 56 KB. With lossTimeout losses in each lossSpan
 	// it stays near 180 KB. From farRoundTrip on, that is less than a busy log needs.
-	lossPatience = 3
+	lossTimeout  = 3
 	lossSpan     = 30_000
 	farRoundTrip = 10 * time.Millisecond
 )
@@ -35,7 +35,7 @@ func (c *packetCounter) heldBackByLoss(counts socketCounts) bool {
 		c.spanFrom = counts
 	}
 	lost := int32(counts.resent - c.spanFrom.resent - (counts.needless - c.spanFrom.needless))
-	return counts.waiting && counts.roundTrip >= farRoundTrip && lost >= lossPatience
+	return counts.waiting && counts.roundTrip >= farRoundTrip && lost >= lossTimeout
 }
 
 // A packetCounter moves one connection's counts into its lane's. Only the lane's sender uses it.

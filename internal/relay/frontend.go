@@ -20,10 +20,10 @@ import (
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// doorBytes limits the unanswered calls. Of that, renewalBytes are for renewals only.
+// frontendBytes limits the unanswered calls. Of that, renewalBytes are for renewals only.
 const (
-	doorBytes    = 64 << 20
-	renewalBytes = doorBytes * 3 / 8
+	frontendBytes = 64 << 20
+	renewalBytes  = frontendBytes * 3 / 8
 )
 
 // A call that has run, or may have, is sent again after againRest for as long as its client waits. Without
@@ -57,7 +57,7 @@ type frontend struct {
 	pingAt       time.Duration     // see pingVoters
 }
 
-func newDoor() frontend {
+func newFrontend() frontend {
 	return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed(), renewer: rand.Uint64() | 1, loneRenewers: map[uint64]uint64{}}
 }
 
@@ -277,7 +277,7 @@ func (r *Relay) forward(c *call) {
 			return e.Value.link.window(c.lane).Admits(c.Holder(), 1)
 		})
 	}
-	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && (!r.stranded() || r.mayAwaitLink(c))
+	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && (!r.hasNoUpstream() || r.mayAwaitLink(c))
 	if lacksRoom && !c.requeued {
 		c.requeued = true
 		r.waiting[c.lane].Push(c.Holder(), c)
@@ -301,8 +301,8 @@ func (r *Relay) forward(c *call) {
 // That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late,
 // nor once its client has left, who may be waiting for room elsewhere.
 func (r *Relay) reserveResult(c *call) bool {
-	patience := cmp.Or(c.Timeout, againFor)
-	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart || c.Room.Abandoned(), c.resultBytes == 0
+	timeout := cmp.Or(c.Timeout, againFor)
+	late, first := r.now.Sub(c.takenAt) >= timeout-timeout/latePart || c.Room.Abandoned(), c.resultBytes == 0
 	if !late && c.Room.Reserve(c.wantedBytes) {
 		c.resultBytes = c.wantedBytes
 		return true
@@ -441,7 +441,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	// A relay upstream says this if it stops with the call in doubt. Only a call with an identity is safe to repeat.
 	lostUpstream := errors.Is(a.Err, rpctypes.ErrGRPCTimeoutDueToConnectionLost) && c.Command.Session != 0
 	again := wantsRoom || lostUpstream || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
-	patience := cmp.Or(c.Timeout, againFor)
+	timeout := cmp.Or(c.Timeout, againFor)
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
@@ -451,7 +451,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	case len(c.offers.open) > 0:
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
-	case again && r.now.Sub(c.takenAt) < patience:
+	case again && r.now.Sub(c.takenAt) < timeout:
 		c.restUntil = r.clock() + max(a.RetryAfter, againRest)
 	default:
 		r.answer(c, a)

@@ -104,14 +104,14 @@ func (l *link) unbook(id uint64) {
 // dispatch sends the waiting calls for which the windows have room. With no voter to take them, it refuses them all,
 // but for those that a sidecar holds.
 func (r *Relay) dispatch() {
-	if r.cfg.Sidecar && r.stranded() && r.ctx.Err() == nil {
+	if r.cfg.Sidecar && r.hasNoUpstream() && r.ctx.Err() == nil {
 		r.policy.Await()
 		return
 	}
 	r.spendPasses()
 	for kind := range laneCount {
 		admits := func(h share.Holder) bool {
-			return r.stranded() ||
+			return r.hasNoUpstream() ||
 				slices.ContainsFunc(r.voters, func(v *voter) bool { return r.suitable(v.link) && v.link.window(kind).Admits(h, 1) })
 		}
 		for range r.waiting[kind].Len() {
@@ -164,13 +164,13 @@ func (r *Relay) takeTurn(c *call) {
 
 // expireWaiting refuses the calls whose clients have given up before their turn came.
 func (r *Relay) expireWaiting() {
-	var stranded []*call
+	var hasNoUpstream []*call
 	for kind := range r.waiting {
 		r.waiting[kind].DeleteFunc(func(c *call) bool {
 			switch {
 			case c.Call == nil:
-			case r.stranded() && r.cfg.Sidecar && !r.mayAwaitLink(c):
-				stranded = append(stranded, c)
+			case r.hasNoUpstream() && r.cfg.Sidecar && !r.mayAwaitLink(c):
+				hasNoUpstream = append(hasNoUpstream, c)
 			case c.Timeout == 0 || r.now.Sub(c.takenAt) < c.Timeout:
 				return false
 			case c.requeued:
@@ -181,7 +181,7 @@ func (r *Relay) expireWaiting() {
 			return true
 		})
 	}
-	for _, c := range stranded {
+	for _, c := range hasNoUpstream {
 		r.takeTurn(c) // That refuses it. But a set whose last renewal has time left is queued again, which DeleteFunc would not allow.
 	}
 }

@@ -127,7 +127,7 @@ func TestACallerIsAStrangerUntilAVoterAcceptsIt(t *testing.T) {
 		{read, invalid, share.Unauthenticated},
 		{&api.Command{Op: api.Op_OP_AUTHENTICATE}, &api.Answer{Body: login}, share.User(7)},
 	} {
-		submit(r, service.PartyOf(r, step.command, 10), step.command)
+		submit(r, service.TenantOf(r, step.command, 10), step.command)
 		step.answer.Id = r.lastID
 		r.answered(l, step.answer)
 		if got := r.Tenant([]byte(token), 10); got != step.want {

@@ -26,7 +26,7 @@ import (
 
 // unsentBytes is the backlog at which a link is closed, since its voter has stopped reading. It is
 // more than all the calls and watches that a relay holds.
-const unsentBytes = 2*doorBytes + feeds.MovingBytes
+const unsentBytes = 2*frontendBytes + feeds.MovingBytes
 
 // spentBatches is how many buffers a link keeps for reuse.
 const spentBatches = 4

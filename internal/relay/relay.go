@@ -126,11 +126,11 @@ type publishedStatus struct {
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
 	inbox := queue.New[event](min(cmp.Or(cfg.AnswerBytes/8, inboxBytes), inboxBytes))
-	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, tick: tickEvery, frontend: newDoor()}
+	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, tick: tickEvery, frontend: newFrontend()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
 	r.watches.LimitMemory(cfg.UnreadBytes, cfg.WatchBytes)
 	r.receipts = receipts{}
-	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes-freeRenewalBytes)
+	r.room, r.renewalRoom = share.NewLimit(frontendBytes-renewalBytes), share.NewLimit(renewalBytes-freeRenewalBytes)
 	r.renewals = r.newGatherer()
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
@@ -151,8 +151,8 @@ func New(cfg Config) (*Relay, error) {
 		}
 	}
 	if cfg.Greet == nil { // A peer's address is no balancer.
-		for _, url := range slices.Repeat(cfg.Endpoints, routing.Twins(len(cfg.Endpoints))) {
-			_ = r.addVoter(url, r.policy.AddTwin) // It has just been accepted.
+		for _, url := range slices.Repeat(cfg.Endpoints, routing.Aliases(len(cfg.Endpoints))) {
+			_ = r.addVoter(url, r.policy.AddAlias) // It has just been accepted.
 		}
 	}
 	r.publish()

@@ -31,7 +31,7 @@ type route = routing.Endpoint[*voter]
 
 // routes is the part of a relay that holds the links. Package routing decides what goes where.
 type routes struct {
-	voters    []*voter // those configured, their twins, and then those found
+	voters    []*voter // those configured, their aliases, and then those found
 	directory api.Directory
 	poll      api.Poll
 	history   api.History  // zero until that has chosen one
@@ -44,7 +44,7 @@ type routes struct {
 // clock returns the time of this pass of the loop, on the policy's clock.
 func (r *Relay) clock() time.Duration { return r.now.Sub(r.epoch) }
 
-// addVoter takes the policy's Add or AddTwin.
+// addVoter takes the policy's Add or AddAlias.
 func (r *Relay) addVoter(url string, add func(*voter) *route) error {
 	v, err := newVoter(url, r.cfg)
 	if err != nil {
@@ -67,11 +67,11 @@ func (r *Relay) tendSideLinks() {
 		if l == nil || l.side == nil {
 			continue
 		}
-		patience := sideSilentAfter
+		timeout := sideSilentAfter
 		if isAwaited := l.side.notice == nil && l.sideAt == 0; isAwaited {
-			patience = min(patience, dialExchanges*l.meter.patience())
+			timeout = min(timeout, dialExchanges*l.meter.timeout())
 		}
-		if !l.side.unread.Load() && r.clock()-l.side.lastHeard() > patience {
+		if !l.side.unread.Load() && r.clock()-l.side.lastHeard() > timeout {
 			r.fail(l.side, errSilent)
 		}
 	}

@@ -28,14 +28,14 @@ func (r *Relay) connections(isPolling bool) int {
 	return routing.LeastConnections
 }
 
-// stranded reports whether no link can take a call.
-func (r *Relay) stranded() bool { return r.policy.Best() >= routing.Silent }
+// hasNoUpstream reports whether no link can take a call.
+func (r *Relay) hasNoUpstream() bool { return r.policy.Best() >= routing.Silent }
 
-// mayAwaitLink reports whether c is still to be held, and not refused, while the relay is stranded.
+// mayAwaitLink reports whether c is still to be held, and not refused, while the relay has no upstream.
 // The refusal comes before the deadline, so that the client learns that nothing was applied.
 func (r *Relay) mayAwaitLink(c *call) bool {
-	patience := min(cmp.Or(c.Timeout, againFor), againFor)
-	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < patience-patience/latePart
+	timeout := min(cmp.Or(c.Timeout, againFor), againFor)
+	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < timeout-timeout/latePart
 }
 
 // keepLinks has the policy close no spare link that is in the middle of a response in fragments, since no other could finish it.
@@ -80,7 +80,7 @@ func (r *Relay) isWatchedRelay(l *link) bool {
 // stateForWatches is l's state, but no better than Slow while it has left a ping unanswered for long.
 func (r *Relay) stateForWatches(l *link) routing.State {
 	state := l.voter.route.State()
-	if owesPing(l.voter) && r.clock() >= l.pingedAt+l.meter.patience() {
+	if owesPing(l.voter) && r.clock() >= l.pingedAt+l.meter.timeout() {
 		return max(state, routing.Slow)
 	}
 	return state
@@ -88,7 +88,7 @@ func (r *Relay) stateForWatches(l *link) routing.State {
 
 // nextTick returns how long the loop's periodic work can wait. Waking costs a sidecar at rest more than all else that it does.
 func (r *Relay) nextTick() time.Duration {
-	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.stranded() && !slices.ContainsFunc(r.voters, r.awaitsPing) {
+	if r.cfg.Sidecar && r.room.Total() == 0 && len(r.calls) == 0 && !r.hasNoUpstream() && !slices.ContainsFunc(r.voters, r.awaitsPing) {
 		return idle.RoundEvery
 	}
 	return tickEvery

@@ -43,18 +43,18 @@ func (m *meter) timed(took time.Duration) {
 	m.estimate.Timed(took, true, 0)
 }
 
-// patience is how long to wait for the next byte.
-func (m *meter) patience() time.Duration {
+// timeout is how long to wait for the next byte.
+func (m *meter) timeout() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.estimate.Patience()
+	return m.estimate.Timeout()
 }
 
-// promptBytes is the largest answer that is sent without an offer: what the link is known to carry within its patience.
+// promptBytes is the largest answer that is sent without an offer: what the link is known to carry within its timeout.
 func (m *meter) promptBytes() uint32 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	bytes := m.estimate.Rate() * m.estimate.Patience().Seconds()
+	bytes := m.estimate.Rate() * m.estimate.Timeout().Seconds()
 	return uint32(min(max(bytes, largeBytes), api.MaxBodyBytes))
 }
 
@@ -71,7 +71,7 @@ func (l *link) delivered() int64 {
 func (r *Relay) inTransit(c *call) (until time.Duration) {
 	if l := c.uploadOn; l != nil && !l.closed && c.route.Awaits(l.voter.route) {
 		if movedAt, moved := c.upload.MovedAt(l.delivered(), r.clock()); moved {
-			until = movedAt + l.meter.patience()
+			until = movedAt + l.meter.timeout()
 		}
 		c.route.NoteUpload(&c.upload)
 	}
@@ -84,7 +84,7 @@ func (r *Relay) answerMovesUntil(c *call) (until time.Duration) {
 	taken := c.offers.taken
 	isTaken := taken != nil && !taken.closed && taken.voter.route.State() < routing.Silent
 	if isTaken {
-		until = c.offers.takenAt + taken.meter.patience()
+		until = c.offers.takenAt + taken.meter.timeout()
 	}
 	for _, v := range r.voters {
 		l := v.link
@@ -94,9 +94,9 @@ func (r *Relay) answerMovesUntil(c *call) (until time.Duration) {
 		switch arriving, heard := l.arriving.Load(), l.lastHeard(); {
 		case arriving != 0 && isTaken:
 			// Starting again would lose the time that it has had. A loss on a narrow link takes long to mend, too.
-			until = max(until, heard+l.meter.patience()+heard-c.offers.takenAt)
+			until = max(until, heard+l.meter.timeout()+heard-c.offers.takenAt)
 		case arriving == c.id:
-			until = max(until, heard+l.meter.patience())
+			until = max(until, heard+l.meter.timeout())
 		}
 	}
 	return until

@@ -75,7 +75,7 @@ func checkAnswerCrossesOnce(t *testing.T, p *passage) {
 
 func TestAnotherOfferIsTakenIfTheFirstFails(t *testing.T) {
 	for name, fail := range map[string]func(*passage, *link){
-		"nothing comes":  func(p *passage, l *link) { p.wait(l.meter.patience()) },
+		"nothing comes":  func(p *passage, l *link) { p.wait(l.meter.timeout()) },
 		"it has no room": func(p *passage, _ *link) { p.reply(api.Outcome_OUTCOME_UNKNOWN, api.ErrNoRoom) },
 		"it is slow": func(p *passage, l *link) {
 			l.notice = slow

@@ -85,7 +85,7 @@ func (f *folder) survey(ctx context.Context, without []store.Omission) (err erro
 			f.lineage = logged
 		}
 	}
-	if !found.State.Whole || found.State.Provisional {
+	if !found.State.NoKnownLoss || found.State.OnlyFoundingVote {
 		f.flaw = cmp.Or(strings.Join(found.Damage, " "), "It had not caught up since it was new or damaged.")
 	}
 	return ctx.Err()

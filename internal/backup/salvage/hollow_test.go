@@ -41,7 +41,7 @@ func leanFolder(t *testing.T, lastEntry uint64, further ...*api.Command) string 
 		first.log(0, c)
 	}
 	first.log(0, command(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: lean.OmittedUntil + 1}))
-	must(t, files.Log.Write([]wal.Record{{Entries: first.entries[:lastEntry], State: &wal.State{Term: 1, Commit: lastEntry, Whole: true}}}))
+	must(t, files.Log.Write([]wal.Record{{Entries: first.entries[:lastEntry], State: &wal.State{Term: 1, Commit: lastEntry, NoKnownLoss: true}}}))
 	must(t, files.Log.Sync())
 	must(t, files.Checkpoints.Begin(true))
 	must(t, files.Checkpoints.Append(lean.Data))

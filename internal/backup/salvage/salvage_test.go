@@ -64,7 +64,7 @@ func (r *firstRun) log(inFlight int, commands ...*api.Command) {
 func (r *firstRun) save(t *testing.T, to vfs.FS) {
 	files, _, err := datadir.Open(to, datadir.Identity{ClusterID: 1, MemberID: 1}, datadir.Options{SegmentBytes: 1 << 16}, machine{})
 	must(t, err)
-	must(t, files.Log.Write([]wal.Record{{Entries: r.entries, State: &wal.State{Term: 1, Commit: 1, Whole: true}}}))
+	must(t, files.Log.Write([]wal.Record{{Entries: r.entries, State: &wal.State{Term: 1, Commit: 1, NoKnownLoss: true}}}))
 	must(t, files.Log.Sync())
 	must(t, files.Close())
 }

@@ -63,7 +63,7 @@ type Backend interface {
 type Call struct {
 	// Command's credential is believed, so it must have come from Caller.Credential.
 	Command *api.Command
-	// Party is from PartyOf, and Client tells one of its connections from another, so that overload
+	// Party is from TenantOf, and Client tells one of its connections from another, so that overload
 	// falls on the greedy.
 	Tenant share.Tenant
 	Client uint64
@@ -120,9 +120,9 @@ func IsLogin(c *api.Command) bool {
 	return c.Op == api.Op_OP_AUTHENTICATE && len(c.Body) <= maxLoginBytes
 }
 
-// PartyOf returns the party for a command. Logins come from strangers by nature, so they are divided
+// TenantOf returns the tenant for a command. Logins come from strangers by nature, so they are divided
 // by address instead, unless they are larger than any name and password need be.
-func PartyOf(b Backend, c *api.Command, address share.Tenant) share.Tenant {
+func TenantOf(b Backend, c *api.Command, address share.Tenant) share.Tenant {
 	if IsLogin(c) {
 		return address
 	}
@@ -261,8 +261,8 @@ type Status struct {
 	Behind bool
 	// Forwarding says that it is Behind, and has its peers answer the clients of etcd's API.
 	Forwarding bool
-	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
-	Lesser bool
+	// HasLowerCapacity says that it has a smaller quota than a quorum has, or a link that proved narrow.
+	HasLowerCapacity bool
 	// Shedding says that it is a relay which is starved, while others are well.
 	Shedding bool
 	// TokenLife is how long a simple token lasts after a use, at least.

@@ -15,27 +15,27 @@ const (
 )
 
 // A Ledger divides one limit, of bytes or of things, by dynamic thresholds (Choudhury and Hahne, 1998):
-// a party may take more only while it holds less than a multiple of what is still free. So a party
-// that is alone can have five sixths of the limit, parties that compete end up with equal shares, and
-// there is always room for one that holds little. The same rule divides what a party may have
+// a tenant may take more only while it holds less than a multiple of what is still free. So a tenant
+// that is alone can have five sixths of the limit, tenants that compete end up with equal shares, and
+// there is always room for one that holds little. The same rule divides what a tenant may have
 // among its clients.
 //
 // The total stays below the limit plus one item, apart from what is forced. A Ledger is not safe for
 // concurrent use; a Limit is.
 type Ledger struct {
 	limit, total int64
-	parties      table[Tenant, partyBalance]  // open while any of its clients is
+	tenants      table[Tenant, tenantBalance] // open while any of its clients is
 	clients      table[Holder, clientBalance] // open while it holds anything, so the limit bounds the tables too
 }
 
-type partyBalance struct {
+type tenantBalance struct {
 	held    int64
 	clients int
 }
 
 type clientBalance struct {
-	held  int64
-	party *row[Tenant, partyBalance]
+	held   int64
+	tenant *row[Tenant, tenantBalance]
 }
 
 // A Claim is something that a holder has taken from a Ledger. Giving it back needs no look-up.
@@ -55,7 +55,7 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 	if h.Tenant != Unauthenticated && l.total+n <= l.limit/2 {
 		return true // No threshold is this low, and the usual case needs no look-up.
 	}
-	held, free := l.parties.find(h.Tenant).held, l.limit-l.total
+	held, free := l.tenants.find(h.Tenant).held, l.limit-l.total
 	if n <= free && isSmall(held+n, l.limit) {
 		return true
 	}
@@ -69,15 +69,15 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 
 // Room returns how much more h may take without passing its share. Admits lets the last item pass it.
 func (l *Ledger) Room(h Holder) int64 {
-	held, own, free := l.parties.find(h.Tenant).held, l.clients.find(h).held, l.limit-l.total
-	party := roomFor(held, free, l.limit)
+	held, own, free := l.tenants.find(h.Tenant).held, l.clients.find(h).held, l.limit-l.total
+	tenant := roomFor(held, free, l.limit)
 	if h.Tenant == Unauthenticated {
-		party = min(party, l.limit/strangersPart-held)
+		tenant = min(tenant, l.limit/strangersPart-held)
 	}
 	return max(0,
 		min(free, l.limit/smallPart-held),
-		min(party, roomFor(own, party, held+party)),
-		min(party, (held+party)/smallPart-own))
+		min(tenant, roomFor(own, tenant, held+tenant)),
+		min(tenant, (held+tenant)/smallPart-own))
 }
 
 // TakeUpTo counts as much of n against h as there is Room for, and returns that. It is for items so large
@@ -91,10 +91,10 @@ func (l *Ledger) TakeUpTo(h Holder, n int64) int64 {
 }
 
 // OverShare reports whether the total is over a lower limit than the ledger's own, and h is among
-// the causes: its party holds more than an equal part of that limit, and so does h.
+// the causes: its tenant holds more than an equal part of that limit, and so does h.
 func (l *Ledger) OverShare(h Holder, limit int64) bool {
 	return l.total > limit &&
-		l.parties.find(h.Tenant).held > limit/int64(max(l.parties.opened, 1)) &&
+		l.tenants.find(h.Tenant).held > limit/int64(max(l.tenants.opened, 1)) &&
 		l.clients.find(h).held > limit/int64(max(l.clients.opened, 1))
 }
 
@@ -136,29 +136,29 @@ func (l *Ledger) Return(c Claim) { l.add(c.client, -c.amount) }
 func (l *Ledger) open(h Holder) *row[Holder, clientBalance] {
 	client, isNew := l.clients.open(h)
 	if isNew {
-		party, _ := l.parties.open(h.Tenant)
-		party.value.clients++
-		client.value.party = party
+		tenant, _ := l.tenants.open(h.Tenant)
+		tenant.value.clients++
+		client.value.tenant = tenant
 	}
 	return client
 }
 
 func (l *Ledger) add(client *row[Holder, clientBalance], n int64) {
-	party := client.value.party
+	tenant := client.value.tenant
 	l.total += n
-	party.value.held += n
+	tenant.value.held += n
 	client.value.held += n
 	if client.value.held != 0 {
 		return
 	}
 	l.clients.close(client)
-	party.value.clients--
-	if party.value.clients == 0 {
-		l.parties.close(party)
+	tenant.value.clients--
+	if tenant.value.clients == 0 {
+		l.tenants.close(tenant)
 	}
 }
 
-// Total returns what all parties hold together.
+// Total returns what all tenants hold together.
 func (l *Ledger) Total() int64 { return l.total }
 
 // Clients returns how many hold anything.
@@ -217,25 +217,25 @@ func (l *Limit) TakeLeaving(h Holder, n, spare int64) bool {
 }
 
 // TakeFirst is for an item so large that shares leave no room for it. One who holds next to nothing may take it all the same, if
-// the total then stays within a ceiling: one for a client that holds so little, and a higher one if its whole party does.
+// the total then stays within a ceiling: one for a client that holds so little, and a higher one if its whole tenant does.
 func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	total, little := l.ledger.total+n, n/multiple
 	forClient := l.ledger.clients.find(h).held <= little && total <= clientsCeiling
-	forParty := l.ledger.parties.find(h.Tenant).held <= little && total <= partysCeiling
-	admitted := h.Tenant != Unauthenticated && (forClient || forParty)
+	forTenant := l.ledger.tenants.find(h.Tenant).held <= little && total <= partysCeiling
+	admitted := h.Tenant != Unauthenticated && (forClient || forTenant)
 	if admitted {
 		l.ledger.Force(h, n)
 	}
 	return admitted
 }
 
-// Held returns what h's party holds, and h itself.
-func (l *Limit) Held(h Holder) (party, client int64) {
+// Held returns what h's tenant holds, and h itself.
+func (l *Limit) Held(h Holder) (tenant, client int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.parties.find(h.Tenant).held, l.ledger.clients.find(h).held
+	return l.ledger.tenants.find(h.Tenant).held, l.ledger.clients.find(h).held
 }
 
 // Force is Ledger.Force.

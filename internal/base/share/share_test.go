@@ -55,8 +55,8 @@ func TestCompetitorsEndWithEqualShares(t *testing.T) {
 		fill(l, a)
 		fill(l, b)
 	}
-	if l.parties.find(b.Tenant).held < limit/3 {
-		t.Errorf("the latecomer has %d, against %d", l.parties.find(b.Tenant).held, l.parties.find(a.Tenant).held)
+	if l.tenants.find(b.Tenant).held < limit/3 {
+		t.Errorf("the latecomer has %d, against %d", l.tenants.find(b.Tenant).held, l.tenants.find(a.Tenant).held)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestStrangersHaveLittle(t *testing.T) {
 func TestReleasingForgetsTheHolder(t *testing.T) {
 	l := NewLedger(limit)
 	l.Release(Holder{User(1), 2}, fill(l, Holder{User(1), 2}))
-	if l.Total() != 0 || l.parties.opened+l.clients.opened != 0 {
+	if l.Total() != 0 || l.tenants.opened+l.clients.opened != 0 {
 		t.Errorf("left over: %+v", l)
 	}
 }
@@ -126,7 +126,7 @@ func TestTurnsGoByPartyAndThenByClient(t *testing.T) {
 	for turns.Len() > 0 {
 		got += turns.Pop() + " "
 	}
-	if got != "a1x b1x a2x b1y a1y a1z " || turns.parties.opened+turns.clients.opened != 0 {
+	if got != "a1x b1x a2x b1y a1y a1z " || turns.tenants.opened+turns.clients.opened != 0 {
 		t.Errorf("got %q, leaving %+v", got, turns)
 	}
 }

@@ -16,7 +16,7 @@ func TestHoldersThatHaveGoneCostBoundedMemory(t *testing.T) {
 	for _, claim := range claims {
 		l.Return(claim)
 	}
-	if most := max(len(l.parties.rows), len(l.parties.spare), len(l.clients.rows), len(l.clients.spare)); most > maxIdle {
+	if most := max(len(l.tenants.rows), len(l.tenants.spare), len(l.clients.rows), len(l.clients.spare)); most > maxIdle {
 		t.Errorf("%d rows are kept", most)
 	}
 }
@@ -48,7 +48,7 @@ func TestEveryClaimCountsAgainstItsOwnHolder(t *testing.T) {
 			parties[h.Tenant] += claim.Amount()
 			clients[h] += claim.Amount()
 		}
-		got := [3]int64{l.parties.find(h.Tenant).held, l.clients.find(h).held, int64(l.Clients())}
+		got := [3]int64{l.tenants.find(h.Tenant).held, l.clients.find(h).held, int64(l.Clients())}
 		if want := [3]int64{parties[h.Tenant], clients[h], int64(len(clients))}; got != want {
 			t.Fatalf("the party's, the client's and the number of clients are %v, want %v", got, want)
 		}

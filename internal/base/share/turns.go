@@ -1,17 +1,17 @@
 package share
 
-// Turns is a queue that serves parties in turn, and each party's clients in turn. One holder's items
+// Turns is a queue that serves tenants in turn, and each tenant's clients in turn. One holder's items
 // keep their order. It has no limit of its own, and is not safe for concurrent use. The zero value is empty.
 type Turns[T any] struct {
-	order   fifo[*partyLine[T]]
-	parties table[Tenant, fifo[*clientLine[T]]]
+	order   fifo[*tenantLine[T]]
+	tenants table[Tenant, fifo[*clientLine[T]]]
 	clients table[Holder, fifo[T]]
 	length  int
 }
 
-// A party's line is of its clients' lines, and a client's is of items. A line is open only while it has any.
+// A tenant's line is of its clients' lines, and a client's is of items. A line is open only while it has any.
 type (
-	partyLine[T any]  = row[Tenant, fifo[*clientLine[T]]]
+	tenantLine[T any] = row[Tenant, fifo[*clientLine[T]]]
 	clientLine[T any] = row[Holder, fifo[T]]
 )
 
@@ -22,11 +22,11 @@ func (t *Turns[T]) Len() int { return t.length }
 func (t *Turns[T]) Push(h Holder, item T) {
 	client, clientIsNew := t.clients.open(h)
 	if clientIsNew {
-		party, partyIsNew := t.parties.open(h.Tenant)
-		if partyIsNew {
-			t.order.push(party)
+		tenant, tenantIsNew := t.tenants.open(h.Tenant)
+		if tenantIsNew {
+			t.order.push(tenant)
 		}
-		party.value.push(client)
+		tenant.value.push(client)
 	}
 	client.value.push(item)
 	t.length++
@@ -34,19 +34,19 @@ func (t *Turns[T]) Push(h Holder, item T) {
 
 // Pop removes the item whose turn it is. The queue must not be empty.
 func (t *Turns[T]) Pop() T {
-	party := t.order.pop()
-	client := party.value.pop()
+	tenant := t.order.pop()
+	client := tenant.value.pop()
 	item := client.value.pop()
 	t.length--
 	if client.value.len() > 0 {
-		party.value.push(client)
+		tenant.value.push(client)
 	} else {
 		t.clients.close(client)
 	}
-	if party.value.len() > 0 {
-		t.order.push(party)
+	if tenant.value.len() > 0 {
+		t.order.push(tenant)
 	} else {
-		t.parties.close(party)
+		t.tenants.close(tenant)
 	}
 	return item
 }
@@ -54,9 +54,9 @@ func (t *Turns[T]) Pop() T {
 // PopAdmitted is Pop, but passes over the holders that admits rejects, as a ledger would. They keep their items.
 func (t *Turns[T]) PopAdmitted(admits func(Holder) bool) (item T, ok bool) {
 	for range t.order.len() {
-		party := t.order.peek()
-		if admits(Holder{Tenant: party.key, Client: noClient}) {
-			clients := &party.value
+		tenant := t.order.peek()
+		if admits(Holder{Tenant: tenant.key, Client: noClient}) {
+			clients := &tenant.value
 			for range clients.len() {
 				if admits(clients.peek().key) {
 					return t.Pop(), true
@@ -69,7 +69,7 @@ func (t *Turns[T]) PopAdmitted(admits func(Holder) bool) (item T, ok bool) {
 	return item, false
 }
 
-// noClient holds nothing, so it is admitted if any of its party's clients can be.
+// noClient holds nothing, so it is admitted if any of its tenant's clients can be.
 const noClient = 1<<64 - 1
 
 // Peek returns what Pop would.
@@ -95,17 +95,17 @@ func (t *Turns[T]) Upcoming(places []*T) []*T {
 
 // DeleteFunc removes the items for which unwanted returns true. That must not use the queue.
 func (t *Turns[T]) DeleteFunc(unwanted func(T) bool) {
-	t.order.deleteFunc(func(party *partyLine[T]) bool {
-		party.value.deleteFunc(func(client *clientLine[T]) bool {
+	t.order.deleteFunc(func(tenant *tenantLine[T]) bool {
+		tenant.value.deleteFunc(func(client *clientLine[T]) bool {
 			t.length -= client.value.deleteFunc(unwanted)
 			if client.value.len() == 0 {
 				t.clients.close(client)
 			}
 			return !client.isOpen
 		})
-		if party.value.len() == 0 {
-			t.parties.close(party)
+		if tenant.value.len() == 0 {
+			t.tenants.close(tenant)
 		}
-		return !party.isOpen
+		return !tenant.isOpen
 	})
 }

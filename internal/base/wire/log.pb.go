@@ -28,7 +28,7 @@ type Entry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Batches []*Batch               `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Tick    *Tick                  `protobuf:"bytes,2,opt,name=tick,proto3" json:"tick,omitempty"`
-	// The boots of the restarted replicas that this entry readmits.
+	// The incarnations of the restarted replicas that this entry readmits.
 	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// The leader's, in an entry with rejoins or a change. They alter nothing in the state.
 	RejoinMarks *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`
@@ -70,7 +70,7 @@ type Entry struct {
 	TokenSecret []byte `protobuf:"bytes,141,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// A random name, at a place where two logs could part. Package lineage explains it.
 	// It comes with a change, or else alone.
-	Mark          uint64 `protobuf:"fixed64,200,opt,name=mark,proto3" json:"mark,omitempty"`
+	Tag           uint64 `protobuf:"fixed64,200,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,9 +245,9 @@ func (x *Entry) GetTokenSecret() []byte {
 	return nil
 }
 
-func (x *Entry) GetMark() uint64 {
+func (x *Entry) GetTag() uint64 {
 	if x != nil {
-		return x.Mark
+		return x.Tag
 	}
 	return 0
 }
@@ -1480,7 +1480,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\xaf\x06\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\xad\x06\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1502,8 +1502,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
 	"\ano_puts\x18R \x01(\bR\x06noPuts\x12+\n" +
 	"\x11kept_result_bytes\x18\x98\a \x01(\x03R\x0fkeptResultBytes\x12\"\n" +
-	"\ftoken_secret\x18\x8d\x01 \x01(\fR\vtokenSecret\x12\x13\n" +
-	"\x04mark\x18\xc8\x01 \x01(\x06R\x04mark\"M\n" +
+	"\ftoken_secret\x18\x8d\x01 \x01(\fR\vtokenSecret\x12\x11\n" +
+	"\x03tag\x18\xc8\x01 \x01(\x06R\x03tag\"M\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +

@@ -85,9 +85,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Mark != 0 {
+	if m.Tag != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Mark))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
 		i--
 		dAtA[i] = 0xc
 		i--
@@ -1494,7 +1494,7 @@ func (m *Entry) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Mark != 0 {
+	if m.Tag != 0 {
 		n += 10
 	}
 	if m.ClockMicros != 0 {
@@ -2420,13 +2420,13 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 200:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
 			}
-			m.Mark = 0
+			m.Tag = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 220:
 			if wireType != 0 {

@@ -1319,9 +1319,9 @@ type Durable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // the sender's
 	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // zero if the disk has no entry of that term
-	Released      uint64                 `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // from the leader: followers may commit up to here, once a quorum has it
-	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`       // of the poll that this answers, if any
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`             // zero if the disk has no entry of that term
+	Committable   uint64                 `protobuf:"varint,4,opt,name=committable,proto3" json:"committable,omitempty"` // from the leader: followers may commit up to here, once a quorum has it
+	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`             // of the poll that this answers, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,9 +1377,9 @@ func (x *Durable) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Durable) GetReleased() uint64 {
+func (x *Durable) GetCommittable() uint64 {
 	if x != nil {
-		return x.Released
+		return x.Committable
 	}
 	return 0
 }
@@ -1393,24 +1393,24 @@ func (x *Durable) GetRound() uint64 {
 
 // A Report is what a replica tells each other one about itself, many times a second.
 type Report struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	SentAt      int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
-	Probe       bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
-	Term        uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Leading     bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	FirstIndex  uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
-	LastIndex   uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm    uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Applied     uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
-	Standing    Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
-	Claim       *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`                           // it is unconfirmed, and its record has reached this place
-	Attestation *RejoinMarks           `protobuf:"bytes,261,opt,name=attestation,proto3" json:"attestation,omitempty"`               // for a recipient with a claim, if the sender has forgotten none
-	Resumed     bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`                      // it is confirmed by its record, and serves once an entry names it
-	CanAttest   bool                   `protobuf:"varint,263,opt,name=can_attest,json=canAttest,proto3" json:"can_attest,omitempty"` // it would give an attestation to a peer with a claim
-	Doubt       string                 `protobuf:"bytes,264,opt,name=doubt,proto3" json:"doubt,omitempty"`                           // its evidence, in words, that the cluster has gone on beyond the voters that it knows
-	Whole       bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`                           // its disk is not known to have lost anything
-	Importing   bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                   // it is replacing its state
-	Unfit       bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                           // it should not lead: it is stopping, diverged or short of state
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	SentAt                 int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
+	Probe                  bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
+	Term                   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leading                bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	FirstIndex             uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
+	LastIndex              uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm               uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Applied                uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	Standing               Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
+	RecordedPosition       *Mark                  `protobuf:"bytes,260,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`                       // it is unconfirmed, and its record has reached this place
+	Attestation            *RejoinMarks           `protobuf:"bytes,261,opt,name=attestation,proto3" json:"attestation,omitempty"`                                                         // for a recipient with a recorded position, if the sender has forgotten none
+	Resumed                bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`                                                                // it is confirmed by its record, and serves once an entry names it
+	KnowsAllMarks          bool                   `protobuf:"varint,263,opt,name=knows_all_marks,json=knowsAllMarks,proto3" json:"knows_all_marks,omitempty"`                             // it would give an attestation to a peer with a recorded position
+	EvidenceOfLaterCluster string                 `protobuf:"bytes,264,opt,name=evidence_of_later_cluster,json=evidenceOfLaterCluster,proto3" json:"evidence_of_later_cluster,omitempty"` // in words: why it seems that the cluster has gone on beyond the voters that it knows
+	NoKnownLoss            bool                   `protobuf:"varint,10,opt,name=no_known_loss,json=noKnownLoss,proto3" json:"no_known_loss,omitempty"`                                    // its disk is not known to have lost anything
+	Importing              bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                                                             // it is replacing its state
+	CannotLead             bool                   `protobuf:"varint,12,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`                                         // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	RiskBump     int64  `protobuf:"varint,309,opt,name=risk_bump,json=riskBump,proto3" json:"risk_bump,omitempty"` // the exact bump that the operator asked for then, or 0
@@ -1420,7 +1420,7 @@ type Report struct {
 	WantsCopies  bool   `protobuf:"varint,26,opt,name=wants_copies,json=wantsCopies,proto3" json:"wants_copies,omitempty"`     // it takes appends, so frontends may send it their batches
 	WantsDurable bool   `protobuf:"varint,350,opt,name=wants_durable,json=wantsDurable,proto3" json:"wants_durable,omitempty"` // it is far from its leader, so voters should tell it of their syncs
 	// From the leader only.
-	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
+	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the incarnations that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
 	// Replacing a slow leader. Each names the term of that leader.
 	WantsChange    uint64 `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
@@ -1441,8 +1441,8 @@ type Report struct {
 	RoundTrips  []uint32      `protobuf:"varint,541,rep,packed,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`     // of its direct link to each member of its roster, in microseconds; zero if unknown
 	NarrowPeers []uint64      `protobuf:"fixed64,542,rep,packed,name=narrow_peers,json=narrowPeers,proto3" json:"narrow_peers,omitempty"` // those that it has found as slow to reach by detours
 	Accusations []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
-	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
-	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
+	SlowMembers []uint64      `protobuf:"fixed64,30,rep,packed,name=slow_members,json=slowMembers,proto3" json:"slow_members,omitempty"` // those against which it holds a verdict
+	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"`                                  // it will send something more within this time
 	// Its health.Capacity.
 	CpuLimit       uint32 `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
 	CpuUsed        uint32 `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
@@ -1583,9 +1583,9 @@ func (x *Report) GetStanding() Standing {
 	return Standing_STANDING_UNCONFIRMED
 }
 
-func (x *Report) GetClaim() *Mark {
+func (x *Report) GetRecordedPosition() *Mark {
 	if x != nil {
-		return x.Claim
+		return x.RecordedPosition
 	}
 	return nil
 }
@@ -1604,23 +1604,23 @@ func (x *Report) GetResumed() bool {
 	return false
 }
 
-func (x *Report) GetCanAttest() bool {
+func (x *Report) GetKnowsAllMarks() bool {
 	if x != nil {
-		return x.CanAttest
+		return x.KnowsAllMarks
 	}
 	return false
 }
 
-func (x *Report) GetDoubt() string {
+func (x *Report) GetEvidenceOfLaterCluster() string {
 	if x != nil {
-		return x.Doubt
+		return x.EvidenceOfLaterCluster
 	}
 	return ""
 }
 
-func (x *Report) GetWhole() bool {
+func (x *Report) GetNoKnownLoss() bool {
 	if x != nil {
-		return x.Whole
+		return x.NoKnownLoss
 	}
 	return false
 }
@@ -1632,9 +1632,9 @@ func (x *Report) GetImporting() bool {
 	return false
 }
 
-func (x *Report) GetUnfit() bool {
+func (x *Report) GetCannotLead() bool {
 	if x != nil {
-		return x.Unfit
+		return x.CannotLead
 	}
 	return false
 }
@@ -1821,9 +1821,9 @@ func (x *Report) GetAccusations() []*Accusation {
 	return nil
 }
 
-func (x *Report) GetConvicts() []uint64 {
+func (x *Report) GetSlowMembers() []uint64 {
 	if x != nil {
-		return x.Convicts
+		return x.SlowMembers
 	}
 	return nil
 }
@@ -2949,13 +2949,13 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\x12\x13\n" +
-	"\x04term\x18\xe6\x01 \x01(\x04R\x04term\"\x8c\x01\n" +
+	"\x04term\x18\xe6\x01 \x01(\x04R\x04term\"\x92\x01\n" +
 	"\aDurable\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
-	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xce\x16\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12 \n" +
+	"\vcommittable\x18\x04 \x01(\x04R\vcommittable\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb3\x17\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2967,17 +2967,17 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x125\n" +
-	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12,\n" +
-	"\x05claim\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x05claim\x12?\n" +
+	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12C\n" +
+	"\x11recorded_position\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x10recordedPosition\x12?\n" +
 	"\vattestation\x18\x85\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vattestation\x12\x19\n" +
-	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x1e\n" +
-	"\n" +
-	"can_attest\x18\x87\x02 \x01(\bR\tcanAttest\x12\x15\n" +
-	"\x05doubt\x18\x88\x02 \x01(\tR\x05doubt\x12\x14\n" +
-	"\x05whole\x18\n" +
-	" \x01(\bR\x05whole\x12\x1c\n" +
-	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
-	"\x05unfit\x18\f \x01(\bR\x05unfit\x12\x1d\n" +
+	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12'\n" +
+	"\x0fknows_all_marks\x18\x87\x02 \x01(\bR\rknowsAllMarks\x12:\n" +
+	"\x19evidence_of_later_cluster\x18\x88\x02 \x01(\tR\x16evidenceOfLaterCluster\x12\"\n" +
+	"\rno_known_loss\x18\n" +
+	" \x01(\bR\vnoKnownLoss\x12\x1c\n" +
+	"\timporting\x18\v \x01(\bR\timporting\x12\x1f\n" +
+	"\vcannot_lead\x18\f \x01(\bR\n" +
+	"cannotLead\x12\x1d\n" +
 	"\n" +
 	"risk_until\x18L \x01(\x03R\triskUntil\x12\x1c\n" +
 	"\trisk_bump\x18\xb5\x02 \x01(\x03R\briskBump\x12!\n" +
@@ -3011,8 +3011,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vround_trips\x18\x9d\x04 \x03(\rR\n" +
 	"roundTrips\x12\"\n" +
 	"\fnarrow_peers\x18\x9e\x04 \x03(\x06R\vnarrowPeers\x12=\n" +
-	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
-	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1a\n" +
+	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12!\n" +
+	"\fslow_members\x18\x1e \x03(\x06R\vslowMembers\x12\x1a\n" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
 	"\tcpu_limit\x18@ \x01(\rR\bcpuLimit\x12\x19\n" +
 	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x1b\n" +
@@ -3223,7 +3223,7 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	10, // 29: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
 	10, // 30: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
 	0,  // 31: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	29, // 32: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	29, // 32: steadyhand.wire.Report.recorded_position:type_name -> steadyhand.wire.Mark
 	28, // 33: steadyhand.wire.Report.attestation:type_name -> steadyhand.wire.RejoinMarks
 	16, // 34: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
 	29, // 35: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark

@@ -1306,8 +1306,8 @@ func (m *Durable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Released != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Released))
+	if m.Committable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committable))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1525,18 +1525,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if len(m.Doubt) > 0 {
-		i -= len(m.Doubt)
-		copy(dAtA[i:], m.Doubt)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Doubt)))
+	if len(m.EvidenceOfLaterCluster) > 0 {
+		i -= len(m.EvidenceOfLaterCluster)
+		copy(dAtA[i:], m.EvidenceOfLaterCluster)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EvidenceOfLaterCluster)))
 		i--
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.CanAttest {
+	if m.KnowsAllMarks {
 		i--
-		if m.CanAttest {
+		if m.KnowsAllMarks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1570,8 +1570,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if m.Claim != nil {
-		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecordedPosition != nil {
+		size, err := m.RecordedPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1893,12 +1893,12 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if len(m.Convicts) > 0 {
-		for iNdEx := len(m.Convicts) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.SlowMembers) > 0 {
+		for iNdEx := len(m.SlowMembers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Convicts[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SlowMembers[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Convicts)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowMembers)*8))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2028,9 +2028,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.Unfit {
+	if m.CannotLead {
 		i--
-		if m.Unfit {
+		if m.CannotLead {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2048,9 +2048,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Whole {
+	if m.NoKnownLoss {
 		i--
-		if m.Whole {
+		if m.NoKnownLoss {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3242,8 +3242,8 @@ func (m *Durable) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Released != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Released))
+	if m.Committable != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Committable))
 	}
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
@@ -3285,13 +3285,13 @@ func (m *Report) SizeVT() (n int) {
 	if m.Standing != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Standing))
 	}
-	if m.Whole {
+	if m.NoKnownLoss {
 		n += 2
 	}
 	if m.Importing {
 		n += 2
 	}
-	if m.Unfit {
+	if m.CannotLead {
 		n += 2
 	}
 	if len(m.Electors) > 0 {
@@ -3337,8 +3337,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.WantsCopies {
 		n += 3
 	}
-	if len(m.Convicts) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Convicts)*8)) + len(m.Convicts)*8
+	if len(m.SlowMembers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SlowMembers)*8)) + len(m.SlowMembers)*8
 	}
 	if m.RosterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RosterVersion))
@@ -3454,8 +3454,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.RelayWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWait))
 	}
-	if m.Claim != nil {
-		l = m.Claim.SizeVT()
+	if m.RecordedPosition != nil {
+		l = m.RecordedPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Attestation != nil {
@@ -3465,10 +3465,10 @@ func (m *Report) SizeVT() (n int) {
 	if m.Resumed {
 		n += 3
 	}
-	if m.CanAttest {
+	if m.KnowsAllMarks {
 		n += 3
 	}
-	l = len(m.Doubt)
+	l = len(m.EvidenceOfLaterCluster)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7075,9 +7075,9 @@ func (m *Durable) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Released", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Committable", wireType)
 			}
-			m.Released = 0
+			m.Committable = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7087,7 +7087,7 @@ func (m *Durable) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Released |= uint64(b&0x7F) << shift
+				m.Committable |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7337,7 +7337,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NoKnownLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7354,7 +7354,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Whole = bool(v != 0)
+			m.NoKnownLoss = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Importing", wireType)
@@ -7377,7 +7377,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Importing = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unfit", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotLead", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7394,7 +7394,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Unfit = bool(v != 0)
+			m.CannotLead = bool(v != 0)
 		case 14:
 			if wireType == 1 {
 				var v uint64
@@ -7710,7 +7710,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.Convicts = append(m.Convicts, v)
+				m.SlowMembers = append(m.SlowMembers, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -7739,8 +7739,8 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Convicts) == 0 {
-					m.Convicts = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.SlowMembers) == 0 {
+					m.SlowMembers = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -7749,10 +7749,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.Convicts = append(m.Convicts, v)
+					m.SlowMembers = append(m.SlowMembers, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Convicts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowMembers", wireType)
 			}
 		case 50:
 			if wireType != 0 {
@@ -8510,7 +8510,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 260:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedPosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8537,10 +8537,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Claim == nil {
-				m.Claim = &Mark{}
+			if m.RecordedPosition == nil {
+				m.RecordedPosition = &Mark{}
 			}
-			if err := m.Claim.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecordedPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8602,7 +8602,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Resumed = bool(v != 0)
 		case 263:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanAttest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsAllMarks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8619,10 +8619,10 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.CanAttest = bool(v != 0)
+			m.KnowsAllMarks = bool(v != 0)
 		case 264:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EvidenceOfLaterCluster", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8654,7 +8654,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Doubt = stringValue
+			m.EvidenceOfLaterCluster = stringValue
 			iNdEx = postIndex
 		case 271:
 			if wireType != 0 {

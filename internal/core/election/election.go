@@ -124,7 +124,7 @@ func (d *Driver) SeeksLeader(v group.View) bool {
 
 // CampaignIsDue reports whether a replica that seeks a leader should call Choose, and then Postpone.
 func (d *Driver) CampaignIsDue(v group.View) bool {
-	return v.Due(d.retryAt) && v.Due(d.retryAt+d.patienceForVotes(v))
+	return v.Due(d.retryAt) && v.Due(d.retryAt+d.timeoutForVotes(v))
 }
 
 // A Choice is what a replica does when a campaign is due.
@@ -160,15 +160,15 @@ func (d *Driver) Choose(v group.View, stopping bool) (Choice, []*group.Peer) {
 }
 
 // Postpone leaves time for an election in progress: two round trips and two syncs. A replica that
-// is slow, or unfit to lead, waits three times as long, so that another goes first.
-func (d *Driver) Postpone(v group.View, unfit bool) {
+// is slow, or cannot lead, waits three times as long, so that another goes first.
+func (d *Driver) Postpone(v group.View, cannotLead bool) {
 	var disks time.Duration
 	if usual := v.Health.UsualDisk(v.Now); usual < time.Minute {
-		// The latest sync may have been one long hang. Disks that stay slow get patienceForVotes.
+		// The latest sync may have been one long hang. Disks that stay slow get timeoutForVotes.
 		disks = 4 * (min(usual, group.HeartbeatInterval) + min(v.Health.UsualReply(v.Now), group.HeartbeatInterval))
 	}
 	wait := campaignRetry<<min(d.failures, maxRetryDoublings) + disks
-	if unfit || v.Health.Slow(v.ID()) {
+	if cannotLead || v.Health.Slow(v.ID()) {
 		wait *= 3
 	}
 	d.retryAt = v.Now + wait + d.jitter(wait)
@@ -179,9 +179,9 @@ func (d *Driver) jitter(upTo time.Duration) time.Duration {
 	return time.Duration(d.cfg.Rand.Int64N(int64(upTo) + 1))
 }
 
-// patienceForVotes is how much longer to wait, after failures, when no election can do without
+// timeoutForVotes is how much longer to wait, after failures, when no election can do without
 // some slow disk or distant voter. Otherwise each campaign would end the last before that vote arrived.
-func (d *Driver) patienceForVotes(v group.View) time.Duration {
+func (d *Driver) timeoutForVotes(v group.View) time.Duration {
 	if d.failures == 0 {
 		if v.Role == raft.StateCandidate {
 			return distance(v)
@@ -209,7 +209,7 @@ func (d *Driver) patienceForVotes(v group.View) time.Duration {
 			needed = max(needed/3, needed-distance(v))
 		}
 	}
-	return min(3*needed, firstPatience<<min(d.failures-1, maxPatienceDoublings))
+	return min(3*needed, firstTimeout<<min(d.failures-1, maxTimeoutDoublings))
 }
 
 // distance is the part of a quorum's round trip that Postpone does not allow for.

@@ -10,11 +10,11 @@ const (
 	campaignRetry     = 30 * time.Millisecond
 	maxRetryDoublings = 4
 
-	// firstPatience bounds the further wait for a slow voter that is needed, whose reported delay may be one long hang.
+	// firstTimeout bounds the further wait for a slow voter that is needed, whose reported delay may be one long hang.
 	// It doubles in the same way, up to 32 s. The wait is three of that voter's delays, so an election can
 	// then succeed although each sync takes 10 s.
-	firstPatience        = 4 * time.Second
-	maxPatienceDoublings = 3
+	firstTimeout        = 4 * time.Second
+	maxTimeoutDoublings = 3
 
 	// riskLasts is how long an operator's acceptance of risk waits for an election. It allows for dozens of
 	// attempts, but is over before the operator would expect it to apply to another outage.

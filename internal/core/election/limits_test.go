@@ -12,7 +12,7 @@ func TestLimitsAgree(t *testing.T) {
 	if longestRetry > group.LeaderTimeout {
 		t.Errorf("campaigns may be %v apart", longestRetry)
 	}
-	if firstPatience<<maxPatienceDoublings < 3*2*group.StalledAfter {
+	if firstTimeout<<maxTimeoutDoublings < 3*2*group.StalledAfter {
 		t.Error("a disk that is only just taken for stalled could keep every election from succeeding")
 	}
 	if riskLasts < 24*longestRetry {

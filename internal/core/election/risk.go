@@ -13,7 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
-// With accept-risk an operator lets a quorum hold a unanimous election without the other voters, or in spite of a doubt.
+// With accept-risk an operator lets a quorum hold a unanimous election without the other voters, or in spite of evidence of a later cluster.
 // The acceptance is given to one replica, spreads in its reports, and lapses after riskLasts.
 
 const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
@@ -133,17 +133,17 @@ func (u *unanimousVote) riskIsOver(v group.View) bool {
 // It took a quorum of the others to set one. A process stops attesting when it votes, but forgets nothing, so it counts for a retry too.
 func (d *Driver) marksOutlastRisk(v group.View, voters []*group.Peer) bool {
 	remembering := 0
-	count := func(incarnation uint64, canAttest bool) {
-		if canAttest && !slices.Contains(d.attested, incarnation) {
+	count := func(incarnation uint64, knowsAllMarks bool) {
+		if knowsAllMarks && !slices.Contains(d.attested, incarnation) {
 			d.attested = append(d.attested, incarnation)
 		}
 		if slices.Contains(d.attested, incarnation) {
 			remembering++
 		}
 	}
-	count(v.Incarnation(), d.cfg.Process.CanAttest(v))
+	count(v.Incarnation(), d.cfg.Process.KnowsAllMarks(v))
 	for _, p := range voters {
-		count(p.Incarnation, p.Report.CanAttest)
+		count(p.Incarnation, p.Report.KnowsAllMarks)
 	}
 	return remembering >= len(v.Voters())-v.Quorum() && len(voters)+1 < len(v.Voters())
 }

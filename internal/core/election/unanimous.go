@@ -54,21 +54,21 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
 		}
-		if report.CanAttest {
+		if report.KnowsAllMarks {
 			attesting++
 		}
-		if !report.Whole {
+		if !report.NoKnownLoss {
 			emptied = append(emptied, name)
 		}
 		if report.Existing {
 			existing = append(existing, name)
 		}
-		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
+		founding = founding && report.LastIndex == 0 && (report.NoKnownLoss || report.Term == 0)
 	}
 	process := d.cfg.Process
 	if v.Votes() {
 		own := &wire.Report{Term: v.Term, LastIndex: v.Log.Last().Index, Existing: d.cfg.Existing}
-		process.Describe(v, own, d.cfg.WAL.State().Whole)
+		process.Describe(v, own, d.cfg.WAL.State().NoKnownLoss)
 		count(v.Name(v.ID()), own)
 	}
 	census := d.cfg.Forks.TakeCensus(v)
@@ -99,8 +99,8 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s%s",
 			strings.Join(missing, ", "), confirmed, len(v.Voters()),
 			cmp.Or(process.KnownLoss(v, voters), standInAdvice(v, minority-len(missing)-len(emptied))), riskAdvice)
-	case process.FirstDoubt(v, voters) != "":
-		obstacle = "waiting for an operator, or to be called by a member that has the data: " + process.FirstDoubt(v, voters) + riskAdvice
+	case process.FirstEvidence(v, voters) != "":
+		obstacle = "waiting for an operator, or to be called by a member that has the data: " + process.FirstEvidence(v, voters) + riskAdvice
 	case !founding && len(emptied) > minority:
 		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged or were found to be old, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
 	case d.cfg.Forks.AllPredateRoster(v, voters):

@@ -33,12 +33,12 @@ func (d *Driver) MayVote(v group.View, candidate *group.Peer, m *wire.Raft) bool
 			return false
 		}
 	}
-	if doubt := rejoin.DoubtOfPromotions(v, m.NewVoters, &wire.Mark{Term: m.LogTerm, Index: m.Index}); doubt != "" {
-		d.cfg.Log.Warn("withholding a vote", "candidate", candidate.Name, "reason", doubt)
+	if evidence := rejoin.EvidenceOfPromotions(v, m.NewVoters, &wire.Mark{Term: m.LogTerm, Index: m.Index}); evidence != "" {
+		d.cfg.Log.Warn("withholding a vote", "candidate", candidate.Name, "reason", evidence)
 		return false
 	}
-	if m.Unanimous && d.cfg.Process.Doubt(v) != "" && d.riskDeadline(v) == 0 {
-		return false // The candidate has yet to hear of the doubt, or cannot read it.
+	if m.Unanimous && d.cfg.Process.EvidenceOfLaterCluster(v) != "" && d.riskDeadline(v) == 0 {
+		return false // The candidate has yet to hear of the evidence, or cannot read it.
 	}
 	// Raft would repeat such a vote, which another process of the candidate's may have won by.
 	repeats := m.Unanimous && m.Term == v.Term && d.cfg.WAL.State().Vote == candidate.ID

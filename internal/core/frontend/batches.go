@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// NudgeAfter is how long the frontend stays quiet while calls are unanswered. It then sends
+	// EmptyBatchAfter is how long the frontend stays quiet while calls are unanswered. It then sends
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
-	NudgeAfter = 100 * time.Millisecond
+	EmptyBatchAfter = 100 * time.Millisecond
 	// changePause is the time between two rounds of the changes of membership that the leader has dropped.
 	changePause = 10 * time.Millisecond
 	// putPause is the same for puts that wait for room on the disks.
@@ -46,8 +46,8 @@ func (f *Frontend) prefetchSent(number uint64, from int) {
 	}
 }
 
-// room is how many more bytes of a class may be forwarded.
-func (f *Frontend) room(class admission.Class) int {
+// windowBytes is how many more bytes of a class may be forwarded.
+func (f *Frontend) windowBytes(class admission.Class) int {
 	if f.awaited != 0 {
 		return 0
 	}
@@ -59,7 +59,7 @@ func (f *Frontend) room(class admission.Class) int {
 
 func (f *Frontend) canForward() bool {
 	for class := range admission.Classes {
-		if f.waiting[class].len() > 0 && f.room(class) > 0 {
+		if f.waiting[class].len() > 0 && f.windowBytes(class) > 0 {
 			return true
 		}
 	}
@@ -70,15 +70,15 @@ func (f *Frontend) canForward() bool {
 func (f *Frontend) forward() {
 	f.number++
 	f.sentAt = f.view.Now
-	room := min(f.waiting[admission.Renewal].len()+f.waiting[admission.Ordinary].len(), 256)
-	batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Commands: make([]*api.Command, 0, room)}
+	windowBytes := min(f.waiting[admission.Renewal].len()+f.waiting[admission.Ordinary].len(), 256)
+	batch := &wire.Batch{Incarnation: f.cfg.Incarnation, Number: f.number, Commands: make([]*api.Command, 0, windowBytes)}
 	batch.CostAllowance = f.ordinaryAllowance()
-	calls := make([]*call, 0, room)
+	calls := make([]*call, 0, windowBytes)
 	var bytes admission.Bytes
 	var renewals lease.Gathering
 	free, born := f.cfg.BatchBytes, f.view.LatestApplied
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
-		most := min(free, f.room(class))
+		most := min(free, f.windowBytes(class))
 		for i := 0; bytes[class] < most && f.waiting[class].len() > 0; i++ {
 			if i%prefetch.Window == 0 {
 				f.waiting[class].prefetch()
@@ -183,7 +183,7 @@ func (f *Frontend) endBatches(n int, applied uint64, behind bool) {
 			}
 			// What the leader left out of a batch that it logged is gone, unless it is a change, which gets its own entry.
 			gone := b.number == applied && !members.Changes(c.Command.Op)
-			c.doubted = c.doubted || !gone && c.Command.Session != f.cfg.Incarnation
+			c.mayHaveRun = c.mayHaveRun || !gone && c.Command.Session != f.cfg.Incarnation
 			f.tally.Resent++
 		}
 	}

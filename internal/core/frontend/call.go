@@ -24,7 +24,7 @@ type call struct {
 	write         bool
 	stale         bool // a read that has skipped the wait for a quorum
 	forwarded     bool
-	doubted       bool   // a copy may run unseen: the state has jumped past it, or it comes after the answer
+	mayHaveRun    bool   // a copy may run unseen: the state has jumped past it, or it comes after the answer
 	jumped        bool   // the state has jumped ahead since this frontend forwarded it
 	clockCeiling  int64  // from a read's round
 	readIndex     uint64 // likewise

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// A renewal of many leases can cost more than is free, and the store never defers one. So its party is billed afterwards,
+// A renewal of many leases can cost more than is free, and the store never defers one. So its tenant is billed afterwards,
 // and while that is in debt, its further ones take turns. They have a queue of their own, so that no other costly command delays them.
 
 const (
@@ -27,7 +27,7 @@ func mostExcess(c *api.Command) int64 {
 }
 
 // lineOfSet divides a connection into a few lines, since it may be a relay's, and one worker's flood must not cost
-// the others their leases. The party's share is the same however many it uses.
+// the others their leases. The tenant's share is the same however many it uses.
 func (c *call) lineOfSet() share.Holder {
 	const origins, lineShift = 16, 59
 	h, full := c.Holder(), min(api.FurtherOf(c.Command.Body).Len()/api.MaxRenewed, 1)
@@ -49,7 +49,7 @@ func (f *Frontend) deferSet(c *call) bool {
 // stepCostlySets sends the next of those in a batch of its own, if its turn has come.
 func (f *Frontend) stepCostlySets() {
 	at, waiting := f.costlySets.Next(f.view.Now)
-	if !waiting || !f.view.HasLeader || f.view.Importing || f.room(admission.Renewal) <= 0 || !f.due(at) {
+	if !waiting || !f.view.HasLeader || f.view.Importing || f.windowBytes(admission.Renewal) <= 0 || !f.due(at) {
 		return
 	}
 	f.again()

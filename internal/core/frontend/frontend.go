@@ -87,7 +87,7 @@ type Frontend struct {
 	costly   *pace.Queue[*call]            // deferred by the store, reads included
 	reads    reads
 
-	costlySets *pace.Queue[*call] // renewals of many leases, whose parties are in debt
+	costlySets *pace.Queue[*call] // renewals of many leases, whose tenants are in debt
 
 	sent    []sentBatch // in order, and not yet seen in the log
 	number  uint64      // of the latest batch
@@ -211,7 +211,7 @@ func (f *Frontend) Step(v View) {
 				f.forward()
 			}
 		}
-	case f.awaitsLog() && f.due(f.sentAt+NudgeAfter):
+	case f.awaitsLog() && f.due(f.sentAt+EmptyBatchAfter):
 		f.forward()
 	}
 }

@@ -77,7 +77,7 @@ func (f *Frontend) StepReadRounds(v View) {
 		}
 	case !slices.ContainsFunc(q.rounds, unconfirmed):
 		return
-	case !q.askNow && !f.due(q.askedAt+NudgeAfter):
+	case !q.askNow && !f.due(q.askedAt+EmptyBatchAfter):
 		return
 	}
 	q.number++

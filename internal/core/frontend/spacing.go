@@ -2,33 +2,33 @@ package frontend
 
 import "time"
 
-// A batch or round with crowdedCalls shows that more will come before the next can go.
-const crowdedCalls = 2
+// A batch or round with busyCalls shows that more will come before the next can go.
+const busyCalls = 2
 
 // A spacing says when the next batch of writes, and the next round of reads, may go.
 //
 //   - A call that comes alone waits for nothing.
-//   - After a crowded batch the spacing is double. Each goes to every peer, and most would only wait at the leader for a sync.
-//   - After a crowded batch a round waits for the next one's time, to share its packet.
+//   - After a busy batch the spacing is double. Each goes to every peer, and most would only wait at the leader for a sync.
+//   - After a busy batch a round waits for the next one's time, to share its packet.
 //   - A costly write's turn does not count, or a run of turns would hold up all other calls.
 type spacing struct {
 	least            time.Duration
 	batchAt, roundAt time.Duration
-	crowdedUntil     time.Duration
+	busyUntil        time.Duration
 }
 
 func (s *spacing) sentBatch(calls int, now time.Duration) {
 	s.batchAt = now + s.least
-	if calls >= crowdedCalls {
+	if calls >= busyCalls {
 		s.batchAt += s.least
-		s.crowdedUntil, s.roundAt = s.batchAt, s.batchAt
+		s.busyUntil, s.roundAt = s.batchAt, s.batchAt
 	}
 }
 
 func (s *spacing) askedRound(calls int, now time.Duration) {
 	s.roundAt = max(s.roundAt, now+s.least)
-	if calls >= crowdedCalls {
-		s.crowdedUntil = s.roundAt
+	if calls >= busyCalls {
+		s.busyUntil = s.roundAt
 	}
 }
 
@@ -36,4 +36,4 @@ func (s *spacing) askedRound(calls int, now time.Duration) {
 func (f *Frontend) EndSpacing() { f.spacing = spacing{least: f.spacing.least} }
 
 // GathersUntil returns when the next batch or round can go, if calls are coming faster than that. Otherwise the time has passed.
-func (f *Frontend) GathersUntil() time.Duration { return f.spacing.crowdedUntil }
+func (f *Frontend) GathersUntil() time.Duration { return f.spacing.busyUntil }

@@ -8,7 +8,7 @@ import (
 )
 
 // A writeQueue holds the writes that wait at the frontend for a batch. Those to be sent again come first, and
-// then parties take turns, and within a party its clients.
+// then tenants take turns, and within a tenant its clients.
 type writeQueue struct {
 	again []*call
 	fresh share.Turns[*call]

@@ -97,7 +97,7 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 		a := c.answerFor(result)
 		tooOld := result.Err == api.ErrForgotten && f.sawNoCopyRun(c, b.Commands[i])
 		// A later copy would run if the session's owner had been deleted by then.
-		notOwner := result.Err == api.ErrNotOwner && !c.doubted
+		notOwner := result.Err == api.ErrNotOwner && !c.mayHaveRun
 		a.NotRun = tooOld || notOwner
 		f.answer(c, a)
 	}
@@ -134,15 +134,15 @@ func (f *Frontend) sawNoCopyRun(c *call, logged *api.Command) bool {
 // refused before any look for an earlier result, and etcd's clients take that as leave to write again.
 // Nor is that refusal kept for a client's own identity, so a later copy runs if authentication is off by then.
 func (c *call) answerFor(result store.Result) service.Answer {
-	if c.doubted && refusesToken(result.Err) {
+	if c.mayHaveRun && refusesToken(result.Err) {
 		return service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
 	}
 	return service.Answer{Body: result.Body, Err: result.Err}
 }
 
-// DoubtCalls is told that the state has jumped ahead.
-func (f *Frontend) DoubtCalls() {
+// MarkMayHaveRun is told that the state has jumped ahead.
+func (f *Frontend) MarkMayHaveRun() {
 	for _, c := range f.calls.byIdentity {
-		c.doubted, c.jumped = true, c.forwarded
+		c.mayHaveRun, c.jumped = true, c.forwarded
 	}
 }

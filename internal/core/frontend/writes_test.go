@@ -17,7 +17,7 @@ func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
 		t.Errorf("with every copy seen, the answer is %+v", a)
 	}
 	d := Frontend{calls: pendingWrites{byIdentity: map[identity]*call{{1, 1}: c}}}
-	d.DoubtCalls()
+	d.MarkMayHaveRun()
 	if a := c.answerFor(refused); a.Outcome != service.Unknown || a.Err == refused.Err {
 		t.Errorf("after a jump, the answer is %+v", a)
 	}

@@ -57,7 +57,7 @@ func TestLimitsAgree(t *testing.T) {
 	if LeaderTimeout%HeartbeatInterval != 0 || LeaderTimeout < 10*HeartbeatInterval {
 		t.Error("Raft counts its timeout in heartbeats, and should have at least ten")
 	}
-	if twinAfter <= health.Freshness {
+	if duplicateAfter <= health.Freshness {
 		t.Error("a process's last reports could pass for a twin's")
 	}
 }

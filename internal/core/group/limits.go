@@ -24,7 +24,7 @@ const (
 	// MaxFormerProcesses bounds the memory for a peer that keeps restarting. A report from a process
 	// that has been forgotten passes for one more restart, which is safe.
 	MaxFormerProcesses = 8
-	// A process is taken for a twin once it has gone on reporting for twinAfter, and until it is silent for as long.
+	// A process is taken for a duplicate once it has gone on reporting for duplicateAfter, and until it is silent for as long.
 	// That is longer than a report stays fresh, so reports that were merely late raise no alarm.
-	twinAfter = 2 * time.Second
+	duplicateAfter = 2 * time.Second
 )

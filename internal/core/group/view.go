@@ -190,7 +190,7 @@ func (v View) SlowOnMostLinks(id uint64) bool {
 		links++
 	}
 	for _, p := range v.peers {
-		if !p.Present(v.Now) && (id != v.id || v.Now-p.HeardAt >= health.LastWordStands) {
+		if !p.Present(v.Now) && (id != v.id || v.Now-p.HeardAt >= health.LastReportCounts) {
 			continue // its last report would stand for ever
 		}
 		for _, a := range p.Report.Accusations {

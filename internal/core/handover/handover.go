@@ -1,10 +1,10 @@
 // Package handover lets a leader give its place to a chosen voter, and a member step aside before it is removed.
 //
-// Raft's own transfer of leadership stops all writes until the heir has caught up, or a whole election timeout has
-// passed. Here the leader pauses its log only briefly, and only for a member that looks able. It invites that heir
+// Raft's own transfer of leadership stops all writes until the transferee has caught up, or a whole election timeout has
+// passed. Here the leader pauses its log only briefly, and only for a member that looks able. It invites that transferee
 // to campaign as soon as it has the whole log.
 //
-// Invariants: the log pauses for a bounded time whatever the heir does; and an invitation starts only an ordinary
+// Invariants: the log pauses for a bounded time whatever the transferee does; and an invitation starts only an ordinary
 // election, so a late or repeated one is safe.
 //
 // For example, an operator moves the leader to r2. Begin accepts, and Step holds the log at entry 90 and has r2
@@ -24,11 +24,11 @@ import (
 
 // A Handover is this replica's latest attempt to give up leading, and whether it is about to be removed.
 type Handover struct {
-	heir       uint64
+	transferee uint64
 	term       uint64 // that is being given up
 	until      time.Duration
 	invitedAt  time.Duration
-	leaveAfter bool // the heir is to remove this replica
+	leaveAfter bool // the transferee is to remove this replica
 
 	leavingUntil time.Duration
 }
@@ -45,10 +45,10 @@ func (h *Handover) Begin(v group.View, to uint64) error {
 		return nil
 	case p == nil || p.Learner:
 		return rpctypes.ErrGRPCBadLeaderTransferee
-	case !p.Present(v.Now) || !p.Confirmed() || p.Report.Unfit || v.Health.Slow(to):
+	case !p.Present(v.Now) || !p.Confirmed() || p.Report.CannotLead || v.Health.Slow(to):
 		return status.Errorf(codes.FailedPrecondition, "steadyhand: %s cannot lead now: it is unreachable, slow or catching up", p.Name)
 	}
-	h.heir, h.term, h.invitedAt, h.leaveAfter = to, v.Term, group.LongAgo, false
+	h.transferee, h.term, h.invitedAt, h.leaveAfter = to, v.Term, group.LongAgo, false
 	h.until = v.Now + attemptLasts + 4*min(v.Health.UsualReply(v.Now), group.HeartbeatInterval)
 	return nil
 }
@@ -56,13 +56,13 @@ func (h *Handover) Begin(v group.View, to uint64) error {
 // Tried reports whether an attempt has been begun in a term.
 func (h *Handover) Tried(term uint64) bool { return h.term == term }
 
-// Step is called at each of a leader's steps. It reports whether the log must stand still, so that the heir
-// can have all of it, and returns the heir if it is to be sent an invitation now.
+// Step is called at each of a leader's steps. It reports whether the log must stand still, so that the transferee
+// can have all of it, and returns the transferee if it is to be sent an invitation now.
 func (h *Handover) Step(v group.View) (paused bool, invite *group.Peer) {
 	if h.term != v.Term || v.Due(h.until) {
 		return false, nil
 	}
-	p := v.Peer(h.heir)
+	p := v.Peer(h.transferee)
 	if p == nil || !v.Due(h.invitedAt+inviteEvery) {
 		return true, nil
 	}
@@ -85,7 +85,7 @@ func (h *Handover) ToLastVoter(v group.View) {
 		return // each attempt holds writes up
 	}
 	for _, id := range v.Voters() {
-		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
+		// If it fails, the request comes again. No write can do without the transferee, so there is little to lose by waiting for it.
 		if p := v.Peer(id); p != nil && h.Begin(v, id) == nil {
 			h.until += 2 * min(v.Health.Reply(id, v.Now)+time.Duration(p.Report.DiskDelay), group.LeaderTimeout)
 			h.leaveAfter = true
@@ -93,10 +93,10 @@ func (h *Handover) ToLastVoter(v group.View) {
 	}
 }
 
-// VoteRequested has that leader begin to leave as soon as its heir asks for a vote, so that the heir need not ask for
+// VoteRequested has that leader begin to leave as soon as its transferee asks for a vote, so that the transferee need not ask for
 // that too, and wait. It reports whether the peers should hear of it at once.
 func (h *Handover) VoteRequested(candidate *group.Peer, now time.Duration) (announce bool) {
-	if !h.leaveAfter || candidate.ID != h.heir || now >= h.until {
+	if !h.leaveAfter || candidate.ID != h.transferee || now >= h.until {
 		return false
 	}
 	announce = !h.Leaving(now)
@@ -111,5 +111,5 @@ func (h *Handover) Leave(now time.Duration) (announce bool) {
 	return announce
 }
 
-// Leaving reports whether this replica should call itself unfit to lead, and send its clients elsewhere.
+// Leaving reports whether this replica should report that it cannot lead, and send its clients elsewhere.
 func (h *Handover) Leaving(now time.Duration) bool { return now < h.leavingUntil }

@@ -178,7 +178,7 @@ func FinishSwap(next *wire.Roster, view View) bool {
 //
 // Take the voters from before those j swaps. Every present voter must be kept out of their way: by a lost disk, of which there
 // are f at most; by having missed all j swaps; or by being one of the j newcomers, and cut off. That leaves one
-// of the 2f+1. Beyond f swaps the newcomers alone could do it, and an election waits for them: see rejoin's doubtOfSwaps.
+// of the 2f+1. Beyond f swaps the newcomers alone could do it, and an election waits for them: see rejoin's evidenceOfSwaps.
 func enoughHaveHeard(r *wire.Roster, leaving uint64, voters int, heard func(id uint64) bool) bool {
 	f := (voters - 1) / 2
 	for j := 1; j <= f; j++ {

@@ -13,10 +13,10 @@ func TestLimitsAgree(t *testing.T) {
 	if drainTime <= handover.LeavingLasts || requestKept <= drainTime {
 		t.Error("a member could be removed before it has left, or be waited for afresh at each retry")
 	}
-	if quorumPatience <= health.Freshness || requestKept <= quorumPatience+drainTime {
+	if quorumTimeout <= health.Freshness || requestKept <= quorumTimeout+drainTime {
 		t.Error("a brief pause could get a change refused, or a roll call end before its request is decided")
 	}
-	if swapPatience < 3*lately || swapPatience < 5*standbyLag || 5*lately > members.DefaultSwapDelay {
+	if swapTimeout < 3*lately || swapTimeout < 5*standbyLag || 5*lately > members.DefaultSwapDelay {
 		t.Error("a swap could be abandoned too soon, or one pause could count for much of the delay")
 	}
 	if settledAfter < 16*members.DefaultSwapDelay {

@@ -97,7 +97,7 @@ func (pl *Planner) Early() *wire.Batch { return pl.term.early }
 type Decision struct {
 	// Announce says that the peers should have a report at once, since a member is being asked to leave.
 	Announce bool
-	// Leave says that the member is this replica. It is then replaced like any unfit leader, and its successor does the removing.
+	// Leave says that the member is this replica. It is then replaced like any leader that cannot lead, and its successor does the removing.
 	Leave bool
 	// HandOver says the same where only one other voter exists: see handover.Handover.ToLastVoter.
 	HandOver bool
@@ -117,7 +117,7 @@ func (pl *Planner) Decide(v group.View, c *api.Command, frontend uint64) (d Deci
 	result, err := members.Decide(v.Roster(), c.Op, c.Body, view)
 	if members.AwaitsMembers(err) {
 		// A link that stays up will soon be trusted again, and the change may then be safe.
-		if since := pl.rollCallFor(v, c).since; v.Now-since < quorumPatience || pl.cfg.Routes.Mending(since, v.Now) {
+		if since := pl.rollCallFor(v, c).since; v.Now-since < quorumTimeout || pl.cfg.Routes.Mending(since, v.Now) {
 			return d
 		}
 	}

@@ -40,7 +40,7 @@ func (pl *Planner) Observe(v group.View, overloaded bool) {
 	pl.zone.observe(v, elapsed, v.Now < s.overloadEnds)
 	for _, m := range v.Roster().Members {
 		fault, t := faultOf(v, m.Id), s.of(v, m.Id)
-		_, quiet := v.Health.Spell(m.Id, v.Now)
+		_, quiet := v.Health.SlowPeriod(m.Id, v.Now)
 		// Load can make any replica look slow, but not silent.
 		if fault != health.None && quiet < lately && (v.Now >= s.overloadEnds || fault == health.Silent) {
 			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))

@@ -61,11 +61,11 @@ func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool)
 // isOverdue reports whether a swap should be abandoned. Its age is by the logged clock, which changes of leader do not set back.
 // A promotion at the last moment, and a leader that has only just been elected, still get time for acknowledgements.
 func (pl *Planner) isOverdue(v group.View, swap *api.Swap, promoted bool) bool {
-	patience := swapPatience
+	timeout := swapTimeout
 	if promoted {
-		patience += standbyLag
+		timeout += standbyLag
 	}
-	return v.Store.Clock-swap.BeganMs >= patience.Milliseconds() && v.Now-pl.term.settledAt >= standbyLag
+	return v.Store.Clock-swap.BeganMs >= timeout.Milliseconds() && v.Now-pl.term.settledAt >= standbyLag
 }
 
 // hasHeard reports whether a member is working, and has the latest change of the roster on its disk. Reports would not do:
@@ -157,7 +157,7 @@ func (pl *Planner) readyStandbys(v group.View) func(voter uint64) []uint64 {
 		for _, id := range members.Standbys(roster) {
 			fit := isActive(v, id) && faultOf(v, id) == health.None
 			switch p := v.Peer(id); {
-			case !fit || p != nil && (p.Report.Unfit || v.LagOf(p.Report.Applied) >= standbyLag):
+			case !fit || p != nil && (p.Report.CannotLead || v.LagOf(p.Report.Applied) >= standbyLag):
 			case pl.isSuspect(v, id):
 				suspects = append(suspects, id)
 			case members.SameZone(members.Find(roster, voter), members.Find(roster, id)):
@@ -195,18 +195,18 @@ func (pl *Planner) isSuspect(v group.View, id uint64) bool {
 	return swaps.Recent[i].State == api.SwapState_SWAP_STATE_ABANDONED && ago < 2*time.Hour/members.SwapBudget
 }
 
-// chooseHeir returns the healthy voter that has most of the log, or zero if there is none or it is too soon to try again.
+// chooseTransferee returns the healthy voter that has most of the log, or zero if there is none or it is too soon to try again.
 // Each attempt holds writes up for a moment.
-func (pl *Planner) chooseHeir(v group.View) (heir uint64) {
+func (pl *Planner) chooseTransferee(v group.View) (transferee uint64) {
 	if v.Now < pl.term.handOverAt {
 		return 0
 	}
 	swap := members.UnderWay(v.Roster())
 	for _, p := range v.Peers() {
-		fit := !p.Learner && isActive(v, p.ID) && !p.Report.Unfit && !v.Health.Slow(p.ID) && p.ID != swap.GetFrom()
-		if fit && (heir == 0 || pl.cfg.Progress(p.ID).Match > pl.cfg.Progress(heir).Match) {
-			heir, pl.term.handOverAt = p.ID, v.Now+lately
+		fit := !p.Learner && isActive(v, p.ID) && !p.Report.CannotLead && !v.Health.Slow(p.ID) && p.ID != swap.GetFrom()
+		if fit && (transferee == 0 || pl.cfg.Progress(p.ID).Match > pl.cfg.Progress(transferee).Match) {
+			transferee, pl.term.handOverAt = p.ID, v.Now+lately
 		}
 	}
-	return heir
+	return transferee
 }

@@ -10,29 +10,29 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
 
-// An Heir is a voter to which the leader should try to hand over. The zero value is none.
-type Heir struct {
+// A Transferee is a voter to which the leader should try to hand over. The zero value is none.
+type Transferee struct {
 	ID     uint64
 	Reason string // for the log
 }
 
-// Tend returns a change that nobody has to ask for, if one is due. Or else it may name an heir, because this leader
+// Tend returns a change that nobody has to ask for, if one is due. Or else it may name a transferee, because this leader
 // is to lose its vote, or is not in the zone that should lead.
-func (pl *Planner) Tend(v group.View) (*wire.Change, Heir) {
+func (pl *Planner) Tend(v group.View) (*wire.Change, Transferee) {
 	if v.Now < pl.term.tendAt {
-		return nil, Heir{}
+		return nil, Transferee{}
 	}
 	pl.term.tendAt, pl.term.settledAt = v.Now+tendEvery, cmp.Or(pl.term.settledAt, v.Now)
 	if change := pl.upkeep(v); change != nil {
-		return change, Heir{}
+		return change, Transferee{}
 	}
 	next, mustHandOver := pl.stepSwap(v)
 	if next != nil {
-		return &wire.Change{Roster: next}, Heir{}
+		return &wire.Change{Roster: next}, Transferee{}
 	} else if mustHandOver {
-		return nil, Heir{pl.chooseHeir(v), "handing over, since this replica is to become a standby"}
+		return nil, Transferee{pl.chooseTransferee(v), "handing over, since this replica is to become a standby"}
 	}
-	return nil, Heir{pl.zone.heir(v), "handing over to the zone that should lead"}
+	return nil, Transferee{pl.zone.transferee(v), "handing over to the zone that should lead"}
 }
 
 // upkeep logs the founders, so that newcomers find them in the state; records names, zones and client URLs, and that a voter

@@ -57,7 +57,7 @@ func (pl *Planner) membersView(v group.View) members.View {
 		limit, progress := inStepWithin+2*p.Path.Distance(), pl.cfg.Progress(id)
 		logged := progress.State == tracker.StateReplicate && v.LagOf(progress.Match) < limit && progress.Match >= p.MovedAt
 		// Its report is up to a probe old.
-		return logged && active(id) && !p.Report.Unfit && v.LagOf(p.Report.Applied) < limit+v.Now-p.HeardAt
+		return logged && active(id) && !p.Report.CannotLead && v.LagOf(p.Report.Applied) < limit+v.Now-p.HeardAt
 	}
 	newest := func(id uint64) uint32 {
 		if p := v.Peer(id); p != nil {

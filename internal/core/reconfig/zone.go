@@ -69,11 +69,11 @@ func (z *leaderZone) backOff(v group.View) { z.backedOffTo = min(2*z.wait(v), se
 func fitToLead(v group.View, p *group.Peer) bool {
 	working := func(id uint64) bool { return isActive(v, id) && slices.Contains(v.Voters(), id) && !v.Health.Slow(id) }
 	badLink := slices.ContainsFunc(p.Report.Unheard, working) || slices.ContainsFunc(p.Report.SlowLinks, working)
-	return working(p.ID) && !p.Report.Unfit && !v.Health.Lesser(p.ID) && !badLink
+	return working(p.ID) && !p.Report.CannotLead && !v.Health.HasLowerCapacity(p.ID) && !badLink
 }
 
-// heir returns the voter to which this leader should hand over now, or zero. It takes the attempt as made.
-func (z *leaderZone) heir(v group.View) uint64 {
+// transferee returns the voter to which this leader should hand over now, or zero. It takes the attempt as made.
+func (z *leaderZone) transferee(v group.View) uint64 {
 	if z.name == "" || z.term != v.Term || v.Self().GetZone() == z.name || members.UnderWay(v.Roster()) != nil {
 		return 0
 	}

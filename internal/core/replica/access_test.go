@@ -122,7 +122,7 @@ func TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen(t *testing.T) 
 		t.Errorf("one that was sent again got %+v", a)
 	}
 
-	// This one runs and is forgotten in the stretch that its door then skips by copying the state.
+	// This one runs and is forgotten in the stretch that its frontend then skips by copying the state.
 	s.play(t, "drop to=r2")
 	a = write(11, 11, 1)
 	frontend = "r1"

@@ -34,7 +34,7 @@ type applier struct {
 func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
 
 // supply keeps the state loop supplied with committed entries for two of its steps, and with more if they are few.
-func (a *applier) supply(v group.View, loop *handoff, f *frontend.Frontend, limits *Limits) {
+func (a *applier) supply(v group.View, loop *stateLoopQueue, f *frontend.Frontend, limits *Limits) {
 	if v.Copying {
 		return
 	}
@@ -132,9 +132,9 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 
 // tailBytes is how much applied log to keep. A peer's copy is of no use unless the entries that follow it are still here.
 // Such a peer need not be present, since it is silent while it rebuilds the small state.
-// Where the disk has no room for what a laggard lacks, that is kept here too.
+// Where the disk has no room for what a lagging peer lacks, that is kept here too.
 func (r *Replica) tailBytes() int {
-	keep := r.limits.TailBytes
+	keep := r.limits.RetainedLogBytes
 	onDisk := r.checkpoints.KeepsLogForPeers()
 	for _, p := range r.group.Peers() {
 		after := p.Report.KeepAfter
@@ -185,8 +185,8 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 		r.hashes.Add(e.Index, e.Hash)
 		r.again() // the leader may owe the next
 	}
-	if r.rejoin.EntersAt(r.view(), e.Term, e.Index, e.Entry) {
-		r.wal.markWhole(r.view(), false)
+	if r.rejoin.IsRejoinEntry(r.view(), e.Term, e.Index, e.Entry) {
+		r.wal.markNoKnownLoss(r.view(), false)
 		r.rejoin.CaughtUp(e.Term, e.Index, r.walQueue.Written())
 	}
 	return commands
@@ -197,7 +197,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 func (r *Replica) noteStateReplaced() {
 	r.clock.StateReplaced(r.now)
 	r.adoptRoster(r.summary.Roster)
-	r.frontend.DoubtCalls()
+	r.frontend.MarkMayHaveRun()
 	r.frontend.ResendWrites(r.frontendView())
 }
 
@@ -225,7 +225,7 @@ func (r *Replica) LendToPeers(lend bool) {
 	if lend {
 		return
 	}
-	r.limits.CatchUpTailBytes = r.limits.TailBytes
+	r.limits.CatchUpTailBytes = r.limits.RetainedLogBytes
 	if !r.fetcher.importing() {
 		r.memLog.Trim(r.applied(), r.tailBytes())
 	}

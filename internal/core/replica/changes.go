@@ -53,11 +53,11 @@ func (r *Replica) stepChanges() {
 	if !r.mayChange() {
 		return
 	}
-	change, heir := r.reconfig.Tend(r.view())
+	change, transferee := r.reconfig.Tend(r.view())
 	if change != nil {
 		r.proposeChange(change)
-	} else if heir.ID != 0 && r.handover.Begin(r.view(), heir.ID) == nil {
-		r.log.Info(heir.Reason, "to", r.group.Name(heir.ID))
+	} else if transferee.ID != 0 && r.handover.Begin(r.view(), transferee.ID) == nil {
+		r.log.Info(transferee.Reason, "to", r.group.Name(transferee.ID))
 		r.again()
 	}
 }
@@ -69,10 +69,10 @@ func (r *Replica) proposeChange(c *wire.Change) {
 	if c.Roster != nil {
 		index, voters := r.nextIndex(), members.Voters(c.Roster)
 		if !slices.Equal(voters, r.group.Voters()) {
-			e.Mark = forks.Tag(r.view(), index)
+			e.Tag = forks.Tag(r.view(), index)
 		}
 		c.Roster.RejoinMarks = r.rejoin.Marks()
-		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Mark).WithVoters(voters).WithPool(members.Pool(c.Roster)).Encode()
+		c.Roster.Lineage = r.forks.Lineage(r.view()).Commit(index, r.raft.Term(), e.Tag).WithVoters(voters).WithPool(members.Pool(c.Roster)).Encode()
 	}
 	r.propose(e)
 	r.reconfig.Proposed(r.nextIndex() - 1)

@@ -73,7 +73,7 @@ func (r *Replica) AskDisk(bytes int, start func()) { r.disk.Queue(diskowner.Back
 func (r *Replica) stepCheckpoints() {
 	if export := r.checkpoints.Step(r.checkpointView()); export != nil {
 		export.Done = r.takeOwnChunk
-		r.handoff.start(export)
+		r.stateLoopQueue.start(export)
 	}
 	if next, waiting := r.disk.Step(r.now); waiting {
 		r.due(next)

@@ -195,7 +195,7 @@ func (c *cluster) deliver(p packet) {
 	}
 	if r := m.Report; r != nil {
 		// No verdict on a replica's health can form, so that no script depends on that policy.
-		r.Accusations, r.Convicts = nil, nil
+		r.Accusations, r.SlowMembers = nil, nil
 		if !c.replacement {
 			r.WantsChange = 0
 		}
@@ -228,7 +228,7 @@ func (n *node) startTrusting(continues bool) {
 	c := n.c
 	n.store.Reset()
 	files, recovered, err := datadir.Open(n.disk, datadir.Identity{ClusterID: 1, MemberID: n.id, Name: n.name},
-		datadir.Options{SegmentBytes: 64 << 10, TailBytes: c.limits.TailBytes}, replica.Machine(n.store))
+		datadir.Options{SegmentBytes: 64 << 10, RetainedLogBytes: c.limits.RetainedLogBytes}, replica.Machine(n.store))
 	must(err)
 	n.files = files
 	n.noteLog(wal.Record{Reset: &recovered.Base, Entries: recovered.Entries})
@@ -262,7 +262,7 @@ func (n *node) step() {
 		next := n.replica.Step(n.now)
 		n.status = n.replica.Status()
 		n.c.safety.stepped(n)
-		if stranded, confirmed := n.replica.Stranded(); stranded {
+		if stranded, confirmed := n.replica.MustReload(); stranded {
 			n.crash()
 			n.startTrusting(confirmed)
 			return

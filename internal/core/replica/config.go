@@ -47,7 +47,7 @@ type Config struct {
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.
 	TrustDisk bool
-	// Continues says that this process follows one that was stranded and confirmed. It takes part at once too, but can be superseded.
+	// Continues says that this process follows one that had to reload, and was confirmed. It takes part at once too, but can be superseded.
 	Continues bool
 	// Record is the last that KeepRecord was given for this member since the machine booted, if any.
 	Record []byte
@@ -133,8 +133,8 @@ type Limits struct {
 	// BacklogBytes bounds the log that waits for this replica's disk. Beyond it the
 	// replica accepts no entries, gives up leading, and catches up later.
 	BacklogBytes int
-	// TailBytes is how much applied log is kept in memory for those who lag.
-	TailBytes int
+	// RetainedLogBytes is how much applied log is kept in memory for those who lag.
+	RetainedLogBytes int
 	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state, or to avoid one.
 	CatchUpTailBytes int
 	// FetchBytes, twice over, bounds the pieces of a catch-up that are on their way, or waiting for the log or the disk.
@@ -196,7 +196,7 @@ func DefaultLimits() Limits {
 		BatchBytes:       256 << 10,
 		WindowBytes:      64 << 20,
 		BacklogBytes:     128 << 20,
-		TailBytes:        128 << 20,
+		RetainedLogBytes: 128 << 20,
 		FetchBytes:       8 << 20,
 		CopyBytesASecond: 100 << 20,
 		MinLogBytes:      64 << 20,
@@ -248,7 +248,7 @@ func (c *Config) check() error {
 		return errors.New("the time of day is needed")
 	case c.Roster != nil && !members.WellFormed(c.Roster):
 		return errors.New("the roster is malformed")
-	case min(l.FrontendBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
+	case min(l.FrontendBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.RetainedLogBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes, l.ModestDiskBytesASecond) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")

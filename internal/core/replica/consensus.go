@@ -55,7 +55,7 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 		m.Commit = 0 // Raft checks no entry against it, and that process's log may differ from this one's.
 	}
 	switch last := r.memLog.Last().Index; {
-	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
+	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.windowHasSpace():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.raft.Term() && m.Commit > last:
 	case kind == raftpb.MsgAppResp && m.Term == r.raft.Term() && !m.Reject && m.Index > last:
 	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.leaderState.readRounds.HasStarted(m.Context):
@@ -67,11 +67,11 @@ func (r *Replica) receiveRaft(p *group.Peer, envelope *wire.Message) {
 	}
 }
 
-// hasRoom reports whether the replica can take more entries into its log. The leader bounds the uncommitted entries.
+// windowHasSpace reports whether the replica can take more entries into its log. The leader bounds the uncommitted entries.
 // Committed entries that are not yet applied share WindowBytes with the appends that wait for their batches (package fanout).
-func (r *Replica) hasRoom() bool {
+func (r *Replica) windowHasSpace() bool {
 	unapplied := r.memLog.Total(r.raft.Commit()) - r.memLog.Total(r.applied())
-	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.filler.Bytes() < r.limits.WindowBytes
+	return !r.disks.Overwhelmed(r.applied()) && unapplied+r.restorer.Bytes() < r.limits.WindowBytes
 }
 
 // nextIndex has Raft log every proposal so far, and returns the index of the next.
@@ -136,7 +136,7 @@ func (r *Replica) drainRaft() {
 // one. Only the messages that promise something of this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		r.obey(r.rejoin.LearnEntryMarks(r.view(), e))
+		r.applyRejoinDecision(r.rejoin.LearnEntryMarks(r.view(), e))
 	}
 	record, state := wal.Record{Entries: m.Entries}, r.walQueue.State()
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
@@ -155,7 +155,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	for _, response := range m.Responses {
 		switch response.GetType() {
 		case raftpb.MsgStorageAppendResp, raftpb.MsgPreVoteResp:
-			r.sendRaft(response, r.asker)
+			r.sendRaft(response, r.voteRequester)
 		case raftpb.MsgAppResp:
 			r.answerAppend(response)
 		default:
@@ -192,10 +192,10 @@ func (r *Replica) leadershipChanged() {
 	r.reports.Announce()
 	r.election.LeadershipChanged(r.view())
 	if electors := r.election.Electors(r.view()); electors != nil {
-		r.obey(r.rejoin.LearnMarks(r.view(), r.election.Newcomers()))
-		r.obey(r.rejoin.NoteElectors(r.view(), r.raft.Term(), electors))
+		r.applyRejoinDecision(r.rejoin.LearnMarks(r.view(), r.election.Newcomers()))
+		r.applyRejoinDecision(r.rejoin.NoteElectors(r.view(), r.raft.Term(), electors))
 	}
-	r.election.Postpone(r.view(), r.unfit())
+	r.election.Postpone(r.view(), r.cannotLead())
 	r.resetLeaderState()
 	r.longWrite.NewTerm(r.view())
 	r.frontend.ResendWrites(r.frontendView())
@@ -243,7 +243,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 			return
 		}
 		if ballot.Unanimous {
-			r.obey(r.rejoin.LearnMarks(r.view(), ballot.Newcomers))
+			r.applyRejoinDecision(r.rejoin.LearnMarks(r.view(), ballot.Newcomers))
 		}
 		lane, warning, known = wire.Control, r.election.Warning(r.view()), r.rejoin.Marks()
 	case raftpb.MsgApp:
@@ -251,7 +251,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 			return
 		}
 		m = r.skipKnownEntries(p, m)
-		if !r.wantsEntries(p) || r.links.Of(p).laggard && r.links.Of(p).term == r.raft.Term() || r.links.Of(p).repeatsAppend(m, r.now) {
+		if !r.wantsEntries(p) || r.links.Of(p).catchingUp && r.links.Of(p).term == r.raft.Term() || r.links.Of(p).repeatsAppend(m, r.now) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -265,7 +265,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toIncarnation uint64) {
 		out.NewVoters = r.election.NewVoters()
 	}
 	for _, e := range out.Entries {
-		r.leaderState.elider.Elide(e, p.ID, r.now) // leaves out the batches that p has copies of
+		r.leaderState.stripper.Strip(e, p.ID, r.now) // leaves out the batches that p has copies of
 	}
 	r.send(p, lane, &wire.Message{ToBoot: toIncarnation, RejoinMarks: known, Raft: out})
 }

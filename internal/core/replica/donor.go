@@ -20,7 +20,7 @@ func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fet
 		piece.Spare = r.now < from.CatchUp.SlowUntil
 		if f.Follow && from.Report.WantsCopies {
 			for _, e := range piece.Entries {
-				r.feedElider.Elide(e, from.ID, r.now)
+				r.feedStripper.Strip(e, from.ID, r.now)
 			}
 		}
 		r.send(from, wire.Bulk, &wire.Message{ToBoot: incarnation, Piece: piece})
@@ -36,7 +36,7 @@ func (r *Replica) stepDonor() {
 // donorSource implements catchup.Source.
 type donorSource struct{ r *Replica }
 
-func (s donorSource) StartJob(job state.Job) { s.r.handoff.start(job) }
+func (s donorSource) StartJob(job state.Job) { s.r.stateLoopQueue.start(job) }
 func (s donorSource) MayWork() bool          { return s.r.mayWork(background.CatchUp) }
 func (s donorSource) Spend(bytes int)        { s.r.background.Spend(background.CatchUp, bytes) }
 func (s donorSource) Term() uint64           { return s.r.raft.Term() }
@@ -84,7 +84,7 @@ func (s donorSource) releaseLog() {
 		return
 	}
 	var wants []catchup.Want
-	if r.cfg.ReadLog != nil && r.checkpoints.RoomBesideBase() > s.StateBytes()/2 {
+	if r.cfg.ReadLog != nil && r.checkpoints.FreeBytesBesideBase() > s.StateBytes()/2 {
 		for _, p := range r.group.Peers() {
 			copying := p.Report.KeepAfter != 0 && r.now-p.HeardAt < copyAwaited
 			wants = append(wants, catchup.Want{After: cmp.Or(p.Report.KeepAfter, p.Report.Applied), EndsCopy: copying})

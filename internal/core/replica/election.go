@@ -38,9 +38,9 @@ func (r *Replica) stepElection() {
 	case election.Unanimous:
 		r.campaignUnanimously(voters)
 	case election.Blocked:
-		r.obey(r.rejoin.CheckDiskAge(r.view(), voters))
+		r.applyRejoinDecision(r.rejoin.CheckDiskAge(r.view(), voters))
 	}
-	r.election.Postpone(r.view(), r.unfit())
+	r.election.Postpone(r.view(), r.cannotLead())
 }
 
 func (r *Replica) forgetLeader() {
@@ -60,9 +60,9 @@ func (r *Replica) campaignUnanimously(voters []*group.Peer) {
 	if !stands {
 		return
 	}
-	r.obey(r.rejoin.NoteTerm(r.view(), plan.Term))
+	r.applyRejoinDecision(r.rejoin.NoteTerm(r.view(), plan.Term))
 	if r.memLog.Last().Index == 0 {
-		r.wal.markWhole(r.view(), true) // founding: there is nothing to have lost
+		r.wal.markNoKnownLoss(r.view(), true) // founding: there is nothing to have lost
 	}
 	if r.adoptTerm(plan.Term); r.raft.Role() != raft.StateFollower {
 		r.adoptTerm(plan.Term + 1) // only a follower can be made to campaign
@@ -89,15 +89,15 @@ func (r *Replica) receiveVoteRequest(p *group.Peer, envelope *wire.Message) {
 	if r.drainRaft(); !r.election.MayVote(r.view(), p, m) {
 		return
 	}
-	r.obey(r.rejoin.NoteTerm(r.view(), m.Term))
+	r.applyRejoinDecision(r.rejoin.NoteTerm(r.view(), m.Term))
 	if election.AsksUnanimously(r.view(), envelope) && m.Index == 0 && r.memLog.Last() == (wal.Position{}) {
-		r.wal.markWhole(r.view(), true) // founding
+		r.wal.markNoKnownLoss(r.view(), true) // founding
 	}
 	r.election.Voting(r.view(), p, envelope)
-	r.asker = envelope.Boot
+	r.voteRequester = envelope.Boot
 	r.raft.Step(r.raft.FromWire(p.ID, m))
 	r.drainRaft()
-	r.asker = 0
+	r.voteRequester = 0
 }
 
 // tagElection is given the entries that Raft has just logged, before they are stored or sent. It tags the empty entry with
@@ -110,12 +110,12 @@ func (r *Replica) tagElection(entries []*raftpb.Entry) {
 	if i < 0 || electors == nil && len(v.Voters()) > group.FewVoters {
 		return
 	}
-	first := &wire.Entry{Mark: forks.Tag(v, entries[i].GetIndex())}
+	first := &wire.Entry{Tag: forks.Tag(v, entries[i].GetIndex())}
 	if electors != nil && r.memLog.Last().Index > 0 {
 		for n, incarnation := range electors {
 			r.rejoin.MarkElector(v, r.election.ElectorID(v, n), incarnation)
 		}
-		r.obey(r.rejoin.LearnMarks(v, r.election.Newcomers()))
+		r.applyRejoinDecision(r.rejoin.LearnMarks(v, r.election.Newcomers()))
 		first.RejoinMarks = r.rejoin.Marks()
 	}
 	entries[i].Data, _ = first.MarshalVT() // it cannot fail
@@ -124,7 +124,7 @@ func (r *Replica) tagElection(entries []*raftpb.Entry) {
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move
 // it should wait, or a series of them could stop that clock: each change loses a moment, and all of a term that has no tick.
 func (r *Replica) NewInOffice(now time.Duration) bool {
-	return r.raft.Leads() && !r.unfit() && !r.clock.Settled(r.applied(), now)
+	return r.raft.Leads() && !r.cannotLead() && !r.clock.Settled(r.applied(), now)
 }
 
 // MoveLeader makes one attempt to hand over to another member. Writes pause only briefly, and only for a member that looks able.

@@ -55,5 +55,5 @@ func (r *Replica) stepExports() {
 		}
 		e.Done(run.Chunks, run.Err)
 	}
-	r.handoff.start(run)
+	r.stateLoopQueue.start(run)
 }

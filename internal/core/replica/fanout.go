@@ -41,9 +41,9 @@ func (r *Replica) spread(c *wire.Copy) (holders []uint64) {
 
 // keepCopy holds a batch until its entry comes, and notes which standbys need not be fed it.
 func (r *Replica) keepCopy(c *wire.Copy) {
-	r.filler.Keep(c)
+	r.restorer.Keep(c)
 	if len(c.Standbys) > 0 && !r.group.Fed() {
-		r.feedElider.Note(wire.BatchID{Incarnation: c.Incarnation, Number: c.Number}, len(c.Data), nil, slices.Clone(c.Standbys))
+		r.feedStripper.Note(wire.BatchID{Incarnation: c.Incarnation, Number: c.Number}, len(c.Data), nil, slices.Clone(c.Standbys))
 	}
 }
 
@@ -52,29 +52,29 @@ func (r *Replica) receiveWant(p *group.Peer, w *wire.Want) {
 	if !r.raft.Leads() || w.Index <= r.memLog.Base().Index || w.Index > r.memLog.Last().Index {
 		return
 	}
-	for _, c := range r.leaderState.elider.Supply(r.memLog.At(w.Index).Data, w.Gaps, p.ID, r.now) {
+	for _, c := range r.leaderState.stripper.Supply(r.memLog.At(w.Index).Data, w.Gaps, p.ID, r.now) {
 		r.send(p, wire.Log, &wire.Message{Copy: c})
 	}
 }
 
-// receiveInOrder passes a message on to raft, by way of the filler if it is an append.
+// receiveInOrder passes a message on to raft, by way of the restorer if it is an append.
 func (r *Replica) receiveInOrder(p *group.Peer, m *wire.Message) {
-	r.filler.DropBefore(m.Raft.Term)
-	_, waiting := r.filler.WaitingSince()
+	r.restorer.DropBefore(m.Raft.Term)
+	_, waiting := r.restorer.WaitingSince()
 	mayWait := waiting || slices.ContainsFunc(m.Raft.Entries, fanout.HasGaps)
 	switch {
 	case raftpb.MessageType(m.Raft.Type) != raftpb.MsgApp || !mayWait:
 		r.receiveRaft(p, m)
 	case m.Raft.Term >= r.raft.Term():
-		r.feedElider.Amend(m.Raft.Entries)
-		r.filler.Hold(fanout.Append{From: p.ID, Message: m}, r.now)
+		r.feedStripper.Amend(m.Raft.Entries)
+		r.restorer.Hold(fanout.Append{From: p.ID, Message: m}, r.now)
 		r.releaseAppends()
 	}
 }
 
 func (r *Replica) releaseAppends() {
-	for r.filler.Ready() {
-		whole, err := r.filler.Pop()
+	for r.restorer.Ready() {
+		whole, err := r.restorer.Pop()
 		if err != nil {
 			r.log.Warn(err.Error())
 		} else if p := r.group.Peer(whole.From); p != nil {
@@ -83,9 +83,9 @@ func (r *Replica) releaseAppends() {
 	}
 }
 
-// stepFiller runs after all the messages that came together, among which the missing copies often are.
-func (r *Replica) stepFiller() {
-	since, waiting := r.filler.WaitingSince()
+// stepRestorer runs after all the messages that came together, among which the missing copies often are.
+func (r *Replica) stepRestorer() {
+	since, waiting := r.restorer.WaitingSince()
 	if !waiting {
 		return
 	}
@@ -95,9 +95,9 @@ func (r *Replica) stepFiller() {
 	}
 	if r.due(giveUpAt) {
 		r.log.Info("a batch that the leader left out never came; it will send the entry whole")
-		r.filler.DropAll()
+		r.restorer.DropAll()
 	}
-	r.filler.AskForMissing(func(leader uint64, w *wire.Want) {
+	r.restorer.AskForMissing(func(leader uint64, w *wire.Want) {
 		if p := r.group.Peer(leader); p != nil {
 			r.send(p, wire.Log, &wire.Message{Want: w})
 		}

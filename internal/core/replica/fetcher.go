@@ -39,7 +39,7 @@ func (r *Replica) fetcherView() *catchup.View {
 	*v = catchup.View{
 		Now: r.now, Summary: &r.summary, Commit: r.raft.Commit(), Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
 		Leading: r.raft.Leads(), Standby: r.group.Fed(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
-		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
+		Applying: r.applier.pending > 0, MayAppend: r.windowHasSpace() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
 	for _, p := range r.group.Peers() {
@@ -62,16 +62,16 @@ func (r *Replica) fetcherView() *catchup.View {
 	return v
 }
 
-// Stranded reports whether this replica leads with a part of a copy that no peer can complete. The whole state
+// MustReload reports whether this replica leads with a part of a copy that no peer can complete. The whole state
 // is then only on its disk, so its owner must make a new Replica in place of this one. The new one may have Continues if
 // this one is confirmed, since the disk has had no chance to go back.
 //
-// A process that was restored with its memory is stranded too, once its log is synced.
-func (r *Replica) Stranded() (stranded, confirmed bool) {
+// A process that was restored with its memory must reload too, once its log is synced.
+func (r *Replica) MustReload() (mustReload, confirmed bool) {
 	if r.rejoin.Restored() {
 		return r.walQueue.Idle(), false
 	}
-	return r.fetcher.Stranded(r.now) && !r.gate.Stopping() && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
+	return r.fetcher.MustReload(r.now) && !r.gate.Stopping() && !r.checkpoints.Discarded(), r.rejoin.Confirmed()
 }
 
 func (r *Replica) receivePiece(from *group.Peer, piece *wire.Piece) {
@@ -106,7 +106,7 @@ func (r *Replica) correctLeader(p *group.Peer) {
 // fetcherHost implements catchup.Host.
 type fetcherHost struct{ r *Replica }
 
-func (h fetcherHost) StartJob(job state.Job)          { h.r.handoff.start(job) }
+func (h fetcherHost) StartJob(job state.Job)          { h.r.stateLoopQueue.start(job) }
 func (h fetcherHost) CopyEnded()                      { h.r.noteStateReplaced() }
 func (h fetcherHost) Lineage() lineage.Lineage        { return h.r.forks.Lineage(h.r.view()) }
 func (h fetcherHost) Outdated(l lineage.Lineage) bool { return forks.Outdated(h.r.view(), l) }
@@ -115,7 +115,7 @@ func (h fetcherHost) Due(at time.Duration) bool       { return h.r.due(at) }
 func (h fetcherHost) Again()                          { h.r.again() }
 
 func (h fetcherHost) Fill(piece *wire.Piece) bool {
-	filled := h.r.filler.Fill(piece.Entries, h.r.now)
+	filled := h.r.restorer.Restore(piece.Entries, h.r.now)
 	h.r.reports.AnnounceIf(!filled)
 	return filled
 }
@@ -142,7 +142,7 @@ func (h fetcherHost) Append(piece *wire.Piece) bool {
 		return false
 	}
 	leader := r.view().ReportedLeader()
-	usable := leader != nil && leader.Report.Term >= piece.Term && r.hasRoom()
+	usable := leader != nil && leader.Report.Term >= piece.Term && r.windowHasSpace()
 	if !usable {
 		return false
 	}
@@ -162,7 +162,7 @@ func (h fetcherHost) Install(donorTerm uint64) bool {
 	// Only a leader elected since the state's last entry was committed is sure to have it.
 	// The donor's term bounds that, but may be from a campaign that it has since forgotten in
 	// a crash. Taking the term up makes an older leader step down, so that such a leader comes.
-	r.obey(r.rejoin.NoteTerm(r.view(), donorTerm))
+	r.applyRejoinDecision(r.rejoin.NoteTerm(r.view(), donorTerm))
 	r.adoptTerm(donorTerm)
 	leader := r.view().ReportedLeader()
 	if leader == nil || leader.Report.LastIndex < index { // A later report comes with the rejoin marks that the copy skips.
@@ -183,7 +183,7 @@ func (d copyDisk) StuckForRoom() bool {
 	return d.r.checkpoints.StuckForRoom() && d.r.view().OthersHaveItAll()
 }
 
-func (d copyDisk) ShortOfRoom() bool            { return d.r.checkpoints.RoomBesideBase() < 0 }
+func (d copyDisk) ShortOfRoom() bool            { return d.r.checkpoints.FreeBytesBesideBase() < 0 }
 func (d copyDisk) WorthAwaiting() bool          { return d.r.checkpoints.WorthAwaiting(d.r.checkpointView()) }
 func (d copyDisk) Idle() bool                   { return d.r.checkpoints.Idle() }
 func (d copyDisk) Begin(base bool) store.Cursor { return d.r.checkpoints.BeginFile(base, d.r.now) }

@@ -27,9 +27,9 @@ func (r *Replica) Figures() *service.Figures {
 		DiskRates: r.disk.Rates(r.now), DamagedFiles: r.checkpoints.DamagedFiles(),
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
-		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
+		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.stateLoopQueue.queues),
 		Quotas: r.summary.QuotaFigures, Throttled: r.throttle.Counts(),
-		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
+		WatchStreams: r.stateLoopQueue.gauges.WatchStreams, LaggingWatchers: r.stateLoopQueue.gauges.LaggingWatchers,
 	}
 	if r.fetcher.Phase() >= catchup.Receiving {
 		f.CopiedBytes = r.checkpoints.FileBytes()
@@ -53,11 +53,11 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("unapplied", r.memLog.Total(r.raft.Commit())-r.memLog.Total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
-		service.Bytes("tail", r.memLog.Total(applied)-r.memLog.Total(0), l.TailBytes).Retaining(),
-		service.Bytes("held_appends", r.filler.Bytes(), l.WindowBytes/2),
+		service.Bytes("tail", r.memLog.Total(applied)-r.memLog.Total(0), l.RetainedLogBytes).Retaining(),
+		service.Bytes("held_appends", r.restorer.Bytes(), l.WindowBytes/2),
 		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
 		service.Items("read_rounds", r.leaderState.readRounds.InProgress(), readindex.MaxRounds),
-		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
+		service.Items("long_reads", r.stateLoopQueue.gauges.LongReads, state.MaxLongReads),
 		chunks,
 		r.throttle.Queue(),
 	}
@@ -85,7 +85,7 @@ func (r *Replica) space() []service.Queue {
 	if memory > 0 {
 		space = append(space, service.Bytes(service.MemorySpace, r.summary.Footprint, memory))
 	}
-	if disk, limited := r.disks.Space(r.view(), r.unfit()); limited {
+	if disk, limited := r.disks.Space(r.view(), r.cannotLead()); limited {
 		space = append(space, disk)
 	}
 	return space

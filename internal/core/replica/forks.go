@@ -23,7 +23,7 @@ func (r *Replica) stopIfOutgrown(theirs *wire.Roster) {
 	if r.raft.Role() != raft.StateFollower {
 		r.adoptTerm(r.raft.Term() + 1)
 	}
-	r.obey(r.rejoin.Outgrown(r.view()))
+	r.applyRejoinDecision(r.rejoin.Outgrown(r.view()))
 	r.updateServing()
 }
 
@@ -39,7 +39,7 @@ func (r *Replica) screen(p *group.Peer, m *wire.Message) bool {
 			r.updateServing()
 		}
 		r.answerProbe(p, m) // Only probes can show that the conflict is current.
-		r.obey(r.rejoin.NoteConflict(r.view(), verdict.Conflict, m))
+		r.applyRejoinDecision(r.rejoin.NoteConflict(r.view(), verdict.Conflict, m))
 	}
 	if !verdict.Accept && p != nil {
 		p.MarkAbsent()

@@ -37,8 +37,8 @@ func (r *Replica) startFrontend() {
 		Effects: frontend.Effects{
 			Forward:  r.forward,
 			AskIndex: r.askIndex,
-			Read:     r.handoff.read,
-			LookUp:   r.handoff.lookUp,
+			Read:     r.stateLoopQueue.read,
+			LookUp:   r.stateLoopQueue.lookUp,
 			Queued:   func(wait time.Duration) { r.background.Observe(wait, r.now) },
 			WakeAt:   func(at time.Duration) { r.timer.At = min(r.timer.At, at) },
 		},
@@ -75,7 +75,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 // take is Submit for a call that is within its user's rate.
 func (r *Replica) take(request *service.Call, kind store.Kind, now time.Duration) {
 	if kind == store.Write && r.gate.Serving() && r.disks.PutsRefused(r.view()) {
-		if refusal, refused := r.disks.Ration(r.view(), r.unfit(), request); refused {
+		if refusal, refused := r.disks.Ration(r.view(), r.cannotLead(), request); refused {
 			r.frontend.TurnAway(r.frontendView(), request, refusal)
 			return
 		}
@@ -127,7 +127,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 
 // putsWait reports whether puts are held back for want of disk space. It is asked for every call, so the usual answer comes first.
 func (r *Replica) putsWait() bool {
-	return r.disks.PutsRefused(r.view()) && r.disks.PutsWait(r.view(), r.unfit())
+	return r.disks.PutsRefused(r.view()) && r.disks.PutsWait(r.view(), r.cannotLead())
 }
 
 // Relays is to be told of relays' pings, and of the ends of their connections.

@@ -27,7 +27,7 @@ func (r *Replica) assertStepped() {
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
 		!r.gate.Serving() || r.rejoin.Current() && r.summary.Whole)
-	invariant.Holds("a confirmed replica's disk is marked whole", !r.rejoin.Confirmed() || onDisk.Whole)
+	invariant.Holds("a confirmed replica's disk is marked whole", !r.rejoin.Confirmed() || onDisk.NoKnownLoss)
 	invariant.ExpectOrdered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
 	r.walQueue.AssertInvariants()
 }

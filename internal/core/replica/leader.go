@@ -22,7 +22,7 @@ const rejoinEvery = 100 * time.Millisecond
 // A leaderState is what a replica does while it leads. It starts afresh with each term.
 type leaderState struct {
 	proposer *proposer.Proposer
-	elider   *fanout.Elider
+	stripper *fanout.BatchStripper
 
 	heartbeatAt time.Duration
 	rejoinsAt   time.Duration
@@ -35,12 +35,12 @@ func (r *Replica) resetLeaderState() {
 	r.clock.NewTerm(r.now)
 	r.disks.NewTerm(r.now)
 	r.reconfig.NewTerm()
-	elider := fanout.NewElider(r.memLog.Checksum)
+	stripper := fanout.NewBatchStripper(r.memLog.Checksum)
 	r.leaderState = leaderState{
-		readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, elider: elider,
+		readAt: group.LongAgo, heartbeatAt: r.now + group.HeartbeatInterval, stripper: stripper,
 		proposer: proposer.New(proposer.Config{
 			WindowBytes: r.limits.WindowBytes, BatchBytes: r.limits.BatchBytes, Spacing: r.limits.BatchSpacing,
-			Seed: r.incarnation, IsChange: r.isChange, Elider: elider,
+			Seed: r.incarnation, IsChange: r.isChange, BatchStripper: stripper,
 		}),
 	}
 }
@@ -78,8 +78,8 @@ func (r *Replica) stepLeader() {
 			return
 		}
 	}
-	r.noteLaggards()
-	r.reports.AnnounceIf(r.disks.Decide(r.view(), r.unfit()))
+	r.noteCatchingUp()
+	r.reports.AnnounceIf(r.disks.Decide(r.view(), r.cannotLead()))
 	r.longWrite.Reached(r.raft.Commit(), r.now)
 	if r.standstill.Step(r.view(), o.readRounds.Oldest(), r.walQueue.Delay(r.now)) {
 		r.log.Warn("this leader has made no progress for seconds, though a quorum seems well; asking to be replaced")
@@ -88,20 +88,20 @@ func (r *Replica) stepLeader() {
 		r.adoptTerm(r.raft.Term() + 1)
 		return
 	}
-	if paused, heir := r.handover.Step(r.view()); paused {
-		if heir != nil {
-			r.send(heir, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.raft.Term(), LastIndex: r.memLog.Last().Index}})
+	if paused, transferee := r.handover.Step(r.view()); paused {
+		if transferee != nil {
+			r.send(transferee, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.raft.Term(), LastIndex: r.memLog.Last().Index}})
 		}
 		return
 	}
 	r.proposeUpkeep()
 	r.stepChanges()
 	// A late state loop keeps ticks from being made. Until this leader is replaced, the cluster must not serve while its lease clock stands still.
-	if r.handoff.delay(r.now) > leaseclock.TickEvery {
+	if r.stateLoopQueue.delay(r.now) > leaseclock.TickEvery {
 		return
 	}
 
-	o.readRounds.AnswerSeconded(r.raft.Commit(), r.answerReadRequest)
+	o.readRounds.AnswerWithoutRound(r.raft.Commit(), r.answerReadRequest)
 	// A round of reads goes with an entry if there is one, to share its system calls.
 	proposing := o.proposer.Waiting() && r.due(r.nextEntryAt())
 	canRead := o.readRounds.CanStart() && r.view().CommittedInTerm()
@@ -157,7 +157,7 @@ func (r *Replica) proposeUpkeep() {
 		return
 	}
 	e := wire.Entry{Tick: r.nextTick()}
-	rejoinsDue := r.now >= o.rejoinsAt+r.handoff.delay(r.now)/2 // A stalled state loop frees none, so their gaps double while it lasts.
+	rejoinsDue := r.now >= o.rejoinsAt+r.stateLoopQueue.delay(r.now)/2 // A stalled state loop frees none, so their gaps double while it lasts.
 	if rejoinsDue && r.memLog.BytesAfter(r.raft.Commit()) < r.limits.WindowBytes {
 		for _, p := range r.group.Peers() {
 			if p.Present(r.now) && !p.Report.Importing && (!r.wantsEntries(p) || p.Report.Resumed) {

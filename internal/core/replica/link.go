@@ -17,7 +17,7 @@ type link struct {
 	term                 uint64
 	first, end, commit   uint64 // of the appends
 	entriesAt, appendsAt time.Duration
-	laggard              bool // it is to fetch its entries, and is sent none
+	catchingUp           bool // it is to fetch its entries, and is sent none
 	acked                uint64
 	ackedAt              time.Duration
 	heartbeatAt          time.Duration

@@ -23,7 +23,7 @@ func (r *Replica) LogTap() LogTap { return LogTap{r} }
 // newLogNotes begins with the state that was recovered. By default the notes take 3 MB, and cover a minute at the highest rate of entries.
 func newLogNotes(limits *Limits, st *store.Store, now time.Duration) *lognotes.Notes {
 	const tailBytesANote = 1 << 10
-	notes := lognotes.New(limits.TailBytes / tailBytesANote)
+	notes := lognotes.New(limits.RetainedLogBytes / tailBytesANote)
 	if index, _ := st.Applied(); st.Whole() {
 		notes.Add(index, lognotes.Note{Revision: st.Revision(), Hash: st.Hash(), At: now}, nil)
 	}

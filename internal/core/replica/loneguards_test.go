@@ -14,7 +14,7 @@ func (s *script) requireSafeEnd(t *testing.T, end, commands string) {
 	}
 }
 
-// See vote-for-earlier-run.
+// See vote-for-earlier-process.
 func TestAVoteOfTheLastReleaseCountsOnlyForTheRunThatAsked(t *testing.T) {
 	s := newScript(t)
 	s.unmarked = true

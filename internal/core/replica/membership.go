@@ -38,9 +38,9 @@ func (r *Replica) receiveRoster(next *wire.Roster) {
 		r.adoptTerm(r.raft.Term() + 1)
 	}
 	if next.Version > r.group.Roster().Version && members.WellFormed(next) {
-		r.obey(r.rejoin.NoteTerm(r.view(), next.Lineage.GetCommittedTerm()))
-		r.obey(r.rejoin.DoubtElection(r.view(), next))
-		r.obey(r.rejoin.NoteLaterRoster(r.view()))
+		r.applyRejoinDecision(r.rejoin.NoteTerm(r.view(), next.Lineage.GetCommittedTerm()))
+		r.applyRejoinDecision(r.rejoin.DistrustElection(r.view(), next))
+		r.applyRejoinDecision(r.rejoin.NoteLaterRoster(r.view()))
 	}
 	before := r.group.Roster()
 	r.adoptRoster(next)
@@ -61,7 +61,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	r.group.Adopt(next, r.memLog.Last().Index+1)
 	r.statusChanged = true
 	r.reports.Announce()
-	r.obey(r.rejoin.LearnRosterMarks(r.view()))
+	r.applyRejoinDecision(r.rejoin.LearnRosterMarks(r.view()))
 	r.router.RosterChanged(r.now)
 	r.cfg.Effects.SetRoster(next)
 	r.health.SetMembers(r.group.Voters(), members.Learners(next), r.now)

@@ -40,7 +40,7 @@ func TestNoCampaignByARosterThatIsTwoChangesOld(t *testing.T) {
 			ID: 1, Roster: &wire.Roster{Version: 1, Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}, TrustDisk: true, TimeOfDay: time.Now().UnixMicro,
 			Limits: DefaultLimits(), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler), Effects: watcher,
 		}, st, datadir.Recovered{
-			State:   wal.State{Term: 1, Whole: true},
+			State:   wal.State{Term: 1, NoKnownLoss: true},
 			Entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: change}},
 		}, 0)
 		if err != nil {

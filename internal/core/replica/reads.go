@@ -26,14 +26,14 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 		return
 	}
 	if p := r.group.Peer(r.raft.Leader()); p != nil {
-		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round, Term: r.secondedTerm()}})
+		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round, Term: r.quorumRequestTerm()}})
 	} else {
 		r.takeReadRequest(readindex.Request{From: r.cfg.ID, Incarnation: r.incarnation, Number: round})
 	}
 }
 
-// secondedTerm returns the term whose leader's heartbeat this replica would answer now, or zero.
-func (r *Replica) secondedTerm() uint64 {
+// quorumRequestTerm returns the term whose leader's heartbeat this replica would answer now, or zero.
+func (r *Replica) quorumRequestTerm() uint64 {
 	term := r.raft.Term()
 	if !r.rejoin.Admitted() || r.replacement.Fenced(term, r.now) || r.view().ClusterVersion() < version.Fourth {
 		return 0
@@ -45,14 +45,14 @@ func (r *Replica) receiveReadRequest(p *group.Peer, m *wire.Message) {
 	self := readindex.Leader{ID: r.cfg.ID, Term: r.raft.Term(), Voters: r.group.Voters(), Settled: r.reconfig.Settled(r.view())}
 	counts := r.rejoin.Admitted() && m.ToBoot == r.incarnation
 	r.takeReadRequest(readindex.Request{
-		From: p.ID, Incarnation: m.Boot, Number: m.ReadRequest.Number, Seconded: counts && self.IsSeconded(p.ID, m.ReadRequest.Term),
+		From: p.ID, Incarnation: m.Boot, Number: m.ReadRequest.Number, IsQuorum: counts && self.RequestIsQuorum(p.ID, m.ReadRequest.Term),
 	})
 }
 
 func (r *Replica) stepReads() {
 	r.frontend.StartReads(r.frontendView(), r.applied()+uint64(r.applier.pending))
-	r.hugeReadsResting = r.handoff.gauges.HugeReads && r.hugeReadsRest()
-	if r.handoff.gauges.HugeReads && !r.hugeReadsResting {
+	r.hugeReadsResting = r.stateLoopQueue.gauges.HugeReads && r.hugeReadsRest()
+	if r.stateLoopQueue.gauges.HugeReads && !r.hugeReadsResting {
 		r.due(r.now + hugeReadsInterval)
 	}
 }
@@ -68,11 +68,11 @@ func (r *Replica) passBarrier(b state.Barrier) {
 		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Tenant: b.Holder.Tenant, Client: b.Holder.Client,
 		Done: func(a service.Answer) {
 			b.Passed, b.Index = a.Err == nil, a.ReadIndex
-			r.handoff.control(b)
+			r.stateLoopQueue.control(b)
 		},
 	}
 	if r.gate.CutOff() {
-		call.Timeout = frontend.NudgeAfter
+		call.Timeout = frontend.EmptyBatchAfter
 	}
 	r.Submit(call, store.Read, r.now)
 	r.again()

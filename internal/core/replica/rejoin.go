@@ -9,8 +9,8 @@ import (
 
 // This file carries out the decisions of package rejoin, which states the rules for restarted processes.
 
-// obey carries out a Decision, in the order of its fields.
-func (r *Replica) obey(d rejoin.Decision) {
+// applyRejoinDecision carries out a Decision, in the order of its fields.
+func (r *Replica) applyRejoinDecision(d rejoin.Decision) {
 	r.reports.AnnounceIf(d.Announce)
 	if d.DropPolls {
 		r.direct.Forget()
@@ -20,7 +20,7 @@ func (r *Replica) obey(d rejoin.Decision) {
 	}
 	if d.MarkDiskOld {
 		state := r.walQueue.State()
-		state.Whole = false
+		state.NoKnownLoss = false
 		r.wal.write(r.view(), wal.Record{}, state)
 	}
 	if d.DropUncommitted {
@@ -44,14 +44,14 @@ func (r *Replica) stepRejoin() {
 			r.restartRaftUnder(leader)
 		}
 	}
-	r.obey(r.rejoin.PassMarks(r.view()))
-	r.obey(r.rejoin.Step(r.view(), r.clock.TickAt()))
+	r.applyRejoinDecision(r.rejoin.PassMarks(r.view()))
+	r.applyRejoinDecision(r.rejoin.Step(r.view(), r.clock.TickAt()))
 }
 
 // restartRaftUnder takes this replica back to the term of a leader of an earlier epoch.
 func (r *Replica) restartRaftUnder(leader *group.Peer) {
 	state := r.walQueue.State()
-	state.Term, state.Vote, state.Provisional = leader.Report.Term, leader.ID, true
+	state.Term, state.Vote, state.OnlyFoundingVote = leader.Report.Term, leader.ID, true
 	r.wal.force(r.view(), wal.Record{}, state)
 	r.election.RaftStarted(state.Term, r.now)
 	if err := r.raft.Start(state); err != nil {

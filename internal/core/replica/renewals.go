@@ -21,7 +21,7 @@ const briefStall = 800 * time.Millisecond
 func renewalsAreStarved(v group.View, f *frontend.Frontend, callTimeout time.Duration) bool {
 	wait := f.RenewalWait()
 	for _, p := range v.Peers() {
-		if p.PresentVoter(v.Now) && !v.Health.Slow(p.ID) && !v.Health.Charged(p.ID) && !v.Health.LesserQuota(p.ID) {
+		if p.PresentVoter(v.Now) && !v.Health.Slow(p.ID) && !v.Health.Charged(p.ID) && !v.Health.HasLowerQuota(p.ID) {
 			wait = max(wait, time.Duration(p.Report.RenewalWait))
 		}
 	}

@@ -15,7 +15,7 @@ func (r *Replica) replacementView() replacement.View {
 	v := replacement.View{
 		Now: r.now, Role: r.raft.Role(), Term: r.raft.Term(), Leader: r.raft.Leader(), LastTerm: last.Term, LastIndex: last.Index,
 		Roster: r.group.Roster(), Quorum: r.group.Quorum(), DiskDelay: r.walQueue.Delay(r.now),
-		Votes: r.group.Votes(), Confirmed: r.rejoin.Confirmed(), Unfit: r.unfit(),
+		Votes: r.group.Votes(), Confirmed: r.rejoin.Confirmed(), CannotLead: r.cannotLead(),
 		SlowLinks: r.routes.Slow(), NarrowPeers: r.routes.Narrow(r.now),
 	}
 	if p := r.group.Peer(r.raft.Leader()); p != nil {
@@ -51,9 +51,9 @@ func (r *Replica) stepReplacement() {
 	}
 }
 
-// unfit reports whether this replica knows that it should not lead.
-func (r *Replica) unfit() bool {
-	stateLoopStuck := r.handoff.delay(r.now) >= group.LeaderTimeout // as long as would cost a silent leader its place
+// cannotLead reports whether this replica knows that it should not lead.
+func (r *Replica) cannotLead() bool {
+	stateLoopStuck := r.stateLoopQueue.delay(r.now) >= group.LeaderTimeout // as long as would cost a silent leader its place
 	return r.gate.Stopping() || r.handover.Leaving(r.now) || r.diverged || r.fetcher.importing() || r.disks.BarsLeading(r.view()) ||
 		stateLoopStuck || r.standstill.BarsLeading(r.now)
 }

@@ -78,22 +78,22 @@ type Replica struct {
 	timer group.Timer // when Step next has work to do
 
 	// Raft, its log, and what a leader does with it.
-	raft        *raftnode.Node
-	memLog      memlog.Log
-	links       group.PerPeer[link]
-	asker       uint64 // the incarnation whose vote request is being answered
-	group       *group.Group
-	walQueue    *walqueue.Queue
-	syncs       admission.SyncGauge
-	wal         walWriter
-	leaderState leaderState
-	forwards    forwards
-	intake      linkowner.Intake
-	clock       *leaseclock.Clock
-	direct      *direct.Agent
-	spreader    *fanout.Spreader
-	filler      *fanout.Filler
-	feedElider  *fanout.Elider // for the standbys that this replica feeds
+	raft          *raftnode.Node
+	memLog        memlog.Log
+	links         group.PerPeer[link]
+	voteRequester uint64 // the incarnation whose vote request is being answered
+	group         *group.Group
+	walQueue      *walqueue.Queue
+	syncs         admission.SyncGauge
+	wal           walWriter
+	leaderState   leaderState
+	forwards      forwards
+	intake        linkowner.Intake
+	clock         *leaseclock.Clock
+	direct        *direct.Agent
+	spreader      *fanout.Spreader
+	restorer      *fanout.BatchRestorer
+	feedStripper  *fanout.BatchStripper // for the standbys that this replica feeds
 
 	// Who may take part, and who leads.
 	rejoin   *rejoin.Process
@@ -121,11 +121,11 @@ type Replica struct {
 	throttle         *throttle.Throttle
 	timing           *timing.Tracker
 	stateLoop        *state.Loop // only stateloop.go uses it
-	handoff          handoff
+	stateLoopQueue   stateLoopQueue
 	applier          applier
 	summary          state.Summary // of the store, as of the latest result
 	readers          readers
-	rest             rest
+	deferrable       deferrable
 	hugeReadsResting bool
 	diverged         bool // as in group.View
 	statusChanged    bool
@@ -180,8 +180,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*proposer.BatchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
 	r.direct = direct.New(direct.Config{From: r.limits.DirectFrom, Send: r.send, Release: r.leaderState.readRounds.Release})
-	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, laggardAfter)
-	r.filler, r.feedElider = fanout.NewFiller(r.limits.WindowBytes/2, r.memLog.Checksum), fanout.NewElider(r.memLog.Checksum)
+	r.spreader = fanout.NewSpreader(r.limits.LinkBytesASecond, r.limits.BatchSpacing, catchUpAfter)
+	r.restorer, r.feedStripper = fanout.NewBatchRestorer(r.limits.WindowBytes/2, r.memLog.Checksum), fanout.NewBatchStripper(r.memLog.Checksum)
 	r.clock = leaseclock.New(r.limits.CallTimeout, now)
 	r.walQueue = walqueue.New(cfg.ID, from.State)
 	r.startCheckpoints(from)
@@ -209,7 +209,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	if r.adoptRoster(first); isGiven {
 		r.forks.StoreRoster(r.view(), nil, r.cfg.KeepRoster)
 	}
-	r.obey(r.rejoin.Start(r.view(), from))
+	r.applyRejoinDecision(r.rejoin.Start(r.view(), from))
 	r.divergeIfMisread()
 	return r, nil
 }
@@ -235,7 +235,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 // receive handles a message that from wrote, by whichever way it came.
 func (r *Replica) receive(from uint64, m *wire.Message) {
 	if r.rejoin.ShowsRestore(r.incarnation, m) {
-		r.obey(r.rejoin.NoteRestore())
+		r.applyRejoinDecision(r.rejoin.NoteRestore())
 	}
 	if r.rejoin.Restored() {
 		return
@@ -255,8 +255,8 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	}
 	r.health.Received(from, r.now)
 	r.timing.Received(from, m, r.now)
-	r.obey(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
-	r.obey(r.rejoin.LearnMessageMarks(r.view(), m))
+	r.applyRejoinDecision(r.rejoin.NoteTerm(r.view(), rejoin.ElectedTerm(m)))
+	r.applyRejoinDecision(r.rejoin.LearnMessageMarks(r.view(), m))
 	switch forMe := m.ToBoot == r.incarnation; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
@@ -290,7 +290,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
 	case m.Invitation != nil && forMe:
-		if handover.MayAccept(r.view(), p, m.Invitation) && r.rejoin.Confirmed() && !r.unfit() {
+		if handover.MayAccept(r.view(), p, m.Invitation) && r.rejoin.Confirmed() && !r.cannotLead() {
 			r.campaignNow()
 		}
 	}
@@ -322,17 +322,17 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepSlowness()
 	r.stepRejoin()
 	r.stepElection()
-	r.stepFiller()
+	r.stepRestorer()
 	r.stepFrontend()
 	r.stepLeader()
 	r.drainRaft()
 
 	r.stepDirect()
-	r.applier.supply(r.view(), &r.handoff, r.frontend, &r.limits)
+	r.applier.supply(r.view(), &r.stateLoopQueue, r.frontend, &r.limits)
 	r.stepReads()
 	if r.applier.pending == 0 {
 		if forecast := r.judge.NextForecast(r.view()); forecast != nil {
-			r.handoff.start(forecast)
+			r.stateLoopQueue.start(forecast)
 		}
 	}
 	r.fetcher.Step(r.fetcherView())
@@ -340,14 +340,14 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepCheckpoints()
 	r.stepExports()
 	r.stepStateLoop()
-	r.obey(r.rejoin.LogIsDurableTo(r.view(), r.walQueue.Synced()))
+	r.applyRejoinDecision(r.rejoin.LogIsDurableTo(r.view(), r.walQueue.Synced()))
 	r.drainRaft()
 
 	r.updateServing()
 	r.postLateRequests()
 	r.stepReports()
 	r.stepTally()
-	r.planRest()
+	r.planWakeUp()
 	if invariant.Enabled {
 		r.assertStepped()
 	}
@@ -391,7 +391,7 @@ func (r *Replica) advance(now time.Duration) {
 	if late := now - max(r.now, r.timer.At); late > 0 {
 		r.monitor.Late(late, now)
 		r.health.Paused(late, now)
-		r.handoff.excuse(late)
+		r.stateLoopQueue.excuse(late)
 		r.timing.Late(late, now)
 	}
 	r.now = max(r.now, now)

@@ -23,7 +23,7 @@ func (r *Replica) report() *wire.Report {
 	v, last := r.view(), r.memLog.Last()
 	users := r.judge.Users(v)
 	report := &wire.Report{
-		Term: r.raft.Term(), Leading: v.Leads(), Electors: r.election.Electors(v), Existing: r.cfg.Existing, Unfit: r.unfit(),
+		Term: r.raft.Term(), Leading: v.Leads(), Electors: r.election.Electors(v), Existing: r.cfg.Existing, CannotLead: r.cannotLead(),
 		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: v.Applied,
 		Importing: v.Copying, KeepAfter: r.fetcher.KeepAfter(&r.summary, r.raft.Commit()),
 
@@ -36,14 +36,14 @@ func (r *Replica) report() *wire.Report {
 		RenewalWait: int64(r.frontend.RenewalWait()), UnreadWait: int64(r.cfg.Unread()),
 		SyncLatency: int64(r.syncLatency()),
 
-		WantsCopies:  r.rejoin.Admitted() && !v.Copying && r.hasRoom() && r.filler.WantsCopies(r.now),
+		WantsCopies:  r.rejoin.Admitted() && !v.Copying && r.windowHasSpace() && r.restorer.WantsCopies(r.now),
 		WantsDurable: r.direct.Far(v, r.directSelf()) && !v.Fed(),
 		LongWrite:    r.longWrite.Sending(r.now), Overloaded: r.overloaded(),
 	}
 	if leader := v.Peer(r.raft.Leader()); leader != nil && r.now < leader.ArrivingUntil {
 		report.AwaitsRest = r.raft.Term()
 	}
-	r.rejoin.Describe(v, report, r.walQueue.State().Whole)
+	r.rejoin.Describe(v, report, r.walQueue.State().NoKnownLoss)
 	r.monitor.Describe(report, r.delays(), r.now)
 	r.clock.Describe(v, report)
 	r.disks.Describe(v, report)
@@ -68,7 +68,7 @@ func (r *Replica) delays() gossip.Delays {
 		load = min(r.disk.Explains(r.walQueue.DelayedBytes(r.now), r.now), delay)
 	}
 	return gossip.Delays{
-		Disk: delay, DiskLoad: load, State: r.handoff.delay(r.now),
+		Disk: delay, DiskLoad: load, State: r.stateLoopQueue.delay(r.now),
 		DiskBacklogged: r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > raftnode.WindowAppends/4*3,
 	}
 }
@@ -88,7 +88,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	var behind []uint64
 	if v.Leads() {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if p := v.Peer(id); progress.Next <= r.memLog.Base().Index || p != nil && r.links.Of(p).laggard {
+			if p := v.Peer(id); progress.Next <= r.memLog.Base().Index || p != nil && r.links.Of(p).catchingUp {
 				behind = append(behind, id)
 			}
 		})
@@ -149,14 +149,14 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	p.TakeReport(m, r.incarnation, r.now)
 	r.monitor.Received(p, earlier, r.now)
 	r.router.NoteReport(p, r.now)
-	if r.rejoin.MayRenewClaim(p) {
+	if r.rejoin.MayRenewRecord(p) {
 		r.adoptTerm(report.LastTerm)
-		r.obey(r.rejoin.LearnMarks(r.view(), report.Attestation))
-		r.obey(r.rejoin.RenewClaim(r.view()))
+		r.applyRejoinDecision(r.rejoin.LearnMarks(r.view(), report.Attestation))
+		r.applyRejoinDecision(r.rejoin.RenewRecord(r.view()))
 	}
 	r.clock.NoteReport(report, r.now)
 	r.monitor.Heard(r.view(), p)
-	r.obey(r.rejoin.NoteLeader(r.view(), m))
+	r.applyRejoinDecision(r.rejoin.NoteLeader(r.view(), m))
 	if report.YouAreBehind {
 		r.correctLeader(p)
 	}
@@ -203,7 +203,7 @@ func (r *Replica) stepSlowness() {
 		r.statusChanged = r.statusChanged || changed
 		r.clock.NoteUnread(r.view(), r.cfg.Unread())
 		r.reconfig.Observe(r.view(), r.overloaded())
-		r.background.SetLeeway(r.health.Leeway())
+		r.background.SetDistanceAllowance(r.health.DistanceAllowance())
 	}
 	r.reports.AnnounceIf(r.router.Step(r.view()))
 	r.stepReplacement()

@@ -216,7 +216,7 @@ func (n *node) acceptRisk() {
 }
 
 func (s *script) startCluster(a arguments) {
-	s.limits.TailBytes = a.number("tail-bytes", s.limits.TailBytes)
+	s.limits.RetainedLogBytes = a.number("tail-bytes", s.limits.RetainedLogBytes)
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
 	s.limits.WindowBytes = a.number("window-bytes", s.limits.WindowBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")

@@ -12,7 +12,7 @@ const (
 // paceDonor keeps the catch-ups of slow replicas from filling this one's link.
 func (r *Replica) paceDonor() {
 	for _, p := range r.group.Peers() {
-		if r.health.Slow(p.ID) && (r.health.LesserQuota(p.ID) || r.view().SlowOnMostLinks(p.ID)) {
+		if r.health.Slow(p.ID) && (r.health.HasLowerQuota(p.ID) || r.view().SlowOnMostLinks(p.ID)) {
 			p.CatchUp.SlowUntil = r.now + slowLingers
 		}
 	}

@@ -33,20 +33,20 @@ func newStateLoop(cfg *Config, st *store.Store) *state.Loop {
 func (r *Replica) StateLoop() *state.Loop { return r.stateLoop }
 
 // OnStateLoop has a task that holds so many bytes run where the watches are. It is an event like any other.
-func (r *Replica) OnStateLoop(task state.Task, bytes int) { r.handoff.task(task, bytes) }
+func (r *Replica) OnStateLoop(task state.Task, bytes int) { r.stateLoopQueue.task(task, bytes) }
 
 // HasRoomForTasks is false while the state loop is behind with them. The owner must then leave its clients' work waiting.
-func (r *Replica) HasRoomForTasks() bool { return r.handoff.hasRoomForTasks() }
+func (r *Replica) HasRoomForTasks() bool { return r.stateLoopQueue.hasRoomForTasks() }
 
 // StoreBytes is the most memory that the store lately had outside the Go heap.
-func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
+func (r *Replica) StoreBytes() int64 { return r.stateLoopQueue.gauges.ResidentBytes }
 
 // postRequests sends the state loop what has been gathered for it, and reports whether there was anything.
 func (r *Replica) postRequests() (posted bool) {
 	conditions := state.Conditions{
 		Term: r.raft.Term(), Serving: r.gate.Serving(), Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
 	}
-	batch, posted := r.handoff.seal(conditions, r.now)
+	batch, posted := r.stateLoopQueue.seal(conditions, r.now)
 	switch {
 	case !posted:
 	case r.cfg.PostRequests != nil:
@@ -71,8 +71,8 @@ func (r *Replica) postLateRequests() {
 	if r.postRequests() && !ownerRunsIt {
 		r.again()
 	}
-	if ownerRunsIt && r.handoff.taken() < r.handoff.number {
-		r.monitor.Late(r.handoff.delay(r.now), r.now)
+	if ownerRunsIt && r.stateLoopQueue.taken() < r.stateLoopQueue.number {
+		r.monitor.Late(r.stateLoopQueue.delay(r.now), r.now)
 		r.due(r.now + stateDelayInterval)
 	}
 }
@@ -84,8 +84,8 @@ func (r *Replica) TakeResults(results state.Results, now time.Duration) {
 }
 
 func (r *Replica) takeResults(results state.Results) {
-	r.statusChanged = r.statusChanged || r.handoff.delay(r.now) >= hopelessStateDelay // it need not be restarted after all
-	r.handoff.took(&results)
+	r.statusChanged = r.statusChanged || r.stateLoopQueue.delay(r.now) >= hopelessStateDelay // it need not be restarted after all
+	r.stateLoopQueue.took(&results)
 	r.takeApplied(results.Applied)
 	for _, job := range results.Jobs {
 		r.takeJob(job)

@@ -15,8 +15,8 @@ func (r *Replica) updateServing() {
 	r.statusChanged = r.statusChanged || changed
 	if stopped { // Reads go elsewhere, which costs them nothing. Writes stay: only their results can tell a client what became of them.
 		r.frontend.RefuseReads(r.frontendView())
-		r.handoff.control(state.RefuseReads{})
-		r.handoff.control(state.EndWatches{})
+		r.stateLoopQueue.control(state.RefuseReads{})
+		r.stateLoopQueue.control(state.EndWatches{})
 	}
 }
 
@@ -29,11 +29,11 @@ func (r *Replica) Status() *service.Status {
 	s := r.gate.Status(r.view(), r.checkpoints.Troubles(r.checkpointView()))
 	s.ClusterID, s.Zone, s.Space = r.cfg.ClusterID, r.cfg.Zone, r.space()
 	s.Swaps, s.SwapObstacle = r.group.Roster().Swaps, r.reconfig.SwapObstacle(r.view())
-	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
+	s.Stuck = r.stateLoopQueue.delay(r.now) >= hopelessStateDelay
 	// It counts as overloaded only if it has no fault that would make another a better frontend.
 	// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.
 	fault := r.health.Verdict(r.cfg.ID).Resource
-	s.CPUOverloaded = r.frontend.CPUOverloaded(r.now) && !s.Lesser && fault != health.Network && fault != health.Narrowed && fault != health.Cores
+	s.CPUOverloaded = r.frontend.CPUOverloaded(r.now) && !s.HasLowerCapacity && fault != health.Network && fault != health.Narrowed && fault != health.Cores
 	s.HeaderClusterID = r.summary.Lineage.ClusterID(r.cfg.ClusterID, r.raft.Term())
 	if leader := r.view().ReportedLeader(); s.HeaderClusterID == 0 && leader != nil { // It forwards calls while it catches up.
 		s.HeaderClusterID = leader.Lineage.ClusterID(r.cfg.ClusterID, r.raft.Term())

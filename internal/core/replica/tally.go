@@ -11,7 +11,7 @@ type tally struct {
 func (r *Replica) stepTally() {
 	if t := &r.tally; r.now-t.since >= time.Second {
 		calls := r.frontend.TakeTally()
-		gaps := r.filler.TakeTally()
+		gaps := r.restorer.TakeTally()
 		r.log.Debug("traffic", "received", calls.Received, "refused", calls.Refused, "twins", calls.Duplicates, "resent", calls.Resent,
 			"timed_out", calls.TimedOut, "applied", t.applied, "gaps_filled", gaps.Filled, "gaps_missed", gaps.Missed,
 			"door_bytes", r.frontend.HeldBytes(), "backlog_bytes", r.walQueue.BacklogBytes(),

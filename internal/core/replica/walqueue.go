@@ -62,10 +62,10 @@ func (w *walWriter) force(v group.View, record wal.Record, state wal.State) {
 	w.disk.WriteLog(number, record)
 }
 
-// markWhole records that this disk holds all that the member has ever acknowledged.
-func (w *walWriter) markWhole(v group.View, provisional bool) {
+// markNoKnownLoss records that this disk holds all that the member has ever acknowledged.
+func (w *walWriter) markNoKnownLoss(v group.View, onlyFoundingVote bool) {
 	state := w.queue.State()
-	state.Whole, state.Provisional = true, provisional
+	state.NoKnownLoss, state.OnlyFoundingVote = true, onlyFoundingVote
 	w.write(v, wal.Record{}, state)
 }
 
@@ -77,17 +77,17 @@ func (w *walWriter) dropUncommitted(v group.View) {
 		record.Entries = []*raftpb.Entry{v.Log.At(v.Commit)}
 	}
 	state := w.queue.State()
-	state.Whole = false
+	state.NoKnownLoss = false
 	w.force(v, record, state)
 }
 
 // holdUntilSynced sends m once every record queued so far is durable.
 func (r *Replica) holdUntilSynced(m *raftpb.Message) {
 	if r.walQueue.Idle() {
-		r.sendRaft(m, r.asker)
+		r.sendRaft(m, r.voteRequester)
 		return
 	}
-	r.walQueue.Hold(walqueue.Message{Message: m, ToBoot: r.asker})
+	r.walQueue.Hold(walqueue.Message{Message: m, ToIncarnation: r.voteRequester})
 }
 
 // LogSynced reports that the records up to number are durable.

@@ -39,7 +39,7 @@ func (g *Gate) Status(v group.View, diskTroubles []string) *service.Status {
 		MemberID: v.ID(), Leader: v.Leader, Term: v.Term, Commit: v.Commit, Applied: v.Applied,
 		Revision: v.Store.Revision, StateBytes: v.Store.Bytes, QuotaBytes: v.Store.Quota, Alarms: v.Store.Alarms,
 		Serving: g.serving, CutOff: g.cutOff, Behind: g.staleness.behind, Lagging: g.staleness.lags(v.Now),
-		Stalled: g.Stalled(v), Troubles: g.troubles(v, diskTroubles), Lesser: v.Health.Lesser(v.ID()),
+		Stalled: g.Stalled(v), Troubles: g.troubles(v, diskTroubles), HasLowerCapacity: v.Health.HasLowerCapacity(v.ID()),
 		OtherHistory: g.cfg.Forks.Outgrown() || forks.ConflictingVoters(v) > 0,
 		Members:      make([]service.Member, 0, len(v.Roster().Members)),
 	}
@@ -68,7 +68,7 @@ func (g *Gate) Status(v group.View, diskTroubles []string) *service.Status {
 		if p := v.Peer(m.Id); p != nil {
 			member.Applied, member.Via = p.Report.Applied, g.cfg.Routes.Via(m.Id)
 		}
-		member.SlowFor, member.QuietFor = v.Health.Spell(m.Id, v.Now)
+		member.SlowFor, member.QuietFor = v.Health.SlowPeriod(m.Id, v.Now)
 		s.Members = append(s.Members, member)
 	}
 	return s
@@ -117,7 +117,7 @@ func (g *Gate) troubles(v group.View, diskTroubles []string) (troubles []string)
 		}
 	}
 	for _, p := range v.Peers() {
-		if p.HasTwin(v.Now) {
+		if p.HasDuplicateProcess(v.Now) {
 			troubles = append(troubles, "two processes claim to be "+p.Name+"; stop the one that is not at its peer URL")
 		}
 	}
@@ -127,7 +127,7 @@ func (g *Gate) troubles(v group.View, diskTroubles []string) (troubles []string)
 // onlyRestarted reports whether nobody has accused this replica since just after it caught up.
 // Any verdict against it is then for its absence, and no reason to turn clients away.
 func (g *Gate) onlyRestarted(v group.View) bool {
-	_, quiet := v.Health.Spell(v.ID(), v.Now)
+	_, quiet := v.Health.SlowPeriod(v.ID(), v.Now)
 	process := g.cfg.Process
 	return process.Confirmed() && !v.Health.Accused(v.ID()) && v.Now-quiet < process.ConfirmedAt()+accusationsLinger
 }

@@ -222,19 +222,19 @@ func (q *reader) finish(result ReadResult) {
 	q.outbox.next.Reads = append(q.outbox.next.Reads, result)
 }
 
-// hasPlaceFor reports whether a holder may have one more long read under way. A party may take a place
+// hasPlaceFor reports whether a holder may have one more long read under way. A tenant may take a place
 // only while it has fewer than twice as many as are free, which leaves some for others.
 func (q *reader) hasPlaceFor(holder share.Holder) bool {
-	ofParty, ofClient := 0, 0
+	ofTenant, ofClient := 0, 0
 	for _, r := range q.long {
 		if r.Holder.Tenant == holder.Tenant {
-			ofParty++
+			ofTenant++
 		}
 		if r.Holder == holder {
 			ofClient++
 		}
 	}
-	return ofParty < 2*(MaxLongReads-len(q.long)) && ofClient < longReadsAClient
+	return ofTenant < 2*(MaxLongReads-len(q.long)) && ofClient < longReadsAClient
 }
 
 // startQueued fills the free places, oldest first.

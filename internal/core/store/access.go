@@ -74,7 +74,7 @@ func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal er
 	switch {
 	case lent && (s.auth.Enabled() || s.sessions.Divided()):
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
-		owner = session.DoorOwner
+		owner = session.FrontendOwner
 	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0:
 		return resultFrom(s.sessions.RefuseStranger(c, s.auth, s.index, s.clock))
 	case refusal != nil:
@@ -109,7 +109,7 @@ func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal er
 
 func resultFrom(kept session.Result) Result { return Result{Body: kept.Body, Err: kept.Err} }
 
-// payer says who is charged for the result of a user's command, even in a session that a door has lent.
+// payer says who is charged for the result of a user's command, even in a session that a frontend has lent.
 func (s *Store) payer(user *auth.User) uint32 {
 	if user == nil && s.auth.Enabled() {
 		return session.StrangerOwner

@@ -24,7 +24,7 @@ func twoRoots() *auth.State {
 	}, nil)
 }
 
-// putAs applies a put under one session, through the door with a boot.
+// putAs applies a put under one session, through the frontend with a boot.
 func putAs(s *Store, user string, sequence, boot uint64) Result {
 	c := command(&pb.PutRequest{Key: []byte("k")})
 	c.Session, c.Sequence, c.Credential = 7, sequence, api.Vouch(user)
@@ -174,7 +174,7 @@ func TestADoorLendsItsSessionToAll(t *testing.T) {
 	if r := putAs(s, "root", 1, 8); r.Err != rpctypes.ErrGRPCPermissionDenied {
 		t.Errorf("a client that named another door's session got %v", r)
 	}
-	// The door's client has been told of the refusal, so a late copy must not run.
+	// The frontend's client has been told of the refusal, so a late copy must not run.
 	refused := putAs(s, "", 3, 7)
 	s = transferred(t, s)
 	s.SetAuth(nil)
@@ -183,7 +183,7 @@ func TestADoorLendsItsSessionToAll(t *testing.T) {
 	}
 }
 
-// A door's boot is no secret, so any client can send commands under it through another door.
+// A frontend's boot is no secret, so any client can send commands under it through another frontend.
 func TestNoClientUsesTheSessionThatADoorLends(t *testing.T) {
 	const lender, otherDoor = 7, 9
 	for name, users := range map[string]*auth.State{"off": nil, "on": twoRoots()} {

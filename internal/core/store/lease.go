@@ -129,7 +129,7 @@ func (s *Store) drawLeaseID(draw uint64) int64 {
 // renew runs a renewal that is logged as a command. Of several leases, it renews only the first.
 func (w *writer) renew(id int64) {
 	var stamp lease.Stamp
-	// A door's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
+	// A frontend's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
 	if c := w.s.running; w.s.rules >= 3 && !w.s.lent && c.GetSession() != 0 {
 		stamp = lease.NewStamp(c.Session, c.Sequence, w.user)
 	} else if session, sequence := service.StampOfRenewal(c.GetBody()); session != 0 && w.s.runs(version.Third) {

@@ -24,10 +24,10 @@ func (s *Store) extendLineage(index, term, mark uint64, tick *wire.Tick) {
 
 // splitMark returns an entry's mark, and the rest of it. A leader's first entry has nothing else, and is applied as an empty one.
 func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {
-	if e.GetMark() != 0 && e.Change == nil {
-		return e.Mark, nil
+	if e.GetTag() != 0 && e.Change == nil {
+		return e.Tag, nil
 	}
-	return e.GetMark(), e
+	return e.GetTag(), e
 }
 
 // digest summarises the state with its old versions, which Hash leaves out. It visits every record.

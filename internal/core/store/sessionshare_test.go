@@ -11,7 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
-// A sender is one user's way into a store. A session with the number of its door is lent.
+// A sender is one user's way into a store. A session with the number of its frontend is lent.
 type sender struct {
 	user string
 	door uint64

@@ -103,7 +103,7 @@ type Store struct {
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
 	running *api.Command
-	lent    bool  // its identity is from a door
+	lent    bool  // its identity is from a frontend
 	meter   meter // of the running command
 	nested  []nestedField
 
@@ -287,7 +287,7 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	if kind != Write { // No door logs a read, so these need no limit on their ranges.
+	if kind != Write { // No frontend logs a read, so these need no limit on their ranges.
 		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
 		return Result{Body: result.Body, Err: result.Err}
 	}

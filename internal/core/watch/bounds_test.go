@@ -100,7 +100,7 @@ func TestUnreadEventsStayWithinTheLimit(t *testing.T) {
 			t.Errorf("%d keys: another party got %d events", keys, len(got))
 		}
 		before := greedy.responses
-		r.now += unreadPatience
+		r.now += unreadTimeout
 		r.run(func() {})
 		if len(greedy.ended) == 0 || greedy.ended[0] != errUnread || greedy.responses == before {
 			t.Errorf("%d keys: the streams that waited did not get the memory: %v", keys, greedy.ended)
@@ -279,7 +279,7 @@ func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
 	r.delete("other/", "other0")
 	r.run(func() {})
 	for range 20 {
-		r.now += unreadPatience / 16
+		r.now += unreadTimeout / 16
 		r.run(func() {})
 	}
 	if got, _ := summarise(other.take()); len(got) != 8 {
@@ -287,7 +287,7 @@ func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
 	}
 }
 
-// Behind a relay with authentication off, all clients are one party.
+// Behind a relay with authentication off, all clients are one tenant.
 func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
@@ -300,7 +300,7 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 		r.run(func() {})
 	}
 	for range 24 {
-		r.now += unreadPatience / 16
+		r.now += unreadTimeout / 16
 		r.run(func() {})
 	}
 	var late error

@@ -4,9 +4,9 @@
 // pumped, or lagging, and reads the store's history when its stream has room. So a slow
 // client costs little memory, and at worst is told that its revision has been compacted.
 //
-// Each Pump does a bounded amount of work, which it divides among lanes, one for each party
+// Each Pump does a bounded amount of work, which it divides among lanes, one for each tenant
 // (lane.go). A revision that is too large for one step is encoded over several (large.go).
-// Changes that many watch, and that come in quick succession, share responses (crowds.go).
+// Changes that many watch, and that come in quick succession, share responses (largegroups.go).
 // Encoded events that clients have not taken count against a limit (memory.go).
 //
 // Everything here runs on the goroutine that owns the store.
@@ -41,10 +41,10 @@ type Hub struct {
 	header func() (clusterID, memberID, term uint64)
 
 	lanes   []*lane
-	parties map[share.Tenant]*party
+	tenants map[share.Tenant]*tenant
 	holds   btree.Map[uint64, int] // how many lagging watchers need the changes from each position
 
-	crowdWatchers int // tests lower it
+	largeGroupWatchers int // tests lower it
 
 	limits       Limits
 	lender       lender
@@ -70,11 +70,11 @@ type Hub struct {
 // NewHub returns a hub without streams. Header supplies the rest of each response's header.
 func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *Hub {
 	h := &Hub{
-		ProgressEvery: DefaultProgressEvery,
-		crowdWatchers: crowdWatchers,
-		store:         s,
-		header:        header,
-		parties:       map[share.Tenant]*party{},
+		ProgressEvery:      DefaultProgressEvery,
+		largeGroupWatchers: largeGroupWatchers,
+		store:              s,
+		header:             header,
+		tenants:            map[share.Tenant]*tenant{},
 	}
 	h.Limit(DefaultLimits())
 	return h
@@ -145,7 +145,7 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 func (h *Hub) DueAt() time.Duration {
 	due := h.lender.dueAt()
 	for _, l := range h.lanes {
-		due = min(due, l.crowdsDueAt())
+		due = min(due, l.largeGroupsDueAt())
 	}
 	return due
 }

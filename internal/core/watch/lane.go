@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLanes bounds how often each change is looked up. Further parties share lanes.
+	// maxLanes bounds how often each change is looked up. Further tenants share lanes.
 	maxLanes = 8
 	// deliveryFactor is how much more of a pump is for up-to-date watchers than for lagging ones.
 	deliveryFactor = 2
@@ -23,25 +23,25 @@ const (
 	maxIdleChanges = 16
 )
 
-// A party is a share.Party that has streams.
-type party struct {
+// A tenant is a share.Tenant that has streams.
+type tenant struct {
 	lane        *lane
 	connections map[uint64]*connection
 }
 
-// A lane delivers changes to the watchers of one party, at its own pace. It has an equal part of each
-// pump, so a party whose watchers need more than that falls behind alone.
+// A lane delivers changes to the watchers of one tenant, at its own pace. It has an equal part of each
+// pump, so a tenant whose watchers need more than that falls behind alone.
 type lane struct {
 	hub     *Hub
-	parties int
+	tenants int
 
 	// Up-to-date watchers have had all changes before position, which end at revision.
-	current  index
-	position uint64
-	revision int64
-	round    round
-	crowds   crowds
-	demoting bool // the last pump left watchers that must lag before the lane can move
+	current     index
+	position    uint64
+	revision    int64
+	round       round
+	largeGroups largeGroups
+	demoting    bool // the last pump left watchers that must lag before the lane can move
 
 	delivered service.Frontier // revision, as of the last pump, for the watchers' places
 
@@ -58,7 +58,7 @@ type lane struct {
 
 // A round takes a lane through some whole revisions. It first finds the groups that they concern, and
 // then sends each its events. It can stop anywhere, and keeps only positions until the next pump.
-// While crowds wait (crowds.go) it is not over: between pumps it is idle, and then it takes in further revisions.
+// While large groups wait (largegroups.go) it is not over: between pumps it is idle, and then it takes in further revisions.
 type round struct {
 	phase    phase
 	end      uint64 // the position after the changes matched so far
@@ -80,16 +80,16 @@ const (
 	sending
 )
 
-// join gives a stream its party and lane, if it has none yet.
+// join gives a stream its tenant and lane, if it has none yet.
 func (h *Hub) join(st *Stream) {
-	if st.party != nil {
+	if st.tenant != nil {
 		return
 	}
-	p := h.parties[st.holder.Tenant]
+	p := h.tenants[st.holder.Tenant]
 	if p == nil {
-		p = &party{lane: h.chooseLane(), connections: map[uint64]*connection{}}
-		p.lane.parties++
-		h.parties[st.holder.Tenant] = p
+		p = &tenant{lane: h.chooseLane(), connections: map[uint64]*connection{}}
+		p.lane.tenants++
+		h.tenants[st.holder.Tenant] = p
 	}
 	c := p.connections[st.holder.Client]
 	if c == nil {
@@ -97,12 +97,12 @@ func (h *Hub) join(st *Stream) {
 		p.connections[st.holder.Client] = c
 	}
 	c.streams++
-	st.party, st.lane, st.connection = p, p.lane, c
+	st.tenant, st.lane, st.connection = p, p.lane, c
 }
 
 func (h *Hub) chooseLane() *lane {
 	if len(h.lanes) == maxLanes {
-		return slices.MinFunc(h.lanes, func(a, b *lane) int { return a.parties - b.parties })
+		return slices.MinFunc(h.lanes, func(a, b *lane) int { return a.tenants - b.tenants })
 	}
 	l := &lane{
 		hub: h, current: index{keys: map[string]*group{}, seed: maphash.MakeSeed()}, awaiting: newAwaiting(),
@@ -115,7 +115,7 @@ func (h *Hub) chooseLane() *lane {
 
 // leave undoes join, for a stream that has no watchers left.
 func (h *Hub) leave(st *Stream) {
-	p, l := st.party, st.lane
+	p, l := st.tenant, st.lane
 	if p == nil {
 		return
 	}
@@ -124,20 +124,20 @@ func (h *Hub) leave(st *Stream) {
 	if st.connection.streams--; st.connection.streams == 0 {
 		delete(p.connections, st.holder.Client)
 	}
-	st.party, st.lane, st.connection = nil, nil, nil
+	st.tenant, st.lane, st.connection = nil, nil, nil
 	if len(p.connections) > 0 {
 		return
 	}
-	delete(h.parties, st.holder.Tenant)
-	l.parties--
-	if l.parties == 0 {
+	delete(h.tenants, st.holder.Tenant)
+	l.tenants--
+	if l.tenants == 0 {
 		h.lanes = slices.DeleteFunc(h.lanes, func(other *lane) bool { return other == l })
 	}
 }
 
 // matched returns how far the changes have been given to up-to-date watchers, or noted in their groups.
 func (l *lane) matched() (position uint64, revision int64) {
-	if l.round.phase == idle && len(l.crowds.waiting) > 0 {
+	if l.round.phase == idle && len(l.largeGroups.waiting) > 0 {
 		return l.round.end, l.round.revision
 	}
 	return l.position, l.revision
@@ -146,7 +146,7 @@ func (l *lane) matched() (position uint64, revision int64) {
 // canDeliver reports whether there is work for a round now.
 func (l *lane) canDeliver() bool {
 	position, _ := l.matched()
-	return position < l.hub.store.Head() || l.crowdsDueAt() <= l.hub.now
+	return position < l.hub.store.Head() || l.largeGroupsDueAt() <= l.hub.now
 }
 
 // busy reports whether the lane could use a pump now.
@@ -187,7 +187,7 @@ func (l *lane) skipAhead(budget int) {
 	for _, w := range watchers {
 		l.demote(w)
 	}
-	l.round, l.crowds.waiting = round{}, nil
+	l.round, l.largeGroups.waiting = round{}, nil
 	l.demoting = !all
 	if all {
 		l.position, l.revision = l.hub.store.Head(), l.hub.store.Revision()
@@ -199,7 +199,7 @@ func (l *lane) deliver(budget int) {
 	r := &l.round
 	switch {
 	case r.phase != idle:
-	case len(l.crowds.waiting) > 0: // The round goes on from where it left them.
+	case len(l.largeGroups.waiting) > 0: // The round goes on from where it left them.
 		r.phase, r.touched, r.served = matching, r.touched[:0], 0
 	case l.passUnwritten(budget):
 		return
@@ -218,7 +218,7 @@ func (l *lane) deliver(budget int) {
 	if r.served == len(r.touched) {
 		clear(r.touched)
 		r.phase = idle
-		if len(l.crowds.waiting) == 0 {
+		if len(l.largeGroups.waiting) == 0 {
 			l.position, l.revision = r.end, r.revision
 		}
 	}

@@ -15,8 +15,8 @@ const (
 	smallBytes = 2 << 10
 	// watcherOverhead is the memory of a watcher beside its keys, with its group and its lag.
 	watcherOverhead = 448
-	// unreadPatience is how long a stream may leave a response unread while others wait for memory.
-	unreadPatience = 10 * time.Second
+	// unreadTimeout is how long a stream may leave a response unread while others wait for memory.
+	unreadTimeout = 10 * time.Second
 )
 
 // errUnread has the code on which etcd's client opens another stream and resumes.
@@ -29,14 +29,14 @@ type Limits struct {
 	// until the sink has room again or has written it. What a sink takes before that is its server's to limit. One
 	// lane may use three quarters, and a larger response is oversized.
 	EventBytes int
-	// WatcherBytes is for the watchers themselves. It is divided among parties.
+	// WatcherBytes is for the watchers themselves. It is divided among tenants.
 	WatcherBytes int
 }
 
 // DefaultLimits suit a memory budget of 5 GiB.
 func DefaultLimits() Limits { return Limits{EventBytes: 160 << 20, WatcherBytes: 80 << 20} }
 
-// WaitingBytes is for the responses without events that wait for a full sink. It is divided among parties.
+// WaitingBytes is for the responses without events that wait for a full sink. It is divided among tenants.
 func (l Limits) WaitingBytes() int { return min(l.WatcherBytes/4, 64<<20) }
 
 func (l Limits) laneBytes() int { return l.EventBytes / 4 * 3 }
@@ -139,7 +139,7 @@ func (h *Hub) endUnread() (ended bool) {
 			}
 		}
 		oldest := holder.unread.Front()
-		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= unreadPatience {
+		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= unreadTimeout {
 			oldest.Value.(*Stream).end(errUnread)
 			return true
 		}

@@ -8,7 +8,7 @@ import "time"
 // aside, so the lane's other watchers do not wait behind them.
 
 // borrowRetry is how often the heap is asked again. It is asked at once when an oversized response has been sent.
-const borrowRetry = unreadPatience / 40
+const borrowRetry = unreadTimeout / 40
 
 // A lender decides when an oversized response may be built.
 type lender struct {
@@ -74,7 +74,7 @@ func (h *Hub) retryBorrowers() {
 	for _, l := range h.lanes {
 		for at := l.unread.Front(); at != nil && wanted; {
 			st := at.Value.(*Stream)
-			if at = at.Next(); st.unread == d.loan && h.now-st.unreadSince >= unreadPatience {
+			if at = at.Next(); st.unread == d.loan && h.now-st.unreadSince >= unreadTimeout {
 				st.end(errUnread)
 			}
 		}

@@ -45,13 +45,13 @@ func TestOversizedResponsesAreSentOneAtATime(t *testing.T) {
 	stuck, alike, other, small := c[0], c[1], c[2], c[3]
 	stuck.room = 1
 	r.delete("k/", "k0")
-	r.pumpFor(unreadPatience / 2)
+	r.pumpFor(unreadTimeout / 2)
 	stuck.expectOneResponse(t, 10)
 	alike.expectOneResponse(t, 10)
 	small.expectOneResponse(t, 1)
 	other.expect(t)
 
-	r.pumpFor(unreadPatience)
+	r.pumpFor(unreadTimeout)
 	if stuck.ended != errUnread {
 		t.Errorf("the stream that keeps the loan ended with %v", stuck.ended)
 	}
@@ -65,7 +65,7 @@ func TestAnOversizedResponseWaitsForTheHeap(t *testing.T) {
 	hasRoom := false
 	r, c := oversizedRig(t, func(int) bool { return hasRoom }, "k/0", "k/1")
 	r.delete("k/", "k0")
-	r.pumpFor(2 * unreadPatience)
+	r.pumpFor(2 * unreadTimeout)
 	c[0].expect(t)
 	c[1].Close()
 	hasRoom = true

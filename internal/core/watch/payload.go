@@ -38,7 +38,7 @@ func (s *selector) add(c store.Change, size int) {
 }
 
 // A payload is encoded events. While a lane is charged for one, all its responses with the same selection share it.
-// So the memory that a crowd leaves unread grows with what was written, and not with the crowd.
+// So the memory that a large group leaves unread grows with what was written, and not with the large group.
 type payload struct {
 	selection selection // zero if it is not to be shared that way
 	events    []byte    // empty if the view admits none of the changes, or some are yet to be encoded

@@ -168,7 +168,7 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 		}
 		step := rapid.SampledFrom([]time.Duration{1, restAResponse / 4, restAResponse}).Draw(t, "step")
 		w.ProgressEvery = 20 * step
-		w.crowdWatchers = rapid.SampledFrom([]int{1, 2, crowdWatchers}).Draw(t, "crowd")
+		w.largeGroupWatchers = rapid.SampledFrom([]int{1, 2, largeGroupWatchers}).Draw(t, "crowd")
 		short := rapid.Bool().Draw(t, "short of memory")
 		if short { // so many revisions count as large, and some must wait
 			w.padding = 1500

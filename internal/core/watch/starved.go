@@ -2,7 +2,7 @@ package watch
 
 import "container/list"
 
-// A connection is one of a party's clients that has streams. Nothing tells a stream that will be read from one that
+// A connection is one of a tenant's clients that has streams. Nothing tells a stream that will be read from one that
 // will not, until it has been given memory. So memory goes first to the connections that hold none.
 type connection struct {
 	streams int

@@ -46,8 +46,8 @@ type Stream struct {
 	hub    *Hub
 	sink   service.WatchSink
 	holder share.Holder
-	party  *party // nil until its first watcher
-	lane   *lane  // the party's
+	tenant *tenant // nil until its first watcher
+	lane   *lane   // the tenant's
 
 	connection *connection // likewise
 

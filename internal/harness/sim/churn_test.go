@@ -71,7 +71,7 @@ func churning(t *testing.T, pattern func(*Cluster, checker.Key) []*api.Command) 
 	const kb = 1 << 10
 	limits := replica.DefaultLimits()
 	limits.BatchBytes, limits.FetchBytes, limits.CopyBytesASecond = 4*kb, 16*kb, 128*kb
-	limits.TailBytes, limits.HistoryBytes = 128*kb, 16*kb
+	limits.RetainedLogBytes, limits.HistoryBytes = 128*kb, 16*kb
 	limits.MinLogBytes, limits.MaxLogBytes = 32*kb, 1024*kb
 	c := founded(t, Config{Replicas: 3, Limits: limits})
 	send := func(cmd *api.Command) {

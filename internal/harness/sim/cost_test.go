@@ -21,7 +21,7 @@ func hand(m *Machine, op api.Op, request proto.Message, session, sequence uint64
 	p.post(input{bytes: len(body), do: func(now time.Duration) { p.submit(command, kind, false, now, reply) }})
 }
 
-// Each costly put is sent through two doors at once, and the leader is killed while most are deferred.
+// Each costly put is sent through two frontends at once, and the leader is killed while most are deferred.
 func TestCostlyCommandsTakeTurnsAndRunOnce(t *testing.T) {
 	const puts, valueBytes, session = 200, 1 << 20, 77
 	c := founded(t, Config{})

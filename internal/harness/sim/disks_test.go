@@ -238,7 +238,7 @@ func TestAMemberWithAConflictingHistoryNeverAnswersFromIt(t *testing.T) {
 			t.Parallel()
 			limits := replica.DefaultLimits()
 			if shortTail {
-				limits.TailBytes, limits.MinLogBytes = 1<<10, 1<<10
+				limits.RetainedLogBytes, limits.MinLogBytes = 1<<10, 1<<10
 			}
 			c := founded(t, Config{Limits: limits})
 			want := mustPut(t, c, c.Leader(), 1)
@@ -323,7 +323,7 @@ func TestADivergedReplicaStopsAnswering(t *testing.T) {
 // tight has limits that a few seconds of heavyLoad pass many times over.
 func tight() Config {
 	l := replica.DefaultLimits()
-	l.BatchBytes, l.WindowBytes, l.BacklogBytes, l.TailBytes, l.FetchBytes = 4<<10, 32<<10, 64<<10, 64<<10, 16<<10
+	l.BatchBytes, l.WindowBytes, l.BacklogBytes, l.RetainedLogBytes, l.FetchBytes = 4<<10, 32<<10, 64<<10, 64<<10, 16<<10
 	l.MinLogBytes, l.MaxLogBytes, l.HistoryBytes, l.FrontendBytes = 64<<10, 128<<10, 128<<10, 64<<10
 	l.BusyProbeEvery = 20 * ms
 	return Config{Limits: l, SegmentBytes: 32 << 10, Load: Load{Every: 3 * ms, MaxOutstanding: 100, ValueBytes: 1000, HedgeAfter: 20 * ms, Watchers: 1}}

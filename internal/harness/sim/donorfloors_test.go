@@ -44,7 +44,7 @@ func TestRestartedFollowersThatFetchFromEachOtherStillResume(t *testing.T) {
 
 func TestRestartedFollowersThatCopyStateFromEachOtherStillResume(t *testing.T) {
 	limits := replica.DefaultLimits()
-	limits.TailBytes, limits.MinLogBytes = 1<<10, 1<<10
+	limits.RetainedLogBytes, limits.MinLogBytes = 1<<10, 1<<10
 	var stuck error
 	for laggard := 1; laggard < 5; laggard++ {
 		stuck = errors.Join(stuck, restartTwoBesideTheLeader(t, limits, 100, laggard))

@@ -18,7 +18,7 @@ func setRoundTrip(c *Cluster, m *Machine, roundTrip time.Duration) {
 // smallPieces has as many pieces to a window as the default limits have, at a 64th of the size.
 func smallPieces(replicas, spares int) Config {
 	l := replica.DefaultLimits()
-	l.BatchBytes, l.FetchBytes, l.TailBytes, l.HistoryBytes = 4<<10, 128<<10, 512<<10, 64<<10
+	l.BatchBytes, l.FetchBytes, l.RetainedLogBytes, l.HistoryBytes = 4<<10, 128<<10, 512<<10, 64<<10
 	l.BusyProbeEvery = 20 * ms
 	return Config{Replicas: replicas, Spares: spares, Limits: l}
 }

@@ -26,7 +26,7 @@ func SeedWithForks(seed uint64, trace io.Writer, verbose bool) Result {
 	r := rand.New(rand.NewPCG(seed, 0))
 	cfg := Config{Seed: seed, Replicas: pick(r, 1, 1, 1, 3), Spares: 9, Limits: replica.DefaultLimits()}
 	if r.IntN(2) == 0 { // so that catching up takes a copy of the state
-		cfg.Limits.TailBytes, cfg.Limits.MinLogBytes = 1<<10, 1<<10
+		cfg.Limits.RetainedLogBytes, cfg.Limits.MinLogBytes = 1<<10, 1<<10
 	}
 	return play(cfg, trace, verbose, func(c *Cluster) { (&forkStory{Cluster: c}).run() })
 }

@@ -24,7 +24,7 @@ var forkSeeds = flag.Uint64("fork-seeds", 40, "how many random stories of accept
 // shortTail makes a replica that is a few entries behind catch up by a copy of state.
 func shortTail() replica.Limits {
 	limits := replica.DefaultLimits()
-	limits.TailBytes, limits.MinLogBytes = 1<<10, 1<<10
+	limits.RetainedLogBytes, limits.MinLogBytes = 1<<10, 1<<10
 	return limits
 }
 
@@ -229,7 +229,7 @@ func TestAnEmptyMemberNeverCopiesFromAnAbandonedOne(t *testing.T) {
 	empty.Replace(vfs.NewMem())
 	c.overhear = func(from, _ *Machine, m *wire.Message) {
 		if slices.Contains(others[1:], from) && m.Report != nil {
-			m.Report.Unfit = true // so that they are no better donors
+			m.Report.CannotLead = true // so that they are no better donors
 		}
 	}
 	empty.Start()

@@ -17,7 +17,7 @@ func TestAShortAbsenceCostsAShortCopyHoweverLateTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	const held, missed, valueBytes = 400, 30, 100 << 10
 	limits := replica.DefaultLimits()
-	limits.TailBytes, limits.MinLogBytes = 1<<20, 4<<20
+	limits.RetainedLogBytes, limits.MinLogBytes = 1<<20, 4<<20
 	c := founded(t, Config{Limits: limits, UnreadableLogs: true})
 	m := followers(c)[0]
 	put := func(from, count int) {

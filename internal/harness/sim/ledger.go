@@ -74,7 +74,7 @@ func (l *ledger) started(p *process, from datadir.Recovered, trustDisk bool) {
 	}
 	w := &p.witness
 	w.durable = from.State
-	if !trustDisk || !from.State.Whole {
+	if !trustDisk || !from.State.NoKnownLoss {
 		w.mustReach = uint64(len(l.committed))
 	}
 	w.put(l.find(p, from.Base))
@@ -353,7 +353,7 @@ func (l *ledger) sentDurable(p *process, d *wire.Durable) {
 	case int(e.Index) >= len(l.committed): // or else it may have come in a copy of the state
 		l.c.fail("durable on a majority", "%s vouched for %v, which is not on its disk", p.name, e.Position)
 	}
-	if d.Released > 0 {
+	if d.Committable > 0 {
 		l.c.Reached["entries released to far followers"]++
 	}
 }
@@ -371,7 +371,7 @@ func (l *ledger) sentReport(p *process, to uint64, r *wire.Report) {
 	}
 	// Applied, unapplied and uncommitted entries each have their limit.
 	limits := l.c.cfg.Limits
-	if held := last.total - base.total; held > max(limits.TailBytes, limits.CatchUpTailBytes)+limits.WindowBytes+2*l.slack() {
+	if held := last.total - base.total; held > max(limits.RetainedLogBytes, limits.CatchUpTailBytes)+limits.WindowBytes+2*l.slack() {
 		l.c.fail("bounded queues", "%s holds %d bytes of log in memory, from %d to %d, having applied %d", p.name, held, r.FirstIndex, r.LastIndex, r.Applied)
 	}
 	m := l.c.machine(to)

@@ -121,7 +121,7 @@ func (m *Machine) start(continues bool) {
 	m.store.LimitVersion(m.program)
 	m.newestRun = max(m.newestRun, m.program)
 	files, recovered, err := datadir.Open(m.Disk, m.identity(),
-		datadir.Options{SegmentBytes: c.cfg.SegmentBytes, TailBytes: c.cfg.Limits.TailBytes / 4}, replica.Machine(m.store))
+		datadir.Options{SegmentBytes: c.cfg.SegmentBytes, RetainedLogBytes: c.cfg.Limits.RetainedLogBytes / 4}, replica.Machine(m.store))
 	if err != nil {
 		c.Reached["recovery interrupted"]++
 		m.exit(err)

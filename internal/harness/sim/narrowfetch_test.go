@@ -24,7 +24,7 @@ func TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries(t *testing.T) {
 
 func catchUpOnANarrowLink(t *testing.T, valueBytes int, bytesASecond int) error {
 	cfg := smallPieces(3, 0)
-	cfg.Limits.TailBytes = 8 << 20
+	cfg.Limits.RetainedLogBytes = 8 << 20
 	c := founded(t, cfg)
 	leader, m := c.Leader(), followers(c)[0]
 	write := func() {

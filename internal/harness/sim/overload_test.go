@@ -16,7 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// An offering is a call made straight at a door, outside the checked history.
+// An offering is a call made straight at a frontend, outside the checked history.
 type offering struct {
 	service.Answer
 	done bool
@@ -189,7 +189,7 @@ func TestTheMemoryBudgetRefusesGrowthButNotDeletes(t *testing.T) {
 func TestACopyOverANarrowLinkWastesLittle(t *testing.T) {
 	const keys, valueBytes = 300, 100 << 10
 	limits := replica.DefaultLimits()
-	limits.TailBytes = 1 << 20
+	limits.RetainedLogBytes = 1 << 20
 	c := founded(t, Config{Limits: limits})
 	m := followers(c)[0]
 	m.Kill()

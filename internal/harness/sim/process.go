@@ -156,7 +156,7 @@ func (p *process) turn() {
 }
 
 func (p *process) startAgainIfStranded() bool {
-	stranded, confirmed := p.replica.Stranded()
+	stranded, confirmed := p.replica.MustReload()
 	if stranded {
 		p.c.Reached["stranded leader starts again"]++
 		p.close()

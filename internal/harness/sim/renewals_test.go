@@ -36,7 +36,7 @@ func renewMany(c *Cluster, door *Machine) {
 
 func leases(c *Cluster) int { return c.ledger.store.Leases() }
 
-// delayForwarding makes the way to the leader long, which holds the doors to a few renewals a round trip.
+// delayForwarding makes the way to the leader long, which holds the frontends to a few renewals a round trip.
 func delayForwarding(c *Cluster) { delayEveryLink(c, 20*ms) }
 
 func TestExpiryWaitsForRenewalsThatQueue(t *testing.T) {

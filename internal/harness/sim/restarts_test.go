@@ -148,7 +148,7 @@ func TestAWriteInFlightAtAnAcceptedRiskDoesNotRunInTheNewHistory(t *testing.T) {
 
 func TestAProcessThatEndsBetweenACopyAndItsLogStillResumes(t *testing.T) {
 	limits := replica.DefaultLimits()
-	limits.TailBytes, limits.MinLogBytes = 1<<10, 1<<10
+	limits.RetainedLogBytes, limits.MinLogBytes = 1<<10, 1<<10
 	c := founded(t, Config{Replicas: 3, Records: true, Limits: limits, UnreadableLogs: true})
 	laggard, others := c.Machines[0], c.Machines[1:]
 	killAll(c.Machines...)

@@ -82,7 +82,7 @@ func randomConfig(seed uint64) Config {
 		SegmentBytes: int64(pick(r, 4*kb, 16*kb)),
 		Limits: replica.Limits{
 			FrontendBytes: pick(r, 4*kb, 32*kb), RenewalBytes: 4 * kb, BatchBytes: batch, WindowBytes: window, BacklogBytes: window * pick(r, 2, 4),
-			TailBytes: pick(r, 2*kb, 8*kb, 64*kb), FetchBytes: batch * pick(r, 1, 4), CopyBytesASecond: pick(r, 64*kb, 1024*kb),
+			RetainedLogBytes: pick(r, 2*kb, 8*kb, 64*kb), FetchBytes: batch * pick(r, 1, 4), CopyBytesASecond: pick(r, 64*kb, 1024*kb),
 			MinLogBytes: log, MaxLogBytes: log * pick[int64](r, 1, 4), HeavyLogBytesASecond: []int64{0, kb / 4, 4 * kb}[seed/7%3],
 			ModestDiskBytesASecond: []int64{256 * kb, 4096 * kb}[seed/21%2],
 			HistoryBytes:           int64(pick(r, kb, 8*kb, 1024*kb)), QuotaBytes: 1 << 30,

@@ -46,7 +46,7 @@ func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
 				}
 			}
 			c.Run(2 * time.Second)
-			// The batches of the leader's own door, which it always sends itself, are not counted.
+			// The batches of the leader's own frontend, which it always sends itself, are not counted.
 			if spared != (appended < forwarded) || spared != (copied > 0) {
 				t.Errorf("doors forwarded %d bytes and copied %d, and the leader sent %d", forwarded, copied, appended)
 			}
@@ -110,7 +110,7 @@ func TestSpreadingWaitsForNoMachine(t *testing.T) {
 func TestOnlyABusyDonorSlowsACopy(t *testing.T) {
 	copyTakes := func(latency time.Duration, disturb func(c *Cluster, donor *Machine)) time.Duration {
 		limits := replica.DefaultLimits()
-		limits.TailBytes, limits.CopyBytesASecond = 1<<20, 20<<20
+		limits.RetainedLogBytes, limits.CopyBytesASecond = 1<<20, 20<<20
 		c := founded(t, Config{Limits: limits, Latency: latency})
 		m := followers(c)[0]
 		m.Kill()
@@ -144,7 +144,7 @@ func TestOnlyABusyDonorSlowsACopy(t *testing.T) {
 func TestACopyFindsTheWidestLink(t *testing.T) {
 	for wide := range 3 {
 		limits := replica.DefaultLimits()
-		limits.TailBytes, limits.CopyBytesASecond = 1<<20, 20<<20
+		limits.RetainedLogBytes, limits.CopyBytesASecond = 1<<20, 20<<20
 		c := founded(t, Config{Limits: limits})
 		m, donors := followers(c)[0], followers(c)[1:]
 		m.Kill()

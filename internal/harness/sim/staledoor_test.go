@@ -74,7 +74,7 @@ func TestAWriteThroughAReplicaThatWasLongPausedIsNotTooOld(t *testing.T) {
 
 func TestNewWritesAtAWokenReplicaThatMustCopyTheStateAreNotInDoubt(t *testing.T) {
 	limits := replica.DefaultLimits()
-	limits.TailBytes = 4 << 10
+	limits.RetainedLogBytes = 4 << 10
 	c := founded(t, Config{Replicas: 3, Limits: limits})
 	for _, m := range c.Machines {
 		m.tainted = true

@@ -80,7 +80,7 @@ func TestACopyThroughOneNarrowQueueAbandonsLittle(t *testing.T) {
 	t.Parallel()
 	const keys, valueBytes = 160, 100e3
 	limits := replica.DefaultLimits()
-	limits.TailBytes = 1 << 20
+	limits.RetainedLogBytes = 1 << 20
 	c := founded(t, Config{Replicas: 3, Limits: limits})
 	leader, m := c.Leader(), followers(c)[0]
 	m.Kill()

@@ -62,7 +62,7 @@ func (m *Machine) emptyWhenSafe(refused *vfs.Mem) {
 func (l *ledger) marksAfter(index uint64) (marks int) {
 	for _, e := range l.committed {
 		decoded := new(wire.Entry)
-		if e.Index > index && decoded.UnmarshalVTUnsafe(e.data) == nil && decoded.Mark != 0 {
+		if e.Index > index && decoded.UnmarshalVTUnsafe(e.data) == nil && decoded.Tag != 0 {
 			marks++
 		}
 	}

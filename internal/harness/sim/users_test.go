@@ -55,7 +55,7 @@ func TestAWriteRefusedForItsTokenNeverRuns(t *testing.T) {
 			asRoot(t, door, api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: auth.Root, Role: auth.Root})
 			asRoot(t, door, api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
 
-			var late *wire.Message // the door's first batch
+			var late *wire.Message // the frontend's first batch
 			c.overhear = func(_, _ *Machine, m *wire.Message) {
 				if len(forwarded(m).GetCommands()) > 0 && late == nil {
 					if late = proto.CloneOf(m); fate != "duplicated" {

@@ -189,7 +189,7 @@ func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
 	}
 	plan := must(budget.Share(budget.Wishes{Total: budget.Least}))
 	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
-		plan.Limits.TailBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
+		plan.Limits.RetainedLogBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
 	}
 	cfg.Budget = plan
 }

@@ -28,15 +28,15 @@ const (
 	// the distance by which the heap may pass its limit before a collection ends.
 	programBytes = 48 << 20
 
-	fullGarbageBytes = 640 << 20
-	fullInboxBytes   = 32 << 20
-	fullUnsentBytes  = 100 << 20
-	fullFrameBytes   = 48 << 20
-	fullLoginBytes   = 64 << 20
-	fullHeldBytes    = 64 << 20
-	fullSlackBytes   = 128 << 20
-	leastSlackBytes  = 16 << 20
-	leastDoorBytes   = 2 << 20
+	fullGarbageBytes   = 640 << 20
+	fullInboxBytes     = 32 << 20
+	fullUnsentBytes    = 100 << 20
+	fullFrameBytes     = 48 << 20
+	fullLoginBytes     = 64 << 20
+	fullHeldBytes      = 64 << 20
+	fullSlackBytes     = 128 << 20
+	leastSlackBytes    = 16 << 20
+	leastFrontendBytes = 2 << 20
 	// leastFetchBytes is about what TCP carries in a round trip. With less, a far replica could not outrun the writes.
 	leastFetchBytes = 4 << 20
 
@@ -114,10 +114,10 @@ func (m machine) share(w Wishes) (Plan, error) {
 	}
 	shrink := p.shrink
 	l := &p.Limits
-	for _, limit := range []*int{&l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
+	for _, limit := range []*int{&l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.RetainedLogBytes} {
 		*limit = shrink(*limit)
 	}
-	l.FrontendBytes = max(shrink(l.FrontendBytes), leastDoorBytes)
+	l.FrontendBytes = max(shrink(l.FrontendBytes), leastFrontendBytes)
 	l.FetchBytes = max(shrink(l.FetchBytes), leastFetchBytes)
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.CatchUpTailBytes = int(p.Total / catchUpShare)
@@ -174,7 +174,7 @@ func (p Plan) reserved() int64 {
 	l := p.Limits
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
-	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
+	log := l.RetainedLogBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
 	calls := l.FrontendBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
 	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)

@@ -78,7 +78,7 @@ func TestWhatCannotBeTakenBackFitsTheBudget(t *testing.T) {
 // liveBytes is the heap with every queue full.
 func liveBytes(p Plan) int {
 	l := p.Limits
-	return l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.FrontendBytes + l.RenewalBytes*3/2 +
+	return l.RetainedLogBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.FrontendBytes + l.RenewalBytes*3/2 +
 		2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
 		l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
 		fixedBytes - programBytes

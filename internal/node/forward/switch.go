@@ -66,13 +66,13 @@ type Config struct {
 
 // A Switch chooses the source for each call and stream. Its methods are safe for concurrent use.
 type Switch struct {
-	cfg        Config
-	ready      atomic.Pointer[runningRelay] // nil unless the replica is behind, and the relay can serve
-	stranded   atomic.Bool
-	lagging    atomic.Bool
-	starved    atomic.Bool
-	diverted   atomic.Pointer[runningRelay] // nil unless the replica lags, and the relay can serve
-	lagChanged chan struct{}
+	cfg           Config
+	ready         atomic.Pointer[runningRelay] // nil unless the replica is behind, and the relay can serve
+	peersUnusable atomic.Bool
+	lagging       atomic.Bool
+	starved       atomic.Bool
+	diverted      atomic.Pointer[runningRelay] // nil unless the replica lags, and the relay can serve
+	lagChanged    chan struct{}
 	// undecided has the calls and streams that wait for a source. The servers limit those.
 	undecided *queue.Queue[waiter]
 
@@ -107,8 +107,8 @@ func New(cfg Config) *Switch {
 	}
 }
 
-// Stranded reports whether the replica is behind, and its peers have proved of no use.
-func (s *Switch) Stranded() bool { return s.stranded.Load() }
+// PeersUnusable reports whether the replica is behind, and its peers have proved of no use.
+func (s *Switch) PeersUnusable() bool { return s.peersUnusable.Load() }
 
 // DivertWrites says whether the replica lags. New writes, and renewals, then go to the peers, unless those cannot serve yet. It does not block.
 func (s *Switch) DivertWrites(lagging bool) {
@@ -174,9 +174,9 @@ func (s *Switch) review(ctx context.Context, status *service.Status, waiters []w
 		to, s.usableAt = s.relay, time.Now()
 	}
 	unserved := status.Behind && to == nil
-	s.stranded.Store(unserved && time.Since(s.usableAt) >= connectWait)
+	s.peersUnusable.Store(unserved && time.Since(s.usableAt) >= connectWait)
 	s.announce(to)
-	if unserved && !s.Stranded() {
+	if unserved && !s.PeersUnusable() {
 		return waiters
 	}
 	for _, decide := range waiters {
@@ -224,7 +224,7 @@ func (s *Switch) tendRelay(ctx context.Context, behind bool) {
 	case behind:
 		relay, err := s.cfg.NewRelay(s.cfg.Peers())
 		if err != nil {
-			return // There is no peer, so it is soon stranded.
+			return // There is no peer, so PeersUnusable soon holds.
 		}
 		ctx, stop := context.WithCancel(ctx)
 		s.relay = &runningRelay{relay, stop}

@@ -13,15 +13,15 @@ var waiters atomic.Int32
 // IsWanted reports whether anybody is waiting in AwaitBelow.
 func IsWanted() bool { return waiters.Load() > 0 }
 
-// AwaitBelow waits for the heap to hold no more than so many bytes, and reports whether it came to that within patience.
+// AwaitBelow waits for the heap to hold no more than so many bytes, and reports whether it came to that within timeout.
 // It may start collections, so few goroutines should call it at a time.
-func AwaitBelow(bytes int, patience time.Duration) bool {
+func AwaitBelow(bytes int, timeout time.Duration) bool {
 	isBelow := func() bool { return objectBytes() <= bytes }
-	for pause := patience / 64; ; pause *= 2 {
+	for pause := timeout / 64; ; pause *= 2 {
 		if !isBelow() {
 			runtime.GC()
 		}
-		if below := isBelow(); below || pause >= patience {
+		if below := isBelow(); below || pause >= timeout {
 			return below
 		}
 		waiters.Add(1)

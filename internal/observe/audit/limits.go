@@ -13,7 +13,7 @@ const (
 	// denialsASecond keeps strangers, who need no password to be denied, from filling the disk: a flood writes about
 	// 2 GB a day. A burst may still fill the queue, as when thousands of tokens are voided at once.
 	denialsASecond = 100
-	// patience is how long a start or a stop waits for the file, which a healthy disk needs milliseconds for.
+	// timeout is how long a start or a stop waits for the file, which a healthy disk needs milliseconds for.
 	// It is also how often the file is synced, a failed write is tried again, and a gap is recorded.
-	patience = time.Second
+	timeout = time.Second
 )

@@ -96,7 +96,7 @@ func Open(cfg Config, member string, log *slog.Logger) (*Log, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--audit-log: %w", err)
 		}
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		l.log.Warn("the audit log is slow to open; its lines wait in memory")
 	}
 	return l, nil
@@ -110,7 +110,7 @@ func (l *Log) Close() {
 	close(l.closing)
 	select {
 	case <-l.done:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		l.log.Error("stopping without the last lines of the audit log, whose file does not take them")
 	}
 }
@@ -178,7 +178,7 @@ func (l *Log) encode(lines ...*Line) []byte {
 
 // run writes until the Log is closed. While the file fails it takes no more lines, so that the queues decide which are kept.
 func (l *Log) run(f *file) {
-	tick := time.NewTicker(patience)
+	tick := time.NewTicker(timeout)
 	defer tick.Stop()
 	var failure error
 	for open := true; open; {

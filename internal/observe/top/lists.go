@@ -91,7 +91,7 @@ func distinct[T any, ID comparable](items []T, identity func(T) ID) (kept []T) {
 	return kept
 }
 
-// expiredOf merges the replicas' lists. Of each expiry it believes the greatest age, since a laggard's clock is behind.
+// expiredOf merges the replicas' lists. Of each expiry it believes the greatest age, since a lagging replica's clock is behind.
 func expiredOf(reports []*api.LeaseReport, limit int) []Lease {
 	slices.SortStableFunc(reports, func(a, b *api.LeaseReport) int {
 		return cmp.Or(cmp.Compare(b.ExpiredIndex, a.ExpiredIndex), cmp.Compare(b.ExpiredAgo, a.ExpiredAgo))

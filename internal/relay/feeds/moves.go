@@ -18,8 +18,8 @@ const (
 	// A feed stays away from the replicas that have turned it away for shortShun, or for longShun if another has taken it.
 	shortShun = 500 * time.Millisecond
 	longShun  = 5 * time.Second
-	// strandedAfter is how long a relay may reach no replica before it lets go of the clients that can do better elsewhere.
-	strandedAfter = 2 * time.Second
+	// noUpstreamAfter is how long a relay may reach no replica before it lets go of the clients that can do better elsewhere.
+	noUpstreamAfter = 2 * time.Second
 
 	// A stream costs a replica about as much as streamCost watches.
 	streamCost = 2
@@ -40,15 +40,15 @@ type mover struct {
 	own, pooled line // wait for a link. The pace of the second is also for feeds that leave one for a better
 	optional    pace
 
-	best       routing.State // of any link
-	strandedAt time.Duration // routing.Never while some link is heard from
+	best         routing.State // of any link
+	noUpstreamAt time.Duration // routing.Never while some link is heard from
 }
 
 func newMover() mover {
 	return mover{
 		own: line{pace: newPace(movesASecond, poolWeight)}, pooled: line{pace: newPace(movesASecond, poolWeight)},
 		optional: newPace(optionalMovesASecond, optionalMovesAtOnce),
-		best:     routing.Absent, strandedAt: routing.Never,
+		best:     routing.Absent, noUpstreamAt: routing.Never,
 	}
 }
 
@@ -74,9 +74,9 @@ func (set *Set) judgeLinks(now time.Duration) {
 		m.best = min(m.best, l.State())
 	}
 	if m.best < routing.Silent {
-		m.strandedAt = routing.Never
+		m.noUpstreamAt = routing.Never
 	} else {
-		m.strandedAt = min(m.strandedAt, now+strandedAfter)
+		m.noUpstreamAt = min(m.noUpstreamAt, now+noUpstreamAfter)
 	}
 }
 
@@ -266,8 +266,8 @@ func (f *feed) visit(now time.Duration) {
 	set.visits.Set(&f.visitAt, f, now+interval)
 
 	// A replica that is cut off before f's place answers no probe, which a stream awaits before it is sent elsewhere.
-	stuck := set.cutOff() && f.probing && now-f.freshAt > watching.ProbeInterval+strandedAfter
-	if stuck || now >= set.mover.strandedAt {
+	stuck := set.cutOff() && f.probing && now-f.freshAt > watching.ProbeInterval+noUpstreamAfter
+	if stuck || now >= set.mover.noUpstreamAt {
 		f.letGo()
 	}
 	f.endUnread(now)

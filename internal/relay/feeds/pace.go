@@ -24,7 +24,7 @@ func (p *pace) spend(now time.Duration, units int) {
 	p.paidUntil = max(p.paidUntil, now) + time.Duration(units)*p.each
 }
 
-// A line is feeds that wait for something at a pace. Their parties take turns.
+// A line is feeds that wait for something at a pace. Their tenants take turns.
 type line struct {
 	pace  pace
 	feeds share.Turns[*feed]

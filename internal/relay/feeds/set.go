@@ -104,7 +104,7 @@ type Set struct {
 
 	watchRoom, requestRoom *share.Limit
 	heldRoom               *share.Ledger
-	feedRoom               *share.Ledger // the replicas' streams, which they may count against the relay as one party
+	feedRoom               *share.Ledger // the replicas' streams, which they may count against the relay as one tenant
 }
 
 type frame struct {

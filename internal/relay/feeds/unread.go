@@ -16,8 +16,8 @@ const (
 	unreadBytes = 128 << 20
 	// Events of up to smallEventBytes are part of what a stream costs.
 	smallEventBytes = 16 << 10
-	// unreadPatience is how long a stream may leave larger ones unread while others wait for room.
-	unreadPatience = 10 * time.Second
+	// unreadTimeout is how long a stream may leave larger ones unread while others wait for room.
+	unreadTimeout = 10 * time.Second
 )
 
 // errUnread has the code on which clients open another stream and resume.
@@ -89,7 +89,7 @@ func (u *unreadEvents) release(s *stream) {
 
 // mustGiveWay reports whether s has long held more than its part of room that another waits for.
 func (u *unreadEvents) mustGiveWay(s *stream, now time.Duration) bool {
-	return s.debt != nil && now-s.debt.since >= unreadPatience && u.room.OverShare(*s.holder.Load(), u.bytes/2)
+	return s.debt != nil && now-s.debt.since >= unreadTimeout && u.room.OverShare(*s.holder.Load(), u.bytes/2)
 }
 
 func (u *unreadEvents) isWanted(now time.Duration) bool { return now < u.wantedUntil }

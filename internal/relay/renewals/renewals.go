@@ -1,5 +1,5 @@
 // Package renewals joins the renewals of a relay's clients into sets, on those clients' own goroutines.
-// The relay's loop, its links and the replicas' doors then do their work once for each set.
+// The relay's loop, its links and the replicas' frontends then do their work once for each set.
 //
 //   - Renewals share a set only if they have the same credential.
 //   - While any set is unanswered, others are handed on at most once in spacing. They grow until they are sealed.
@@ -49,7 +49,7 @@ type Gatherer struct {
 type key struct {
 	credential string
 	scope      api.Scope
-	party      share.Tenant // zero without a credential, when it would be each worker's address
+	tenant     share.Tenant // zero without a credential, when it would be each worker's address
 }
 
 func keyOf(c *service.Call) key {

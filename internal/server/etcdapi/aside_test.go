@@ -80,7 +80,7 @@ func TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere(t *tes
 					}
 				}
 				f.keepAdopting(t, stance)
-				for deadline := time.Now().Add(lobbyPatience / 2); f.inLobby() > 0; time.Sleep(time.Millisecond) {
+				for deadline := time.Now().Add(maxParkTime / 2); f.inLobby() > 0; time.Sleep(time.Millisecond) {
 					if time.Now().After(deadline) {
 						t.Fatal("the client was not let in again")
 					}

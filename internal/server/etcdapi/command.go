@@ -42,7 +42,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 	nameHolder(ctx, command)
 	call := &service.Call{
 		Command: command,
-		Tenant:  service.PartyOf(s.backend, command, AddressOf(ctx)),
+		Tenant:  service.TenantOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
 		From:    senderOf(ctx),
 		Tracing: service.Tracing{Parent: traceParentOf(ctx)},

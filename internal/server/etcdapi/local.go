@@ -57,7 +57,7 @@ func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 		if remote.Streaming {
 			remote = noteStreams(remote)
 		}
-		g.methods[name], g.remote[name] = m, g.heedGlimpses(remote)
+		g.methods[name], g.remote[name] = m, g.heedOpenings(remote)
 	}
 	for _, m := range desc.Methods {
 		add(m.MethodName, "unary", method{service: service, unary: m.Handler})

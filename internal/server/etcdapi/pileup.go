@@ -47,7 +47,7 @@ func (w *watches) pilesUp() bool {
 		p.found = false
 	case !p.found && p.movable && p.watches <= mostWatchesToMove:
 		late := w.sink.holds(backlogStepBytes) || w.callGate.stance() == Distant && w.sink.holds(1)
-		p.found = late && !w.steered.Stranded() && visitOf(w.steered).maySendOn(p.began)
+		p.found = late && !w.steered.HasNoOtherEndpoint() && visitOf(w.steered).maySendOn(p.began)
 	}
 	return p.found
 }

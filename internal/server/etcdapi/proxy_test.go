@@ -60,7 +60,7 @@ func TestASlowReplicaKeepsNoProxyInItsLobby(t *testing.T) {
 	slow.answerAll(t, service.Answer{})
 	cli := stockClient(t, &fixture{address: balance(t, healthy, slow)})
 	slow.keepAdopting(t, Slow)
-	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience*3/4)
+	ctx, cancel := context.WithTimeout(t.Context(), maxParkTime*3/4)
 	defer cancel()
 	for n, began := 0, time.Now(); time.Since(began) < 2*time.Second; n++ {
 		if _, err := cli.Get(ctx, fmt.Sprint(n)); err != nil {
@@ -75,7 +75,7 @@ func TestASlowReplicaServesAProxyThatConnectsAnewForEachAttempt(t *testing.T) {
 	slow.refuseBadTokens(t)
 	cli := stockClient(t, &fixture{address: balanceOver(t, &http.Transport{DisableKeepAlives: true}, slow)})
 	slow.keepAdopting(t, Slow)
-	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxParkTime)
 	defer cancel()
 	if _, err := cli.Put(ctx, "k", "v"); err != nil {
 		t.Error("a put:", err)

@@ -194,7 +194,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	c.Call = service.Call{Command: &c.command, Tenant: s.Caller().Tenant, Client: s.Caller().Client, From: senderOf(ctx), Done: c.done}
 	c.Repeat = request.resubmitted                                         // so that it does not count as new demand
 	if op == api.Op_OP_AUTHENTICATE || c.Tenant == share.Unauthenticated { // who may have been recognized since
-		c.Tenant = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
+		c.Tenant = service.TenantOf(g.backend, &c.command, AddressOf(ctx))
 	}
 	c.beginTrace(ctx)
 	var err error

@@ -8,7 +8,7 @@ import (
 )
 
 // ClientRoundTrips samples what the kernel knows of etcd's Go clients. Most of those that have lately been heard, or
-// that wait in the lobby, are at least near away, and most of all are at most far away. Either is zero if there is none.
+// that are parked, are at least near away, and most of all are at most far away. Either is zero if there is none.
 func (s *Server) ClientRoundTrips() (near, far time.Duration) {
 	const sampled, lately = 16, 2 * time.Second
 	var sockets []h2.Socket

@@ -78,7 +78,7 @@ type Server struct {
 	limits      h2.Limits
 	current     *generation // nil until a client needs one
 	parkedConns parkedConns
-	glimpses    glimpses
+	openings    openings
 	crowd       int // the constant, but in tests
 	goodbyes    chan struct{}
 	starvedAt   time.Time

@@ -42,7 +42,7 @@ func (s *Server) LimitMemory(messageBytes, callBytes int) {
 // ShareHeap has huge responses that go unread give way while isWanted. It must come after LimitMemory, and before any call.
 func (s *Server) ShareHeap(isWanted func() bool) { s.limits.Room.HeapIsWanted = isWanted }
 
-// AddressOf returns the party of the address that a call came from.
+// AddressOf returns the tenant of the address that a call came from.
 func AddressOf(ctx context.Context) share.Tenant {
 	if p, ok := peer.FromContext(ctx); ok {
 		return share.Address(p.Addr)

@@ -94,13 +94,13 @@ func (s *Server) Adopt(stance Mode) {
 	case stance.dismisses() && previous.dismisses():
 		s.parkedConns.forgetAbsent()
 		if g != nil {
-			g.giveGlimpses()
+			g.giveOpenings()
 		}
 	case cannotServe && couldNotServe:
 		admitted = s.parkedConns.admitOverdue(asideFor)
 	default:
 		admitted = s.parkedConns.admit()
-		s.glimpses.hosts = nil
+		s.openings.hosts = nil
 	}
 	if g != nil && stance == Starved && previous != Starved {
 		goodbyes := make(chan struct{})
@@ -140,7 +140,7 @@ func (s *Server) Goodbyes() <-chan struct{} {
 	return s.goodbyes
 }
 
-// PutsOffAccepting reports whether new connections should be left in the listener's queue for now. Their places in the lobby are then kept.
+// PutsOffAccepting reports whether new connections should be left in the listener's queue for now. Their places among the parked are then kept.
 func (s *Server) PutsOffAccepting() bool {
 	if !poll.Closing() && !s.Preoccupied() {
 		return false
@@ -234,7 +234,7 @@ func (s *Server) expectBack(remote net.Addr, etcdClient bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.parkedConns.expect(hostOf(remote))
-		s.glimpses.sentAway(hostOf(remote))
+		s.openings.sentAway(hostOf(remote))
 	}
 }
 

@@ -118,7 +118,7 @@ func renewPastExpiry(t *testing.T, triedFirst bool) error {
 	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
 	slow.keepAdopting(t, Slow)
 	ended := async(stream.Recv)
-	for n, began := 0, time.Now(); len(ended) == 0 && time.Since(began) < lobbyPatience; n++ {
+	for n, began := 0, time.Now(); len(ended) == 0 && time.Since(began) < maxParkTime; n++ {
 		_, _ = cli.Get(t.Context(), fmt.Sprint(n))
 		time.Sleep(50 * time.Millisecond)
 	}

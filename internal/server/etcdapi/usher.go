@@ -175,7 +175,7 @@ func (u *callGate) rule(t *gatedCall, now time.Duration, wary bool) ruling {
 		return bounce
 	case stance == Welcoming && wary && waited < stuckHold:
 		return hold
-	case stance == Welcoming, stance.deflects() && (t.tied || t.stream != nil && t.stream.InGlimpse()):
+	case stance == Welcoming, stance.deflects() && (t.tied || t.stream != nil && t.stream.InBriefOpening()):
 		return letIn
 	}
 	b := u.bouncesOf(t, now)
@@ -215,7 +215,7 @@ func (t *gatedCall) mayBounce(b *bounces) bool {
 	case t.stream == nil:
 		return b.count < deflections
 	case !t.unary:
-		return b.count < deflections && !t.stream.Stranded()
+		return b.count < deflections && !t.stream.HasNoOtherEndpoint()
 	case b.count == 0 || b.count < deflections && t.stream.HasOtherEndpoints():
 		return t.stream.MayBounce(b.hash)
 	}

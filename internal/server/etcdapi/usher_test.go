@@ -119,8 +119,8 @@ func TestTheLobbyHoldsThoseSentAwayAndLetsThemInAtAPace(t *testing.T) {
 			l.expect(hostOf(from(1).RemoteAddr()))
 		}
 		for round := range 2 {
-			time.Sleep(lobbyPatience)
-			l.dismiss(lobbyPatience)
+			time.Sleep(maxParkTime)
+			l.dismiss(maxParkTime)
 			for range clients {
 				l.enter(from(1))
 			}

@@ -10,9 +10,9 @@ const concludeInterval = 10 * time.Millisecond
 
 // Conclude goes between GoAway and Close, so that Close leaves no client in doubt, however late that reads.
 // It tells each which of its calls were read. gRPC repeats the others by itself, even if it sends them after the close.
-// Calls whose requests are incomplete end with err. It then waits, for patience at most, for the answers to those that cannot be repeated.
-func (s *Server) Conclude(err error, patience time.Duration) {
-	deadline := time.After(patience)
+// Calls whose requests are incomplete end with err. It then waits, for timeout at most, for the answers to those that cannot be repeated.
+func (s *Server) Conclude(err error, timeout time.Duration) {
+	deadline := time.After(timeout)
 	defer s.shards.AwaitFlushed()
 	owed := s.list(true)
 	for _, c := range owed {

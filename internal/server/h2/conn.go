@@ -43,7 +43,7 @@ type conn struct {
 	fragile             atomic.Bool // it has brought a call whose method is Unrepeated
 	tried               atomic.Bool // its trials have reached a finding
 	dismissed           atomic.Bool // set, under mu, with the first GOAWAY
-	glimpse             bool        // see Server.Glimpse
+	briefOpening        bool        // see Server.OpenBriefly
 	servedAt, settledAt time.Time
 
 	reader
@@ -123,7 +123,7 @@ func (c *conn) reset(stream uint32, why http2.ErrCode) {
 func (c *conn) idle(stream uint32) bool { return stream%2 == 0 || stream > c.lastStream && !c.final }
 
 func (c *conn) farewell(f Farewell) {
-	if !c.glimpse && !c.seenOff.Swap(true) {
+	if !c.briefOpening && !c.seenOff.Swap(true) {
 		f(c.socket.RemoteAddr(), c.etcdClient.Load() && !c.proxied.Load())
 	}
 }

@@ -8,7 +8,7 @@ func (s *Server) Dismissals(err error) []func() {
 			c.goAway()
 			c.recall(err, false)
 		}
-		if c.isStranded() {
+		if c.hasNoOtherEndpoint() {
 			last = append(last, dismiss)
 		} else {
 			first = append(first, dismiss)

@@ -74,8 +74,8 @@ func (c *conn) passesOn(s *Stream) bool {
 // refuseAtFirstRequest lets the client send that, and those right behind it. If gRPC is already repeating the stream,
 // and finds it refused as it sends them again, it reports io.EOF, and etcd's client gives up its watches.
 func (s *Stream) refuseAtFirstRequest() {
-	const patience = time.Second
-	s.AwaitRequest(patience)
+	const timeout = time.Second
+	s.AwaitRequest(timeout)
 	s.AwaitReplay()
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()

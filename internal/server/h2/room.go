@@ -21,14 +21,14 @@ const (
 	lookEvery     = time.Millisecond
 	lookingPart   = 5
 	thoroughEvery = 32
-	// A party's line is stuck if none of its claims has been granted for so long.
+	// A tenant's line is stuck if none of its claims has been granted for so long.
 	stuckAfter = 3 * time.Second
 	// Room is wanted once a claim has waited for wantedAfter, and for wantedFor afterwards.
 	wantedAfter, wantedFor = 250 * time.Millisecond, 2 * time.Second
 )
 
-// UnreadPatience is how long a response that its client can ask for again may go unread, while its room is wanted.
-const UnreadPatience = 10 * time.Second
+// UnreadTimeout is how long a response that its client can ask for again may go unread, while its room is wanted.
+const UnreadTimeout = 10 * time.Second
 
 // A Room is a limit on messages, and the line of those who wait for some of it. Its methods are safe
 // for concurrent use, and do not block.
@@ -46,23 +46,23 @@ type Room struct {
 
 	mu      sync.Mutex
 	joined  []Claim // since the last look
-	parties map[share.Tenant]*waitingParty
+	tenants map[share.Tenant]*waitingTenant
 	wants   map[share.Tenant]want
 }
 
-// A want says that a party's claim had waited for wantedAfter, and what the party and that client held.
+// A want says that a tenant's claim had waited for wantedAfter, and what the tenant and that client held.
 type want struct {
-	at            time.Time
-	party, client int64
+	at             time.Time
+	tenant, client int64
 }
 
-type waitingParty struct {
+type waitingTenant struct {
 	claims            int
 	grantedAt, leftAt time.Time
 }
 
-// forgotten keeps a party whose line is stuck for a while after that has emptied, so that its next claim need not find that out again.
-func (p *waitingParty) forgotten(now time.Time) bool {
+// forgotten keeps a tenant whose line is stuck for a while after that has emptied, so that its next claim need not find that out again.
+func (p *waitingTenant) forgotten(now time.Time) bool {
 	return p.claims == 0 && (p.leftAt.Sub(p.grantedAt) < stuckAfter || now.Sub(p.leftAt) >= stuckAfter)
 }
 
@@ -89,7 +89,7 @@ func NewRoom(limit *share.Limit) *Room {
 	return &Room{
 		HeapIsWanted: func() bool { return false },
 		limit:        limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart),
-		parties: map[share.Tenant]*waitingParty{}, wants: map[share.Tenant]want{},
+		tenants: map[share.Tenant]*waitingTenant{}, wants: map[share.Tenant]want{},
 	}
 }
 
@@ -132,13 +132,13 @@ func (r *Room) grant(h share.Holder, bytes, later int) bool {
 	return r.fits(bytes) && r.limit.TakeLeaving(h, int64(bytes), int64(later)+r.limit.Capacity()/sparePart)
 }
 
-// TakeInTurn grants a claim at once, if there is room and none of its party's is in the line.
+// TakeInTurn grants a claim at once, if there is room and none of its tenant's is in the line.
 func (r *Room) TakeInTurn(h share.Holder, bytes int) bool { return r.takeInTurn(h, bytes, 0) }
 
 func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 	if r.length.Load() > 0 {
 		r.mu.Lock()
-		waits := r.parties[h.Tenant] != nil && r.parties[h.Tenant].claims > 0
+		waits := r.tenants[h.Tenant] != nil && r.tenants[h.Tenant].claims > 0
 		r.mu.Unlock()
 		if waits {
 			return false
@@ -151,10 +151,10 @@ func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 func (r *Room) Wait(c Claim) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.since = time.Now(); r.parties[c.Holder.Tenant] == nil || r.parties[c.Holder.Tenant].forgotten(c.since) {
-		r.parties[c.Holder.Tenant] = &waitingParty{grantedAt: c.since}
+	if c.since = time.Now(); r.tenants[c.Holder.Tenant] == nil || r.tenants[c.Holder.Tenant].forgotten(c.since) {
+		r.tenants[c.Holder.Tenant] = &waitingTenant{grantedAt: c.since}
 	}
-	r.parties[c.Holder.Tenant].claims++
+	r.tenants[c.Holder.Tenant].claims++
 	r.joined = append(r.joined, c)
 	if r.length.Add(1) == 1 {
 		go r.serve()
@@ -162,17 +162,17 @@ func (r *Room) Wait(c Claim) {
 }
 
 // Wanted reports whether somebody has lately had to wait for more than a moment, who held no more than h does. One
-// who held more waits for its own share. Parties are compared, and within one party, clients.
+// who held more waits for its own share. Tenants are compared, and within one tenant, clients.
 // One who waits for the heap wants it of every client that holds a huge amount.
 func (r *Room) Wanted(h share.Holder) bool {
-	party, client := r.limit.Held(h)
+	tenant, client := r.limit.Held(h)
 	if client > int64(r.hugeBytes()) && r.HeapIsWanted() {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for p, w := range r.wants {
-		if time.Since(w.at) < wantedFor && (p == h.Tenant && w.client <= client || p != h.Tenant && w.party <= party) {
+		if time.Since(w.at) < wantedFor && (p == h.Tenant && w.client <= client || p != h.Tenant && w.tenant <= tenant) {
 			return true
 		}
 	}
@@ -186,16 +186,16 @@ func (r *Room) anyWant() bool {
 	return len(r.wants) > 0 || r.HeapIsWanted()
 }
 
-// noteWants keeps, for each party, the client that has lately waited while it held the least. It needs r.mu.
+// noteWants keeps, for each tenant, the client that has lately waited while it held the least. It needs r.mu.
 func (r *Room) noteWants(line []Claim, now time.Time) {
 	maps.DeleteFunc(r.wants, func(_ share.Tenant, w want) bool { return now.Sub(w.at) >= wantedFor })
 	for _, c := range line {
 		if now.Sub(c.since) < wantedAfter {
 			return
 		}
-		party, client := r.limit.Held(c.Holder)
+		tenant, client := r.limit.Held(c.Holder)
 		if w, ok := r.wants[c.Holder.Tenant]; !ok || client <= w.client {
-			r.wants[c.Holder.Tenant] = want{now, party, client}
+			r.wants[c.Holder.Tenant] = want{now, tenant, client}
 		}
 	}
 }
@@ -216,7 +216,7 @@ func (r *Room) serve() {
 		if r.joined = nil; looks%thoroughEvery == 0 {
 			r.noteWants(line, began)
 		}
-		maps.DeleteFunc(r.parties, func(_ share.Tenant, p *waitingParty) bool { return p.forgotten(began) })
+		maps.DeleteFunc(r.tenants, func(_ share.Tenant, p *waitingTenant) bool { return p.forgotten(began) })
 		r.mu.Unlock()
 		before := len(ahead) + len(line)
 		ahead = r.look(ahead, began, looks%thoroughEvery == 0)
@@ -246,16 +246,16 @@ func (r *Room) look(line []Claim, now time.Time, thorough bool) (left []Claim) {
 	return left
 }
 
-func (r *Room) isStuck(party share.Tenant, now time.Time) bool {
+func (r *Room) isStuck(tenant share.Tenant, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return now.Sub(r.parties[party].grantedAt) >= stuckAfter
+	return now.Sub(r.tenants[tenant].grantedAt) >= stuckAfter
 }
 
-func (r *Room) leave(party share.Tenant, moved bool, now time.Time) {
+func (r *Room) leave(tenant share.Tenant, moved bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p := r.parties[party]
+	p := r.tenants[tenant]
 	if moved {
 		p.grantedAt = now
 	}

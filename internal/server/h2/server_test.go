@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var testLimits = Limits{MessageBytes: 1 << 20, Streams: 8, WriteStall: time.Minute, CallStall: time.Hour}
 
-// identify takes the header "user" for the number of one, and other callers for a party without a name.
+// identify takes the header "user" for the number of one, and other callers for a tenant without a name.
 func identify(ctx context.Context) share.Holder {
 	if user := metadata.ValueFromIncomingContext(ctx, "user"); len(user) > 0 {
 		return share.Holder{Tenant: share.User(uint32(user[0][0]))}

@@ -150,9 +150,9 @@ func (s *Stream) Recv() ([]byte, error) {
 	}
 }
 
-// AwaitRequest waits until the client has begun its first request, for patience at most.
-func (s *Stream) AwaitRequest(patience time.Duration) {
-	s.awaitClient(patience, func() bool { return s.requests > 0 || len(s.unread) > 0 })
+// AwaitRequest waits until the client has begun its first request, for timeout at most.
+func (s *Stream) AwaitRequest(timeout time.Duration) {
+	s.awaitClient(timeout, func() bool { return s.requests > 0 || len(s.unread) > 0 })
 }
 
 // AwaitReplay is for a call whose first request has just come. If gRPC is repeating the call, it
@@ -160,9 +160,9 @@ func (s *Stream) AwaitRequest(patience time.Duration) {
 func (s *Stream) AwaitReplay() { s.awaitClient(ReplayTime, func() bool { return false }) }
 
 // awaitClient waits until done, which runs under the connection's mutex, or until no more requests can come.
-func (s *Stream) awaitClient(patience time.Duration, done func() bool) {
+func (s *Stream) awaitClient(timeout time.Duration, done func() bool) {
 	c, overdue := s.conn, false
-	defer time.AfterFunc(patience, func() {
+	defer time.AfterFunc(timeout, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		overdue = true

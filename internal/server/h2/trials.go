@@ -124,10 +124,10 @@ func (s *Stream) HasOtherEndpoints() bool {
 	return s.conn.failoverProbe.mobile
 }
 
-// Stranded reports whether the client seems to have no other endpoint.
-func (s *Stream) Stranded() bool { return s.conn.isStranded() }
+// HasNoOtherEndpoint reports whether the client seems to have no other endpoint.
+func (s *Stream) HasNoOtherEndpoint() bool { return s.conn.hasNoOtherEndpoint() }
 
-func (c *conn) isStranded() bool {
+func (c *conn) hasNoOtherEndpoint() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.failoverProbe.doubts > 0

@@ -184,8 +184,8 @@ func fail(call *service.Call, err error, current bool) {
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
 // replica knows them, since an operator must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
-func (d *Authenticator) state(ctx context.Context, holder share.Holder, patience time.Duration) (s *auth.State, current bool, err error) {
-	if current, err = d.catchUp(ctx, holder, patience); err != nil {
+func (d *Authenticator) state(ctx context.Context, holder share.Holder, timeout time.Duration) (s *auth.State, current bool, err error) {
+	if current, err = d.catchUp(ctx, holder, timeout); err != nil {
 		return nil, false, err
 	}
 	s, err = d.replica.CurrentAuth(ctx)
@@ -193,14 +193,14 @@ func (d *Authenticator) state(ctx context.Context, holder share.Holder, patience
 }
 
 // catchUp reports whether a quorum confirms the local state within patience. After catchUpWait it waits only while the replica seems well.
-func (d *Authenticator) catchUp(ctx context.Context, holder share.Holder, patience time.Duration) (current bool, err error) {
+func (d *Authenticator) catchUp(ctx context.Context, holder share.Holder, timeout time.Duration) (current bool, err error) {
 	if known, _ := d.replica.Status(); !known.Serving || known.Leader == 0 {
 		return false, nil
 	}
 	answer := make(chan service.Answer, 1)
 	d.replica.Pass(&service.Call{
 		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Tenant: holder.Tenant, Client: holder.Client,
-		Timeout: patience,
+		Timeout: timeout,
 		Done:    func(a service.Answer) { answer <- a },
 	})
 	for {

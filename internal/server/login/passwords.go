@@ -60,7 +60,7 @@ type waiter struct {
 	rest   time.Duration // that its processor is to have afterwards
 }
 
-// inTurn runs work once there is a processor. Parties take turns, so a flood of guesses delays a
+// inTurn runs work once there is a processor. Tenants take turns, so a flood of guesses delays a
 // login from elsewhere by one run of bcrypt and its rest.
 func (p *passwords) inTurn(ctx context.Context, holder share.Holder, work func() error) error {
 	if !p.waiting.Take(holder, 1) {

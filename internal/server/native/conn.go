@@ -335,7 +335,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		return err
 	}
 	call.id, call.command.Credential = c.request.Id, c.credential(presented, c.request.Receipt, c.request.WantedScope, &call.command)
-	party, err := c.admit(&call.command, len(message), w)
+	tenant, err := c.admit(&call.command, len(message), w)
 	if err != nil {
 		return err
 	}
@@ -358,7 +358,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 	call.command.NameHolder(c.socket.RemoteAddr())
 	call.Call = service.Call{
 		Command:  &call.command,
-		Tenant:   party,
+		Tenant:   tenant,
 		Client:   c.clientFor(c.request.Origin),
 		From:     service.SenderAt(c.socket.RemoteAddr(), c.request.RelayedFor),
 		Repeat:   c.request.Repeat,
@@ -404,13 +404,13 @@ func (c *conn) decline(id uint64) {
 	c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: id, outcome: api.Outcome_OUTCOME_DECLINED})
 }
 
-// admit returns a command's party once its turn has come. Its body has not been looked at yet.
+// admit returns a command's tenant once its turn has come. Its body has not been looked at yet.
 func (c *conn) admit(command *api.Command, frameBytes int, w waiting) (share.Tenant, error) {
 	if service.IsLogin(command) {
 		return c.address, c.spend(c.server.allowances.forLogin(c.address), frameBytes, w)
 	}
-	party := c.identify(command.Credential)
-	return party, c.pace(party, frameBytes, w)
+	tenant := c.identify(command.Credential)
+	return tenant, c.pace(tenant, frameBytes, w)
 }
 
 // clientFor names the client that a request counts against. Only a relay is believed about its
@@ -542,11 +542,11 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		return err
 	}
 	credential := c.caller.Credential(c.server.backend, request.Command.GetCredential())
-	party := c.identify(credential)
+	tenant := c.identify(credential)
 	// An operator's tools ask once on each connection, to learn whether they must log in. That costs less than the connection did.
 	if kind == api.Kind_KIND_INSPECT && !c.inspected && len(message) <= freeInspectBytes {
 		c.inspected = true
-	} else if err := c.pace(party, len(message), w); err != nil {
+	} else if err := c.pace(tenant, len(message), w); err != nil {
 		return err
 	}
 	if kind == api.Kind_KIND_PING && request.WantRevocations {
@@ -569,7 +569,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	if kind == api.Kind_KIND_INSPECT {
 		current, _ := c.server.backend.Status()
 		described := Describe(current)
-		if party == share.Unauthenticated && len(described.Members) > 0 {
+		if tenant == share.Unauthenticated && len(described.Members) > 0 {
 			described.Members, described.MembersWithheld, described.Waiting = nil, true, current.PublicWaiting()
 			described.Swaps, described.SwapObstacle = nil, ""
 		}
@@ -578,7 +578,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 			described.Relays = c.server.Relays()
 			described.LastMinute = c.server.lastMinuteFor(request.Command)
 		}
-		if party == share.Unauthenticated {
+		if tenant == share.Unauthenticated {
 			withholdNames(described)
 		}
 		answer.body, answer.err = described.MarshalVT()

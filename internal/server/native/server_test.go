@@ -461,7 +461,7 @@ func FuzzServeConn(f *testing.F) {
 	})
 }
 
-// The door, the log and a relay's link all reckon with a command's body alone.
+// The frontend, the log and a relay's link all reckon with a command's body alone.
 func TestACommandCarriesNothingBesideItsBody(t *testing.T) {
 	simulate(t, func(r rig) {
 		command := &api.Command{Op: api.Op_OP_PUT, Body: []byte("body"), Session: 7}

@@ -65,13 +65,13 @@ func (c *conn) isRelay() bool {
 	return slices.ContainsFunc(c.server.relays, func(n net.IPNet) bool { return n.Contains(ip) })
 }
 
-// identify returns the party of a credential from Caller.Credential, and lets the connection's own
-// buffers count against it. Once a connection has carried two parties, they count against its address.
+// identify returns the tenant of a credential from Caller.Credential, and lets the connection's own
+// buffers count against it. Once a connection has carried two tenants, they count against its address.
 // It runs on the reader.
 func (c *conn) identify(credential []byte) share.Tenant {
-	party := c.server.backend.Tenant(credential, c.address)
-	if party == share.Unauthenticated {
-		return party
+	tenant := c.server.backend.Tenant(credential, c.address)
+	if tenant == share.Unauthenticated {
+		return tenant
 	}
 	if !bytes.Equal(credential, c.proof) || !c.knowsMembers.Load() {
 		c.mu.Lock()
@@ -80,21 +80,21 @@ func (c *conn) identify(credential []byte) share.Tenant {
 		c.mu.Unlock()
 	}
 	switch c.owner {
-	case party, c.address:
+	case tenant, c.address:
 	case share.Unauthenticated:
-		c.setOwner(party)
+		c.setOwner(tenant)
 	default:
 		c.setOwner(c.address)
 	}
-	return party
+	return tenant
 }
 
-func (c *conn) setOwner(party share.Tenant) {
+func (c *conn) setOwner(tenant share.Tenant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	unsent := c.unsentBytes
 	c.addUnsent(-unsent)
-	c.owner = party
+	c.owner = tenant
 	c.addUnsent(unsent)
 }
 
@@ -125,8 +125,8 @@ func (c *conn) withinShare(moreBytes int) bool {
 }
 
 // pace holds back a stranger's frame until the strangers' allowance has paid for it.
-func (c *conn) pace(party share.Tenant, frameBytes int, w waiting) error {
-	if party != share.Unauthenticated {
+func (c *conn) pace(tenant share.Tenant, frameBytes int, w waiting) error {
+	if tenant != share.Unauthenticated {
 		return nil
 	}
 	return c.spend(&c.server.allowances.strangers, frameBytes, w)

@@ -52,8 +52,8 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		return err
 	}
 	credential := c.credential(control.Credential, control.Receipt, scope, nil)
-	party := c.identify(credential)
-	if err := c.pace(party, len(message), w); err != nil {
+	tenant := c.identify(credential)
+	if err := c.pace(tenant, len(message), w); err != nil {
 		return err
 	}
 	if control.WantReceipt {
@@ -67,8 +67,8 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	}
 	if control.Open {
 		// The stream keeps its credential, which must not keep the frame.
-		holder := share.Holder{Tenant: party, Client: c.number}
-		if control.Shared && party != share.Unauthenticated {
+		holder := share.Holder{Tenant: tenant, Client: c.number}
+		if control.Shared && tenant != share.Unauthenticated {
 			holder = c.holder()
 		}
 		if err := c.openStream(&control, bytes.Clone(credential), holder); err != nil {

@@ -87,7 +87,7 @@ func saveUntilFailure(s *Storage) (logged, checkpointed uint64) {
 		return step()
 	}
 	for index := uint64(1); index <= entries; index++ {
-		record := wal.Record{Entries: []*raftpb.Entry{entryAt(index, 1)}, State: &wal.State{Term: 1, Commit: index, Whole: true}}
+		record := wal.Record{Entries: []*raftpb.Entry{entryAt(index, 1)}, State: &wal.State{Term: 1, Commit: index, NoKnownLoss: true}}
 		if whenRoom(func() error { return s.Log.Write([]wal.Record{record}) }) != nil || whenRoom(s.Log.Sync) != nil {
 			break
 		}

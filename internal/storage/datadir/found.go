@@ -70,8 +70,8 @@ func (s *Storage) begin(export func(add func(chunk []byte) error) (checkpoint.Me
 	if err := s.Checkpoints.Commit(meta); err != nil {
 		return err
 	}
-	// Provisional, as after a founding vote: not even --trust-disk lets it vote before it has met the others.
-	state := wal.State{Term: meta.Term, Commit: meta.Index, Whole: true, Provisional: true}
+	// OnlyFoundingVote, as after a founding vote: not even --trust-disk lets it vote before it has met the others.
+	state := wal.State{Term: meta.Term, Commit: meta.Index, NoKnownLoss: true, OnlyFoundingVote: true}
 	if err := s.Log.Write([]wal.Record{{Reset: &wal.Position{Index: meta.Index, Term: meta.Term}, State: &state}}); err != nil {
 		return err
 	}

@@ -94,7 +94,7 @@ func viewOf(got Recovered, m *machine, tailBytes int) (view, error) {
 	if got.Base.Index > 0 && m.terms[got.Base.Index-1] != got.Base.Term {
 		return view{}, fmt.Errorf("base %v has the wrong term", got.Base)
 	}
-	if got.State.Whole && len(got.Damage) > 0 {
+	if got.State.NoKnownLoss && len(got.Damage) > 0 {
 		return view{}, errors.New("whole in spite of damage")
 	}
 	v := view{slices.Clone(m.terms[:got.Base.Index]), got.State}

@@ -66,7 +66,7 @@ func (l *life) record(v view) (wal.Record, view) {
 	if v.state.Term < l.term {
 		v.state.Term, v.state.Vote = l.term, l.rng.Uint64N(3)
 	}
-	v.state.Whole = v.state.Whole || l.rng.IntN(4) == 0
+	v.state.NoKnownLoss = v.state.NoKnownLoss || l.rng.IntN(4) == 0
 	if v.state != l.now().state || l.rng.IntN(3) == 0 {
 		state := v.state
 		r.State = &state
@@ -179,7 +179,7 @@ func (l *life) restart() error {
 	if err != nil {
 		return err
 	}
-	v, err := viewOf(got, m, l.opt.TailBytes)
+	v, err := viewOf(got, m, l.opt.RetainedLogBytes)
 	if err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (l *life) restart() error {
 	saved := l.committed[:got.Checkpoint.Index]
 	newest := -1
 	for i, old := range l.views {
-		if old = old.behind(saved); slices.Equal(old.terms, v.terms) && (old.state == v.state || l.flipped && !v.state.Whole) {
+		if old = old.behind(saved); slices.Equal(old.terms, v.terms) && (old.state == v.state || l.flipped && !v.state.NoKnownLoss) {
 			newest = i
 		}
 	}
@@ -205,7 +205,7 @@ func (l *life) restart() error {
 		return fmt.Errorf("recovered %+v, which was never written", v)
 	case lost && !l.flipped:
 		return fmt.Errorf("lost saved data: record %d of %d, checkpoint %d of %d", newest, l.synced, len(saved), l.saved)
-	case lost && v.state.Whole:
+	case lost && v.state.NoKnownLoss:
 		return errors.New("lost saved data, and still claims to be whole")
 	case !lost && newest < len(l.views)-1:
 		l.counts["torn tail"]++
@@ -218,7 +218,7 @@ func (l *life) restart() error {
 func live(seed uint64, flips bool, counts map[string]int) error {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	l := &life{rng: rng, mem: vfs.NewMem(), counts: counts, views: []view{{}}}
-	l.opt = Options{SegmentBytes: 512 << rng.IntN(6), TailBytes: rng.IntN(3) * 2000}
+	l.opt = Options{SegmentBytes: 512 << rng.IntN(6), RetainedLogBytes: rng.IntN(3) * 2000}
 	for round := range 12 {
 		if err := l.restart(); err != nil {
 			return fmt.Errorf("restart %d: %w", round, err)

@@ -24,7 +24,7 @@ func scrubRound(s *Scrubber) (damage string) {
 func commitEntries(t *testing.T, s *Storage, from, to int) {
 	t.Helper()
 	for i := uint64(from) + 1; i <= uint64(to); i++ {
-		record := wal.Record{Entries: []*raftpb.Entry{entryAt(i, 1)}, State: &wal.State{Term: 1, Commit: i, Whole: true}}
+		record := wal.Record{Entries: []*raftpb.Entry{entryAt(i, 1)}, State: &wal.State{Term: 1, Commit: i, NoKnownLoss: true}}
 		must(t, s.Log.Write([]wal.Record{record}), s.Log.Sync(), s.Log.Prepare())
 	}
 }

@@ -21,8 +21,8 @@ import (
 type Options struct {
 	// SegmentBytes is the size that log segments grow to; 0 means the default.
 	SegmentBytes int64
-	// TailBytes is how much of the applied log to return in Recovered.Entries.
-	TailBytes int
+	// RetainedLogBytes is how much of the applied log to return in Recovered.Entries.
+	RetainedLogBytes int
 	// LeaveEmpty keeps a new folder empty until the first record or checkpoint is written.
 	LeaveEmpty bool
 }
@@ -44,7 +44,7 @@ type Recovered struct {
 	State wal.State
 	// Base is the position just before Entries, at or below State.Commit.
 	Base wal.Position
-	// Entries are up to TailBytes of applied entries, then all the unapplied ones.
+	// Entries are up to RetainedLogBytes of applied entries, then all the unapplied ones.
 	Entries         []*raftpb.Entry
 	Checkpoint      checkpoint.Meta
 	CheckpointBytes int64
@@ -53,7 +53,7 @@ type Recovered struct {
 	// LogBytes is the size of the log after the checkpoint.
 	LogBytes int64
 	// Damage says, in sentences, what was found corrupt or missing. If there is
-	// any, State.Whole is false, and the replica must catch up from its peers.
+	// any, State.NoKnownLoss is false, and the replica must catch up from its peers.
 	Damage []string
 	// Unclaimed says that the folder is an older program's, or is left empty, so that one can open it until something is written.
 	Unclaimed bool
@@ -105,7 +105,7 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 		return nil, Recovered{}, err
 	}
 
-	// Nothing has been altered so far. Resume records Whole first of all.
+	// Nothing has been altered so far. Resume records NoKnownLoss first of all.
 	how.State = got.State
 	s := &Storage{Checkpoints: chain, fs: fs, id: id, lock: make(chan struct{}, 1), resume: func() error {
 		if _, err := log.Resume(how); err != nil {
@@ -151,7 +151,7 @@ func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery,
 	got.Unclaimed = label == labelOld || opt.LeaveEmpty && label == labelMissing && !log.Exists()
 	got.noteMissingFiles(label, log)
 	got.Damage = append(got.Damage, fs.damage()...)
-	got.State.Whole = got.State.Whole && len(got.Damage) == 0
+	got.State.NoKnownLoss = got.State.NoKnownLoss && len(got.Damage) == 0
 	if len(got.Damage) > 0 {
 		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
 		got.State.Term = max(got.State.Term, 1)
@@ -234,7 +234,7 @@ func inspect(fs vfs.FS, id Identity, opt Options) (labelState, *wal.Recovery, er
 // where the log goes on from.
 func (got *Recovered) replay(fs vfs.FS, log *wal.Recovery, opt Options, m Machine) (wal.Resumption, error) {
 	at := wal.Position{Index: got.Checkpoint.Index, Term: got.Checkpoint.Term}
-	r := &replay{machine: m, checkpoint: at, applied: at.Index, tailLimit: int64(max(opt.TailBytes, 0))}
+	r := &replay{machine: m, checkpoint: at, applied: at.Index, tailLimit: int64(max(opt.RetainedLogBytes, 0))}
 	r.reload = func() error {
 		m.Reset()
 		_, damage, err := checkpoint.Load(fs, m)

@@ -18,7 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-var small = Options{SegmentBytes: 4 << 10, TailBytes: 1500}
+var small = Options{SegmentBytes: 4 << 10, RetainedLogBytes: 1500}
 
 func must(t *testing.T, errs ...error) {
 	t.Helper()
@@ -32,7 +32,7 @@ func open(t *testing.T, fs vfs.FS) (*Storage, Recovered) {
 	m := &machine{}
 	s, got, err := Open(fs, self, small, m)
 	must(t, err)
-	_, err = viewOf(got, m, small.TailBytes)
+	_, err = viewOf(got, m, small.RetainedLogBytes)
 	must(t, err)
 	return s, got
 }
@@ -44,14 +44,14 @@ func reopen(t *testing.T, fs vfs.FS) Recovered {
 	return got
 }
 
-var filled = wal.State{Term: 2, Vote: 7, Commit: 28, Whole: true}
+var filled = wal.State{Term: 2, Vote: 7, Commit: 28, NoKnownLoss: true}
 
 // fill writes 30 entries of term 1, each committed two entries later, and a checkpoint of those terms.
 func fill(t *testing.T, fs vfs.FS, terms []uint64) {
 	t.Helper()
 	s, _ := open(t, fs)
 	for i := uint64(1); i <= 30; i++ {
-		state := wal.State{Term: 1, Commit: max(i, 2) - 2, Whole: true}
+		state := wal.State{Term: 1, Commit: max(i, 2) - 2, NoKnownLoss: true}
 		must(t, s.Log.Write([]wal.Record{{Entries: []*raftpb.Entry{entryAt(i, 1)}, State: &state}}), s.Log.Sync(), s.Log.Prepare())
 	}
 	must(t, s.Log.Write([]wal.Record{{State: &filled}}))
@@ -77,9 +77,9 @@ func TestCheckpointAgainstLogOnARealDisk(t *testing.T) {
 	}{
 		"none":          {nil, filled, 30},
 		"behind":        {ones(10), filled, 30},
-		"beyond commit": {ones(29), wal.State{Term: 2, Vote: 7, Commit: 29, Whole: true}, 30},
-		"ahead":         {ones(35), wal.State{Term: 2, Vote: 7, Commit: 35, Whole: true}, 35},
-		"disagreeing":   {append(ones(28), 3), wal.State{Term: 3, Commit: 29, Whole: true}, 29},
+		"beyond commit": {ones(29), wal.State{Term: 2, Vote: 7, Commit: 29, NoKnownLoss: true}, 30},
+		"ahead":         {ones(35), wal.State{Term: 2, Vote: 7, Commit: 35, NoKnownLoss: true}, 35},
+		"disagreeing":   {append(ones(28), 3), wal.State{Term: 3, Commit: 29, NoKnownLoss: true}, 29},
 	} {
 		fs, err := vfs.OS(t.TempDir())
 		must(t, err)
@@ -102,7 +102,7 @@ func TestTailAndLogBytes(t *testing.T) {
 	for i := uint64(30); i > 10; i-- {
 		logBytes += wal.EntryBytes(entryAt(i, 1))
 		if i <= 28 {
-			if tailBytes += wal.EntryBytes(entryAt(i, 1)); tailBytes <= int64(small.TailBytes) {
+			if tailBytes += wal.EntryBytes(entryAt(i, 1)); tailBytes <= int64(small.RetainedLogBytes) {
 				wantBase = i - 1
 			}
 		}
@@ -205,7 +205,7 @@ func TestDamageSurvivesACrashInRecovery(t *testing.T) {
 			}
 			mem.Crash(rand.New(rand.NewPCG(seed, 0)))
 			got := reopen(t, mem).State
-			if got.Whole || got.Term != filled.Term || got.Vote != filled.Vote || got.Commit < 5 || (got.Commit < filled.Commit) != c.short {
+			if got.NoKnownLoss || got.Term != filled.Term || got.Vote != filled.Vote || got.Commit < 5 || (got.Commit < filled.Commit) != c.short {
 				t.Fatalf("%s, seed %d: state %+v", name, seed, got)
 			}
 			_, err := repair(mem, seed%2 == 0)
@@ -221,7 +221,7 @@ func TestUnimportableCheckpointIsDamage(t *testing.T) {
 	mem := vfs.NewMem()
 	fill(t, mem, ones(10))
 	_, got, err := Open(mem, self, small, &machine{refuses: true})
-	if err != nil || got.Damage == nil || got.State.Whole || got.State.Commit != filled.Commit {
+	if err != nil || got.Damage == nil || got.State.NoKnownLoss || got.State.Commit != filled.Commit {
 		t.Errorf("error %v, state %+v, damage %q", err, got.State, got.Damage)
 	}
 }
@@ -443,7 +443,7 @@ func TestLosingTheNewestSegmentsIsDamage(t *testing.T) {
 			for _, n := range vfs.Numbers(names, alsoLost) {
 				must(t, mem.Remove(vfs.NumberedName(alsoLost, n)))
 			}
-			if got := reopen(t, mem); got.State.Whole || len(got.Damage) == 0 {
+			if got := reopen(t, mem); got.State.NoKnownLoss || len(got.Damage) == 0 {
 				t.Errorf("with %d of %d segments and without %q, the folder passes for whole with %d of %d committed entries",
 					kept, len(segments), alsoLost, got.State.Commit, filled.Commit)
 			}

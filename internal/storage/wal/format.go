@@ -33,10 +33,10 @@ const (
 const (
 	hasReset = 1 << iota
 	hasState
-	isWhole
+	hasNoKnownLoss
 	hasEntries
-	isProvisional
-	unknownFlags = 0xff &^ (hasReset | hasState | isWhole | hasEntries | isProvisional)
+	hasOnlyFoundingVote
+	unknownFlags = 0xff &^ (hasReset | hasState | hasNoKnownLoss | hasEntries | hasOnlyFoundingVote)
 )
 
 var (
@@ -152,11 +152,11 @@ func (x *recordEncoder) encode(r Record) [][]byte {
 	}
 	if r.State != nil {
 		b[0] |= hasState
-		if r.State.Whole {
-			b[0] |= isWhole
+		if r.State.NoKnownLoss {
+			b[0] |= hasNoKnownLoss
 		}
-		if r.State.Provisional {
-			b[0] |= isProvisional
+		if r.State.OnlyFoundingVote {
+			b[0] |= hasOnlyFoundingVote
 		}
 		b = appendNumbers(b, r.State.Term, r.State.Vote, r.State.Commit)
 	}
@@ -177,7 +177,7 @@ func (x *recordEncoder) encode(r Record) [][]byte {
 
 // decodeRecord returns a record whose entries point into b.
 func decodeRecord(b []byte) (r Record, err error) {
-	if len(b) == 0 || b[0]&unknownFlags != 0 || b[0]&hasState == 0 && b[0]&(isWhole|isProvisional) != 0 {
+	if len(b) == 0 || b[0]&unknownFlags != 0 || b[0]&hasState == 0 && b[0]&(hasNoKnownLoss|hasOnlyFoundingVote) != 0 {
 		return Record{}, errMalformed
 	}
 	flags, b := b[0], b[1:]
@@ -191,7 +191,7 @@ func decodeRecord(b []byte) (r Record, err error) {
 		if len(b) < 24 {
 			return Record{}, errMalformed
 		}
-		r.State, b = &State{le.Uint64(b), le.Uint64(b[8:]), le.Uint64(b[16:]), flags&isWhole != 0, flags&isProvisional != 0}, b[24:]
+		r.State, b = &State{le.Uint64(b), le.Uint64(b[8:]), le.Uint64(b[16:]), flags&hasNoKnownLoss != 0, flags&hasOnlyFoundingVote != 0}, b[24:]
 	}
 	if flags&hasEntries != 0 && len(b) > 8 {
 		r.Entries, err = decodeEntries(le.Uint64(b), b[8:])

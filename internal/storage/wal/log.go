@@ -36,12 +36,12 @@ type State struct {
 	Term, Vote uint64
 	// Commit refers to the log as of the record that carries it.
 	Commit uint64
-	// Whole says that this disk is not known to have lost anything. It is false
+	// NoKnownLoss says that this disk is not known to have lost anything. It is false
 	// on a new disk, and after damage, until the replica has caught up.
-	Whole bool
-	// Provisional says that Whole rests only on a vote to found the cluster, which may have
+	NoKnownLoss bool
+	// OnlyFoundingVote says that NoKnownLoss rests only on a vote to found the cluster, which may have
 	// come after the others had founded it.
-	Provisional bool
+	OnlyFoundingVote bool
 }
 
 // Position identifies an entry.

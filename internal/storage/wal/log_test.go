@@ -416,7 +416,7 @@ func TestALostEndStaysDamageUntilItIsRecorded(t *testing.T) {
 		for crashAt, crashed := 1, true; crashed; crashAt++ {
 			mem := vfs.NewMem()
 			w := newWriter(t, mem, 4<<10, 1000)
-			must(t, w.Write([]Record{{State: &State{Whole: true}}}))
+			must(t, w.Write([]Record{{State: &State{NoKnownLoss: true}}}))
 			w.commit(t, 10)
 			must(t, w.Close())
 			names, _ := mem.List()
@@ -434,7 +434,7 @@ func TestALostEndStaysDamageUntilItIsRecorded(t *testing.T) {
 			_, _ = r.Resume(Resumption{Last: seen.last})
 			crashed = mem.Crashed()
 			mem.Crash(rand.New(rand.NewPCG(uint64(crashAt), 0)))
-			if again, seen := start(); r.Damage == nil || again.Damage == nil && seen.state.Whole {
+			if again, seen := start(); r.Damage == nil || again.Damage == nil && seen.state.NoKnownLoss {
 				t.Errorf("without the last %s, and a crash at step %d: damage %q, and then %q", lost, crashAt, r.Damage, again.Damage)
 			}
 		}

@@ -21,9 +21,9 @@ import (
 const (
 	// interval is how often the queue is judged. Under overload, it is also how long a queue is kept.
 	interval = 250 * time.Millisecond
-	// patience is how many intervals the queue must grow before calls are refused, and how many must
+	// steadyIntervals is how many intervals the queue must grow before calls are refused, and how many must
 	// pass without a refusal before the overload is over.
-	patience = 4
+	steadyIntervals = 4
 	// A queue grows if it gains one part in growthPart of what is answered. Replicas' shares of the leader
 	// are not quite equal, so one's queue may gain less than that while a common backlog drains.
 	growthPart = 4
@@ -36,7 +36,7 @@ const (
 	// A swamped replica holds ordinary calls of only one part in swampedPart of a batch. In each interval
 	// it takes as much again from light clients.
 	swampedPart = 16
-	// Only a crowd swamps a door. Fewer clients can be held to equal shares.
+	// Only a crowd swamps a frontend. Fewer clients can be held to equal shares.
 	crowd = 32
 )
 
@@ -81,7 +81,7 @@ type Controller struct {
 	markingUntil    time.Duration // see HoldsClientsBack
 
 	limit      int64 // what may be held under overload
-	pressure   int   // from 0 to patience
+	pressure   int   // from 0 to steadyIntervals
 	overloaded bool
 }
 
@@ -115,7 +115,7 @@ func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Dura
 	return Ticket{claim, class}, admitted
 }
 
-// shutsOut reports whether an ordinary call is beyond what a swamped door takes.
+// shutsOut reports whether an ordinary call is beyond what a swamped frontend takes.
 func (c *Controller) shutsOut(h share.Holder, bytes int, now time.Duration) bool {
 	if !c.CPUOverloaded(now) && c.held[Ordinary].Clients() < crowd {
 		return false
@@ -180,7 +180,7 @@ func (c *Controller) HoldsClientsBack(now time.Duration) bool {
 
 // Swamp is told that renewals are late for want of processors. That looks like a stall, since next to nothing is
 // answered, but only refusals will end it. Nor would equal shares help, with more clients than answers.
-// It takes such a crowd to begin that state, and refusals to prolong it. A door that has just answered more calls
+// It takes such a crowd to begin that state, and refusals to prolong it. A frontend that has just answered more calls
 // than it has clients is only busy, and would lose nearly all of that for seconds.
 func (c *Controller) Swamp(now time.Duration) {
 	c.advance(now)
@@ -209,20 +209,20 @@ func (c *Controller) advance(now time.Duration) {
 	stalled := (now >= c.endsAt+interval && held > 0) || (c.window.inFlight[Ordinary] > 0 && !c.progressed)
 	if !stalled {
 		c.limit = c.released + int64(c.Window())
-		c.usuallyReleased = max(c.released, c.usuallyReleased-c.usuallyReleased/(4*patience))
+		c.usuallyReleased = max(c.released, c.usuallyReleased-c.usuallyReleased/(4*steadyIntervals))
 	}
 	switch {
 	case stalled:
 		// Refusing calls would not end a stall. It would only turn late answers into errors. Nor does
 		// it end an overload, which may have caused it.
 	case c.refused || c.answersPileUp() || held > c.limit && held-c.heldBefore > c.released/growthPart:
-		c.pressure = min(c.pressure+1, patience)
+		c.pressure = min(c.pressure+1, steadyIntervals)
 	default:
 		c.pressure = max(c.pressure-1, 0)
 	}
-	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
+	c.overloaded = c.pressure == steadyIntervals || c.overloaded && c.pressure > 0
 	if c.marks > c.unmarked/(2*growthPart) {
-		c.markingUntil = c.endsAt + patience*interval
+		c.markingUntil = c.endsAt + steadyIntervals*interval
 	}
 	c.marks, c.unmarked = 0, 0
 	c.answers >>= 1 + (now-c.endsAt)/interval

@@ -14,13 +14,13 @@ const (
 	batchBytes = 64 * callBytes
 )
 
-// A cluster is doors in front of one bottleneck, in steps of a millisecond.
+// A cluster is frontends in front of one bottleneck, in steps of a millisecond.
 type cluster struct {
 	now      time.Duration
 	capacity int           // calls that the bottleneck passes in a step
-	base     time.Duration // from there back to the door
-	timeout  time.Duration // if not zero, a door drops what it would not answer in this time
-	sync     time.Duration // as the doors are told
+	base     time.Duration // from there back to the frontend
+	timeout  time.Duration // if not zero, a frontend drops what it would not answer in this time
+	sync     time.Duration // as the frontends are told
 	doors    []*door
 
 	queue, passed []*batch
@@ -51,7 +51,7 @@ func newCluster() *cluster {
 	return c
 }
 
-// run offers each door so many calls a step, from a hundred clients, and counts afresh.
+// run offers each frontend so many calls a step, from a hundred clients, and counts afresh.
 func (c *cluster) run(length time.Duration, calls int) {
 	c.answered, c.refused, c.longestQueue = 0, 0, 0
 	for end := c.now + length; c.now < end; c.now += ms {
@@ -219,7 +219,7 @@ func TestANarrowerBottleneckClosesTheWindow(t *testing.T) {
 	c.capacity = 10
 	c.run(3*time.Second, 50)
 	c.run(time.Second, 50)
-	// Each door's least window is in the base that it measures, and as much again in what it gains.
+	// Each frontend's least window is in the base that it measures, and as much again in what it gains.
 	if least := time.Duration(len(c.doors)*batchBytes/2/callBytes/c.capacity) * ms; c.queueTime() > 3*(targetDelay+least) {
 		t.Errorf("writes queue for %v", c.queueTime())
 	}
@@ -333,7 +333,7 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 	}
 }
 
-// swamp has a crowd swamp a door at time zero, and then be answered.
+// swamp has a crowd swamp a frontend at time zero, and then be answered.
 func swamp(c *Controller) {
 	for client := range uint64(crowd) {
 		ticket, _ := c.Admit(Ordinary, share.Holder{Client: client}, callBytes, 0)

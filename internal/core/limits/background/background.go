@@ -54,14 +54,14 @@ const (
 
 // A Budget meters the jobs of one replica.
 type Budget struct {
-	fullRate float64
-	mostPay  float64
-	delay    time.Duration // as of the last review
-	usual    time.Duration // the delay while there is no catch-up or backup
-	leeway   time.Duration
-	calm     int // reviews in favour of the present catch-up
-	accounts [jobs]account
-	turnEnds time.Duration
+	fullRate          float64
+	mostPay           float64
+	delay             time.Duration // as of the last review
+	usual             time.Duration // the delay while there is no catch-up or backup
+	distanceAllowance time.Duration
+	calm              int // reviews in favour of the present catch-up
+	accounts          [jobs]account
+	turnEnds          time.Duration
 
 	delays   [observations]time.Duration // a ring
 	observed int                         // since the last review
@@ -116,9 +116,11 @@ func (b *Budget) review(now time.Duration) {
 	b.observed, b.reviewAt = 0, now+reviewEvery
 }
 
-// SetLeeway says how much more delay is normal because the replicas are far apart. Only a catch-up is
+// SetDistanceAllowance says how much more delay is normal because the replicas are far apart. Only a catch-up is
 // allowed it, since until that ends the cluster has less room for a fault.
-func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
+func (b *Budget) SetDistanceAllowance(distanceAllowance time.Duration) {
+	b.distanceAllowance = distanceAllowance
+}
 
 // addedDelay is the part of the delay that a catch-up or a backup may be to blame for.
 func (b *Budget) addedDelay() time.Duration { return b.delay - min(usualFactor*b.usual, mostExcused) }
@@ -134,7 +136,7 @@ func (b *Budget) level(job Job) float64 {
 	}
 	tolerable := tolerableDelay
 	if job == CatchUp {
-		tolerable += b.leeway
+		tolerable += b.distanceAllowance
 	}
 	return max(float64(tolerable)/float64(max(delay, tolerable)), leastLevel)
 }

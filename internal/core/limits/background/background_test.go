@@ -89,7 +89,7 @@ func TestTheBudgetRecovers(t *testing.T) {
 
 func TestOnlyACatchUpIsAllowedTheLeeway(t *testing.T) {
 	b := New(rate, piece, piece)
-	b.SetLeeway(20 * time.Millisecond)
+	b.SetDistanceAllowance(20 * time.Millisecond)
 	b.Observe(15*time.Millisecond, 0)
 	b.ReadyAt(hugeReads, reviewEvery)
 	if b.level(CatchUp) != 1 || b.level(hugeReads) != leastLevel {

@@ -27,7 +27,7 @@ type voter struct {
 	NoRoomForBase bool
 	LogRoom       int64 // from soon after no base fits, which is before NoRoomForBase; otherwise zero
 	SyncDelay     time.Duration
-	Unfit         bool
+	CannotLead    bool
 	Present       bool
 	Acknowledges  bool // it can help to commit an entry
 }
@@ -94,7 +94,7 @@ func (l *limiter) commitsAwaitShortDisk(d disks, everyone bool) bool {
 	for _, v := range d.Voters {
 		switch {
 		case !everyone && (!v.Present || !v.Acknowledges):
-		case (v.NoRoomForBase || v.LogRoom > 0) && (v.Unfit || l.limit.NoPuts):
+		case (v.NoRoomForBase || v.LogRoom > 0) && (v.CannotLead || l.limit.NoPuts):
 			holdingBack++ // whatever its delay, which may be that of a sync long ago
 		case everyone || v.SyncDelay < hangLasts:
 			logging++

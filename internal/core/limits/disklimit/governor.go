@@ -34,7 +34,7 @@ type Config struct {
 }
 
 // A Governor applies the limits at one replica: as a leader it decides them, and as a frontend it refuses writes by them.
-// Where a method takes unfit, that says whether this replica knows that it should not lead.
+// Where a method takes cannotLead, that says whether this replica knows that it should not lead.
 type Governor struct {
 	cfg     Config
 	rations rations
@@ -73,10 +73,10 @@ func (g *Governor) logRoom() int64 {
 }
 
 // disks gathers what the voters last said. It appends them to the given memory.
-func (g *Governor) disks(v group.View, unfit bool, voters []voter) disks {
+func (g *Governor) disks(v group.View, cannotLead bool, voters []voter) disks {
 	voters = append(voters, voter{
 		Holds: g.cfg.Checkpoints.DiskHolds(), NoRoomForBase: g.cfg.Checkpoints.NoRoomForBase(), SyncDelay: g.cfg.WAL.Delay(v.Now),
-		Unfit: unfit, Present: true, Acknowledges: true, LogRoom: g.logRoom(),
+		CannotLead: cannotLead, Present: true, Acknowledges: true, LogRoom: g.logRoom(),
 	})
 	for _, p := range v.Peers() {
 		if p.Learner {
@@ -84,7 +84,7 @@ func (g *Governor) disks(v group.View, unfit bool, voters []voter) disks {
 		}
 		voters = append(voters, voter{
 			Holds: p.Report.DiskHolds, NoRoomForBase: p.Report.NoRoomForBase, SyncDelay: time.Duration(p.Report.DiskDelay),
-			Unfit: p.Report.Unfit, Present: p.Present(v.Now), LogRoom: p.Report.LogRoom,
+			CannotLead: p.Report.CannotLead, Present: p.Present(v.Now), LogRoom: p.Report.LogRoom,
 			Acknowledges: p.Admitted() && !p.Report.Importing,
 		})
 	}
@@ -97,10 +97,10 @@ func (g *Governor) disks(v group.View, unfit bool, voters []voter) disks {
 }
 
 // Decide brings a leader's limits up to date, and reports whether the peers should hear of that at once.
-func (g *Governor) Decide(v group.View, unfit bool) (announce bool) {
+func (g *Governor) Decide(v group.View, cannotLead bool) (announce bool) {
 	t := &g.term
 	before := t.limiter.limit
-	t.limiter.decide(g.disks(v, unfit, make([]voter, 0, 8)), v.Now)
+	t.limiter.decide(g.disks(v, cannotLead, make([]voter, 0, 8)), v.Now)
 	limit := t.limiter.limit
 	if limit.NoGrowth && !before.NoGrowth && v.Now >= t.warnAt {
 		t.warnAt = v.Now + checkpointer.WarnEvery
@@ -157,19 +157,19 @@ func (g *Governor) PutsRefused(v group.View) bool {
 }
 
 // PutsWait reports whether puts are only held back so far, since the shortage may pass.
-func (g *Governor) PutsWait(v group.View, unfit bool) bool {
-	return g.PutsRefused(v) && g.disks(v, unfit, make([]voter, 0, 8)).putsMayWait()
+func (g *Governor) PutsWait(v group.View, cannotLead bool) bool {
+	return g.PutsRefused(v) && g.disks(v, cannotLead, make([]voter, 0, 8)).putsMayWait()
 }
 
 // Ration is asked of each write while PutsRefused. It returns the answer to a write that the log has no room for.
-func (g *Governor) Ration(v group.View, unfit bool, call *service.Call) (refusal service.Answer, refused bool) {
+func (g *Governor) Ration(v group.View, cannotLead bool, call *service.Call) (refusal service.Answer, refused bool) {
 	c := call.Command
 	if service.IsRenewal(c) {
 		return refusal, false
 	}
 	w := write{Bytes: loneCommandBytes + len(c.Credential), Adds: store.Adds(c), Sender: call.Holder()}
 	refusal = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: stayAway}
-	if w.Adds && g.PutsWait(v, unfit) {
+	if w.Adds && g.PutsWait(v, cannotLead) {
 		// A sender with a session backs off by itself. If told to stay away, it would hold back its reads and deletes too.
 		refusal.RetryAfter = 0
 		if c.Session == 0 {
@@ -180,7 +180,7 @@ func (g *Governor) Ration(v group.View, unfit bool, call *service.Call) (refusal
 	if !w.Adds {
 		w.Bytes += len(c.Body)
 	}
-	share := g.disks(v, unfit, make([]voter, 0, 8)).logRoom() / int64(len(v.Peers())+1)
+	share := g.disks(v, cannotLead, make([]voter, 0, 8)).logRoom() / int64(len(v.Peers())+1)
 	if g.rations.take(w, max(share, leastRationedRoom), v.Now) {
 		return service.Answer{}, false
 	}
@@ -191,8 +191,8 @@ func (g *Governor) Ration(v group.View, unfit bool, call *service.Call) (refusal
 }
 
 // Space measures the state against the largest base that a quorum's disks hold, if they limit it.
-func (g *Governor) Space(v group.View, unfit bool) (space service.Queue, limited bool) {
-	d := g.disks(v, unfit, nil)
+func (g *Governor) Space(v group.View, cannotLead bool) (space service.Queue, limited bool) {
+	d := g.disks(v, cannotLead, nil)
 	holds := d.quorumHolds()
 	if g.PutsRefused(v) && !d.putsMayWait() {
 		holds = min(holds, d.baseBytes())
@@ -207,7 +207,7 @@ func (g *Governor) Overwhelmed(applied uint64) bool {
 
 func (g *Governor) backlogIsFull() bool { return g.cfg.WAL.BacklogBytes() >= g.cfg.BacklogBytes }
 
-// BarsLeading reports whether this replica's disk makes it unfit to lead. A brief wait for a checkpoint does not,
+// BarsLeading reports whether this replica's disk means that it cannot lead. A brief wait for a checkpoint does not,
 // unless some voter's disk is so much larger that its log need not wait.
 func (g *Governor) BarsLeading(v group.View) bool {
 	c := g.cfg.Checkpoints
@@ -237,7 +237,7 @@ func (g *Governor) CopyBlocksQuorum(v group.View, admitted bool) bool {
 		if p.Learner {
 			continue
 		}
-		if !p.Present(v.Now) || !p.Report.Whole || time.Duration(p.Report.DiskDelay) > group.LeaderTimeout {
+		if !p.Present(v.Now) || !p.Report.NoKnownLoss || time.Duration(p.Report.DiskDelay) > group.LeaderTimeout {
 			return false
 		}
 		count(p.Admitted(), p.Report.Importing && (p.Report.NoRoomForBase || p.Report.LogRoom > 0))

@@ -60,8 +60,8 @@ type Load struct {
 	AnswerWait time.Duration
 }
 
-// Crowded reports whether the quorum and the answers leave under a quarter of a link that is known to fill.
-func (l Load) Crowded() bool { return l.Spare < l.Rate/4 }
+// NearlyFull reports whether the quorum and the answers leave under a quarter of a link that is known to fill.
+func (l Load) NearlyFull() bool { return l.Spare < l.Rate/4 }
 
 // Traffic is what has happened since the last look, in bytes with packets' headers.
 type Traffic struct {
@@ -174,6 +174,6 @@ func (o *Owner) raiseCatchUp(held bool, elapsed time.Duration) {
 	if !held {
 		elapsed = -elapsed
 	}
-	o.catchUpOwed = min(max(o.catchUpOwed+elapsed, 0), catchUpPatience)
-	o.scheduler.SetFloor(CatchUp, max(floors()[CatchUp], mostCatchUp*o.catchUpOwed.Seconds()/catchUpPatience.Seconds()))
+	o.catchUpOwed = min(max(o.catchUpOwed+elapsed, 0), catchUpTimeout)
+	o.scheduler.SetFloor(CatchUp, max(floors()[CatchUp], mostCatchUp*o.catchUpOwed.Seconds()/catchUpTimeout.Seconds()))
 }

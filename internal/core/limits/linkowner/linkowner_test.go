@@ -330,7 +330,7 @@ func TestACatchUpThatIsKeptWaitingComesToOutrunTheWrites(t *testing.T) {
 	offered := [classes]float64{Quorum: 5, Answers: 30, CatchUp: 30, Spare: 30}
 	m.run(300*ms, offered)
 	early := m.run(time.Second, offered)
-	m.run(catchUpPatience, offered)
+	m.run(catchUpTimeout, offered)
 	late := m.run(time.Second, offered)
 	if early.sent[CatchUp] > 2 || late.sent[CatchUp] < 10 || late.sent[Spare] > 2 || late.sent[Spare] < 0.5 {
 		t.Errorf("at first the classes sent %.1f, and later %.1f", early.sent, late.sent)

@@ -2,9 +2,9 @@
 // replica's time however many are sent. It reads no clock and takes no lock.
 //
 // Cost is a debt that time pays off, as in a leaky bucket. There is one for the cluster, one for each
-// party and one for each client, and a command waits until all three of its own are low enough. Each
+// tenant and one for each client, and a command waits until all three of its own are low enough. Each
 // pays faster than the next smaller, and may owe more than that can cause. So one client cannot keep
-// others of its party waiting, nor one party the others.
+// others of its tenant waiting, nor one tenant the others.
 package pace
 
 import (
@@ -18,7 +18,7 @@ const (
 	// These say how long it takes to pay off one unit of cost. The cluster's is about four times as
 	// long as the work takes.
 	clusterPace = 2 * time.Nanosecond
-	partyPace   = 3 * time.Nanosecond
+	tenantPace  = 3 * time.Nanosecond
 	clientPace  = 4 * time.Nanosecond
 	// A command is expected to cost what its client's last did, but at least one part in leastPart of the most.
 	leastPart = 32
@@ -33,7 +33,7 @@ const (
 type Queue[T any] struct {
 	most    int64 // that one command is expected to cost
 	cluster debt
-	parties map[share.Tenant]debt
+	tenants map[share.Tenant]debt
 	clients map[share.Holder]*client[T]
 	waiting []*client[T] // those with items
 }
@@ -73,7 +73,7 @@ func (t Turn) Granted() bool { return t.advance > 0 }
 
 // New returns a queue for commands that cost at most so much, which must be positive.
 func New[T any](most int64) *Queue[T] {
-	return &Queue[T]{most: most, parties: map[share.Tenant]debt{}, clients: map[share.Holder]*client[T]{}}
+	return &Queue[T]{most: most, tenants: map[share.Tenant]debt{}, clients: map[share.Holder]*client[T]{}}
 }
 
 // Idle reports whether so little has been spent lately that moderately costly commands need not wait.
@@ -106,11 +106,11 @@ func (q *Queue[T]) Next(now time.Duration) (_ time.Duration, waiting bool) {
 	return at, true
 }
 
-// first returns the waiting client whose turn comes first. Of those that wait only for their party,
+// first returns the waiting client whose turn comes first. Of those that wait only for their tenant,
 // that is the one which has been out of debt for longest.
 func (q *Queue[T]) first() (index int, at time.Duration) {
 	for i, c := range q.waiting {
-		own := max(time.Duration(c.debt), q.parties[c.holder.Tenant].downTo(q.most, partyPace))
+		own := max(time.Duration(c.debt), q.tenants[c.holder.Tenant].downTo(q.most, tenantPace))
 		if i == 0 || own < at || own == at && c.debt < q.waiting[index].debt {
 			index, at = i, own
 		}
@@ -148,20 +148,20 @@ func (q *Queue[T]) PopAtMost(cost int64, now time.Duration) (T, Turn) {
 	return item, Turn{holder: c.holder, advance: advance}
 }
 
-// Bill charges a party for a command that ran without a turn.
+// Bill charges a tenant for a command that ran without a turn.
 func (q *Queue[T]) Bill(p share.Tenant, cost int64, now time.Duration) {
-	q.parties[p] = q.parties[p].plus(cost, partyPace, now)
+	q.tenants[p] = q.tenants[p].plus(cost, tenantPace, now)
 }
 
-// InDebt reports whether a holder's party has lately spent more than its share, or the holder has commands waiting.
+// InDebt reports whether a holder's tenant has lately spent more than its share, or the holder has commands waiting.
 func (q *Queue[T]) InDebt(h share.Holder, now time.Duration) bool {
 	c := q.clients[h]
-	return c != nil && len(c.items) > 0 || q.parties[h.Tenant].downTo(q.most/2, partyPace) > now
+	return c != nil && len(c.items) > 0 || q.tenants[h.Tenant].downTo(q.most/2, tenantPace) > now
 }
 
 func (q *Queue[T]) charge(c *client[T], cost int64, now time.Duration) {
 	q.cluster = q.cluster.plus(cost, clusterPace, now)
-	q.parties[c.holder.Tenant] = q.parties[c.holder.Tenant].plus(cost, partyPace, now)
+	q.tenants[c.holder.Tenant] = q.tenants[c.holder.Tenant].plus(cost, tenantPace, now)
 	c.debt = c.debt.plus(cost, clientPace, now)
 }
 
@@ -188,9 +188,9 @@ func (q *Queue[T]) Sweep(now time.Duration, unwanted func(T) bool) {
 			delete(q.clients, h)
 		}
 	}
-	for p, d := range q.parties {
+	for p, d := range q.tenants {
 		if time.Duration(d)+forgetAfter < now {
-			delete(q.parties, p)
+			delete(q.tenants, p)
 		}
 	}
 }

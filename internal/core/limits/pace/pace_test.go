@@ -43,7 +43,7 @@ func TestGreedHurtsOnlyTheGreedy(t *testing.T) {
 		share  int64
 	}{
 		"one client of the same party":  {func(int) share.Holder { return share.Holder{Tenant: 5, Client: 2} }, int64(whole / clientPace)},
-		"a new client for each command": {func(i int) share.Holder { return share.Holder{Tenant: 6, Client: uint64(i)} }, int64(whole / partyPace)},
+		"a new client for each command": {func(i int) share.Holder { return share.Holder{Tenant: 6, Client: uint64(i)} }, int64(whole / tenantPace)},
 	} {
 		served, longest := run(c.greedy, share.Holder{Tenant: 5, Client: 1})
 		if served < c.share*9/10 || served > c.share*11/10 || longest > time.Millisecond {
@@ -58,7 +58,7 @@ func TestSweepForgets(t *testing.T) {
 	q.Push(share.Holder{Tenant: 5}, 2)
 	q.Pop(0)
 	q.Sweep(time.Minute, func(int) bool { return true })
-	if _, waiting := q.Next(time.Minute); waiting || len(q.clients)+len(q.parties) > 0 {
-		t.Errorf("%d clients and %d parties are left", len(q.clients), len(q.parties))
+	if _, waiting := q.Next(time.Minute); waiting || len(q.clients)+len(q.tenants) > 0 {
+		t.Errorf("%d clients and %d parties are left", len(q.clients), len(q.tenants))
 	}
 }

@@ -58,7 +58,7 @@ func (f *Fetcher) eligible(v *View, p *Peer) bool {
 	}
 	if v.Leader != nil {
 		leader := v.Leader.Report
-		needed = max(needed, leader.FirstIndex-1) // or laggards could ask each other for ever
+		needed = max(needed, leader.FirstIndex-1) // or lagging replicas could ask each other for ever
 		if leader.YouAreBehind && !f.Copying() && !v.Standby && leader.Applied > v.Commit {
 			needed = max(needed, v.Commit+1) // likewise, while the leader withholds entries that it still has
 		}
@@ -68,7 +68,7 @@ func (f *Fetcher) eligible(v *View, p *Peer) bool {
 }
 
 func (p *Peer) inService() bool {
-	return p.Present && !p.Report.Unfit && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
+	return p.Present && !p.Report.CannotLead && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
 }
 
 // needsLeader reports whether a catch-up cannot spare the leader, since no follower is suitable. For entries, some follower

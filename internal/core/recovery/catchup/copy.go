@@ -14,8 +14,8 @@ const (
 	// orphanedAfter is how long a copy waits for anyone to get as far as its last donor had.
 	// Then it starts again, since the others may need this replica in order to get there.
 	orphanedAfter = 2 * time.Second
-	// strandedAfter is how long a leader waits for a donor, before it goes back to the state on its own disk.
-	strandedAfter = 3 * time.Second
+	// reloadAfter is how long a leader waits for a donor, before it goes back to the state on its own disk.
+	reloadAfter = 3 * time.Second
 	// A copy that has brought in hopelessFactor times the state is not gaining on the writes,
 	// and its file would grow for as long as that lasts.
 	hopelessFactor = 4
@@ -84,9 +84,9 @@ func (f *Fetcher) KeepAfter(summary *state.Summary, commit uint64) uint64 {
 	return 0
 }
 
-// Stranded reports whether the replica has long led with a part of a copy that no peer can complete.
-func (f *Fetcher) Stranded(now time.Duration) bool {
-	return f.Copying() && now-f.copy.hopefulAt > strandedAfter
+// MustReload reports whether the replica has long led with a part of a copy that no peer can complete.
+func (f *Fetcher) MustReload(now time.Duration) bool {
+	return f.Copying() && now-f.copy.hopefulAt > reloadAfter
 }
 
 // tied reports whether giving up a fetch would lose what has arrived of the small state.
@@ -289,7 +289,7 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 	c.final = chunk
 	c.course.receivedAt = v.Now
 	f.closeStream(v.Now)
-	f.tiedPatience = 0
+	f.tiedTimeout = 0
 }
 
 // askForLists goes on with a stream that says which of the store's old values may go.

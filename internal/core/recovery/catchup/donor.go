@@ -47,7 +47,7 @@ type Donor struct {
 type outStream struct {
 	to            *Peer
 	reply         func(*wire.Piece)
-	boot          uint64
+	incarnation   uint64
 	fetch         uint64
 	state, follow bool
 	after         uint64
@@ -65,10 +65,10 @@ func NewDonor(limits Limits, source Source) *Donor {
 }
 
 // Receive takes a fetch from one run of a peer.
-func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire.Piece)) {
+func (d *Donor) Receive(from *Peer, incarnation uint64, f *wire.Fetch, reply func(*wire.Piece)) {
 	pieceBytes := min(max(int(f.PieceBytes), leastPieceBytes), d.limits.PieceBytes)
 	s := from.served
-	sameRun := s != nil && s.boot == boot
+	sameRun := s != nil && s.incarnation == incarnation
 	switch {
 	case (f.More || f.Check) && sameRun && f.Number == s.fetch:
 		if f.Check {
@@ -88,7 +88,7 @@ func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire
 		replaced := func(s *outStream) bool { return s.to == from }
 		d.turns, d.level = slices.DeleteFunc(d.turns, replaced), slices.DeleteFunc(d.level, replaced)
 		from.served = &outStream{
-			to: from, reply: reply, boot: boot, fetch: f.Number,
+			to: from, reply: reply, incarnation: incarnation, fetch: f.Number,
 			state: f.State, follow: f.Follow && !f.State, after: f.After, cursor: f.Cursor, credit: f.Credit, pieceBytes: pieceBytes,
 		}
 		d.queue(from.served)

@@ -33,8 +33,8 @@ type Fetcher struct {
 	// contentAt is when the fetcher last had no reason to leave its donor.
 	contentAt time.Duration
 	nearerAt  time.Duration // see nearerDonorIsDue
-	// tiedPatience is how long a donor is borne with amid the small state. It doubles each time that is lost, so that a copy ends.
-	tiedPatience time.Duration
+	// tiedTimeout is how long a donor is borne with amid the small state. It doubles each time that is lost, so that a copy ends.
+	tiedTimeout time.Duration
 }
 
 // An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the

@@ -11,7 +11,7 @@ import (
 // No clock can tell these apart, so the fetcher gives nothing up. It asks rivals for that same piece, one more each time that a
 // piece could have come, in the order of choice.go. Whoever delivers it first is the donor.
 //
-// So useless followers cost one path's patience each, whatever they do, and then the leader has been asked.
+// So useless followers cost one path's timeout each, whatever they do, and then the leader has been asked.
 //
 // While bytes are arriving, a rival is first asked only for a marker. On the replica's own narrow link that queues behind the
 // donor's piece, and loses at next to no cost. A rival that has lost is not asked again until a piece is twice as late as its answer was.
@@ -37,15 +37,15 @@ func (f *Fetcher) stepRace(v *View) {
 	if f.stream.outstanding() == 0 || f.copy.jobs > 0 {
 		return
 	}
-	patience := f.donor.Path.Patience()
+	timeout := f.donor.Path.Timeout()
 	if f.copy.tied() {
-		patience = max(patience, min(f.tiedPatience, maxSilence))
+		timeout = max(timeout, min(f.tiedTimeout, maxSilence))
 	}
-	if !f.host.Due(f.stream.pieceAt + patience) {
+	if !f.host.Due(f.stream.pieceAt + timeout) {
 		return
 	}
 	awaited, credit := v.Now-f.stream.pieceAt, 0
-	if linkIsIdle := v.Now-f.heardAt >= patience; linkIsIdle || awaited >= maxSilence { // Older programs send no markers.
+	if linkIsIdle := v.Now-f.heardAt >= timeout; linkIsIdle || awaited >= maxSilence { // Older programs send no markers.
 		credit = 1
 	}
 	for _, p := range v.Peers {
@@ -63,7 +63,7 @@ func (f *Fetcher) stepRace(v *View) {
 	p := f.bestPeer(v, func(p *Peer) bool { return p != f.donor && !p.rival.open && (credit > 0 || awaited >= 2*p.rival.took) })
 	if p != nil {
 		f.open(v, p, &p.rival.inStream, credit)
-		f.race.nextAt = v.Now + p.Path.Patience()
+		f.race.nextAt = v.Now + p.Path.Timeout()
 	}
 }
 

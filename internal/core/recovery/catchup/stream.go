@@ -132,8 +132,8 @@ func (f *Fetcher) lost(v *View, p *Peer, s *inStream, heardAt time.Duration) boo
 		return true
 	}
 	last := max(s.checkedAt, s.pieceAt)
-	due := max(last, heardAt) + max(p.Path.Patience(), last-s.pieceAt)
-	if f.host.Due(min(due, last+max(longStall, p.Path.Patience()))) {
+	due := max(last, heardAt) + max(p.Path.Timeout(), last-s.pieceAt)
+	if f.host.Due(min(due, last+max(longStall, p.Path.Timeout()))) {
 		s.checkedAt = v.Now
 		check := &wire.Fetch{More: true}
 		if s.nextPiece == 0 { // The fetch itself may have been lost.

@@ -97,7 +97,7 @@ func (f *Fetcher) leaving(v *View) bool {
 		f.contentAt = v.Now
 		return false
 	}
-	return !f.copy.tied() || f.host.Due(f.contentAt+max(longStall, f.tiedPatience))
+	return !f.copy.tied() || f.host.Due(f.contentAt+max(longStall, f.tiedTimeout))
 }
 
 // leave goes on to the next donor, now that this one has nothing on its way.
@@ -120,7 +120,7 @@ func (f *Fetcher) leave(v *View) {
 // changeDonor is told for how long the last one was borne with.
 func (f *Fetcher) changeDonor(v *View, next *Peer, waited time.Duration) {
 	if f.copy.tied() {
-		f.tiedPatience = 2 * max(f.tiedPatience, min(waited, longStall))
+		f.tiedTimeout = 2 * max(f.tiedTimeout, min(waited, longStall))
 	}
 	if f.donor = next; next != nil && next.Near {
 		f.nearerAt = v.Now + trialStands*trialLasts

@@ -55,7 +55,7 @@ func (c *Checkpointer) plannedLogLimit() int64 {
 // That rises by itself if the file falls behind. The file is never taken to be within a window of its end, since its size is an estimate.
 func (c *Checkpointer) demand(v View) diskowner.Demand {
 	f := &c.file
-	left, room := c.wholeFileBytes()+f.logSince/outdatingPart-f.bytes, c.RoomBesideBase()-c.lastRoom()
+	left, room := c.wholeFileBytes()+f.logSince/outdatingPart-f.bytes, c.FreeBytesBesideBase()-c.lastRoom()
 	if !f.base {
 		left = min(left, c.logBytes-c.newest().covers-f.bytes)
 		room -= max(left, 0)
@@ -73,7 +73,7 @@ func (c *Checkpointer) demand(v View) diskowner.Demand {
 // awaitsTurn reports whether a base that is due should wait, because as many peers as a quorum can do without are writing theirs.
 // It waits only while that costs it no haste later, so a peer that never ends delays nobody for long.
 func (c *Checkpointer) awaitsTurn(v View) bool {
-	canWait := c.RoomBesideBase() > c.logDuringBase() && c.logBytes-c.newest().covers < 2*c.logBetweenFiles() && !c.shortage()
+	canWait := c.FreeBytesBesideBase() > c.logDuringBase() && c.logBytes-c.newest().covers < 2*c.logBetweenFiles() && !c.shortage()
 	return canWait && !c.scrub.damaged && v.PeersAtBases >= max((v.Members-1)/2, 1)
 }
 
@@ -94,7 +94,7 @@ func (c *Checkpointer) logIsLong(v View) bool {
 	limit := staggered(c.logBetweenFiles())
 	if c.roomShort() {
 		// On a full disk the log stops at its least. A base that began before that would be outdated as it went, and might not fit.
-		limit = min(limit, max(staggered(c.RoomBesideBase()/4), c.minLogBytes()))
+		limit = min(limit, max(staggered(c.FreeBytesBesideBase()/4), c.minLogBytes()))
 	}
 	if c.shortage() {
 		limit = min(limit, max(c.LogRoom()/4, int64(c.cfg.ChunkBytes)))
@@ -118,7 +118,7 @@ func (c *Checkpointer) baseDue(v View) bool {
 	// A new base, with all its history, must not already count as a long chain.
 	baseBytes := max(c.nextBaseBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
 	chainIsLong := chainBytes > 2*baseBytes
-	roomAfterIncrement := c.RoomBesideBase() - (c.logBytes - c.newest().covers) - c.cfg.Store.SmallStateBytes
+	roomAfterIncrement := c.FreeBytesBesideBase() - (c.logBytes - c.newest().covers) - c.cfg.Store.SmallStateBytes
 	return chainIsLong || roomAfterIncrement < c.logDuringBase()
 }
 

@@ -127,10 +127,10 @@ func (c *Checkpointer) warnOfLoad(now time.Duration) {
 	}
 }
 
-// KeepsLogForPeers reports whether the disk can hold the log that a laggard lacks, at every point in the round of its checkpoints:
+// KeepsLogForPeers reports whether the disk can hold the log that a lagging peer lacks, at every point in the round of its checkpoints:
 // beside the longest chain, which is two bases, the next base, and as much again. The room of the moment would come and go with each base.
 func (c *Checkpointer) KeepsLogForPeers() bool {
-	return c.disk.capacity/4 > c.wholeFileBytes()+c.logBetweenFiles()/2 && c.RoomBesideBase() > c.wholeFileBytes()
+	return c.disk.capacity/4 > c.wholeFileBytes()+c.logBetweenFiles()/2 && c.FreeBytesBesideBase() > c.wholeFileBytes()
 }
 
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
@@ -138,9 +138,9 @@ func (c *Checkpointer) wholeFileBytes() int64 {
 	return c.cfg.Store.WholeExportBytes
 }
 
-// RoomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
+// FreeBytesBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
 // the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
-func (c *Checkpointer) RoomBesideBase() int64 {
+func (c *Checkpointer) FreeBytesBesideBase() int64 {
 	onTheirWay := min(2*c.cfg.BacklogBytes+c.cfg.WindowBytes, c.disk.capacity/8+int64(c.cfg.UnsyncedLogBytes()))
 	return c.cfg.Disk.DiskRoom() - max(c.wholeFileBytes()-c.baseWritten(), 0) - onTheirWay
 }
@@ -184,17 +184,17 @@ func (c *Checkpointer) lastRoom() int64 { return min(c.wholeFileBytes()/8, c.cfg
 
 // hasRoomToDefer reports whether the log could also be kept for as long as lean files need it.
 func (c *Checkpointer) hasRoomToDefer() bool {
-	return c.defers() || c.RoomBesideBase() > c.logDuringBase()+2*(c.cfg.Store.HistoryBytes+c.logBetweenFiles())
+	return c.defers() || c.FreeBytesBesideBase() > c.logDuringBase()+2*(c.cfg.Store.HistoryBytes+c.logBetweenFiles())
 }
 
 // roomShort reports whether the disk lacks room for two more bases, so that files have to be planned by it.
 func (c *Checkpointer) roomShort() bool {
-	return c.RoomBesideBase()-c.baseWritten() < c.wholeFileBytes()
+	return c.FreeBytesBesideBase()-c.baseWritten() < c.wholeFileBytes()
 }
 
 // roomNearlyOut reports whether the log will have to wait unless the file goes faster.
 func (c *Checkpointer) roomNearlyOut() bool {
-	return c.RoomBesideBase() < c.lastRoom()+c.logUntilBaseEnds()
+	return c.FreeBytesBesideBase() < c.lastRoom()+c.logUntilBaseEnds()
 }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
@@ -203,7 +203,7 @@ func (c *Checkpointer) roomNearlyOut() bool {
 // when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (c *Checkpointer) logCrowdsCheckpoint() bool {
 	long := c.logBytes > c.minLogBytes() || c.atReserve()
-	return long && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
+	return long && c.FreeBytesBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
 }
 
 // Short reports whether no base has fitted for more than a moment.

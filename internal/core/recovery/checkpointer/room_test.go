@@ -161,7 +161,7 @@ func TestTheEndOfABaseDoesNotMakeASmallDiskSeemToHoldALaggardsLog(t *testing.T) 
 		r.run(time.Second, 5e6, false)
 	}
 	r.file.bytes, r.chainBytes = tightBaseBytes, 0
-	if room := r.RoomBesideBase(); room <= tightBaseBytes || r.KeepsLogForPeers() {
+	if room := r.FreeBytesBesideBase(); room <= tightBaseBytes || r.KeepsLogForPeers() {
 		t.Errorf("with %d bytes of room for a moment, keeping the log on disk is %v", room, r.KeepsLogForPeers())
 	}
 	if r.disk.capacity = 6 * tightBaseBytes; !r.KeepsLogForPeers() {

@@ -27,11 +27,11 @@ func (p *Process) Readmit(v group.View, peer *group.Peer, canCommit bool) Readmi
 	// That entry may confirm the process, which a higher mark would then supersede.
 	pending := mark.GetIncarnation() == peer.Incarnation && mark.Index > electorsIndex && mark.Term >= peer.Report.Term
 	switch {
-	case peer.Report.Resumed, p.marks.allow(peer.ID, peer.Report.Claim), pending && mark.Term == v.Term:
+	case peer.Report.Resumed, p.marks.allow(peer.ID, peer.Report.RecordedPosition), pending && mark.Term == v.Term:
 		return ByEntry
 	case pending, !canCommit: // A mark that admits nobody would still shut out a process that can come back.
 		return NotYet
-	case peer.Report.LastTerm < v.Epoch(): // its claim may yet be renewed
+	case peer.Report.LastTerm < v.Epoch(): // its record may yet be renewed
 		return NotYet
 	}
 	return ByEntryAndMark

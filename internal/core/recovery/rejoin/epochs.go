@@ -54,18 +54,18 @@ func (p *Process) NoteConflict(v group.View, conflict lineage.Conflict, m *wire.
 	return p.NoteTerm(v, ElectedTerm(m))
 }
 
-// MayRenewClaim reports whether a peer's latest report could let this process's suspended record count again. If so, the
-// caller adopts the term of the peer's last entry, passes the report's attestation to LearnMarks, and calls RenewClaim.
+// MayRenewRecord reports whether a peer's latest report could let this process's suspended record count again. If so, the
+// caller adopts the term of the peer's last entry, passes the report's attestation to LearnMarks, and calls RenewRecord.
 //
 // An attestation from the later epoch refutes the old records of that epoch's electors, one of whom is in every quorum,
 // so the old history stays ended.
-func (p *Process) MayRenewClaim(peer *group.Peer) bool {
+func (p *Process) MayRenewRecord(peer *group.Peer) bool {
 	r := &p.record
 	return r.suspended != nil && r.kept && peer.Report.Attestation != nil && peer.Report.LastTerm >= lineage.Epoch(r.suspendedIn)
 }
 
-// RenewClaim lets the suspended record count again, unless a rejoin mark refutes it.
-func (p *Process) RenewClaim(v group.View) Decision {
+// RenewRecord lets the suspended record count again, unless a rejoin mark refutes it.
+func (p *Process) RenewRecord(v group.View) Decision {
 	r := &p.record
 	if !p.marks.allow(v.ID(), r.suspended) {
 		return Decision{}

@@ -57,9 +57,9 @@ func (m *marks) own(member uint64) *wire.Mark {
 	return nil
 }
 
-// allow reports whether there is a claim, and no later process of the member is known of.
-func (m *marks) allow(member uint64, claim *wire.Mark) bool {
-	return claim != nil && !precedes(claim, m.of(member))
+// allow reports whether there is a recorded position, and no later process of the member is known of.
+func (m *marks) allow(member uint64, recordedPosition *wire.Mark) bool {
+	return recordedPosition != nil && !precedes(recordedPosition, m.of(member))
 }
 
 // raise sets a mark, unless one as high is known, and reports whether it did.

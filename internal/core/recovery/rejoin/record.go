@@ -32,7 +32,7 @@ type record struct {
 	failed  bool // it could not be stored then
 
 	// reached is the best log that the member has had on disk while confirmed, or its rejoin mark as a confirmed elector.
-	// It is what a restarted process claims.
+	// It is what a restarted process reports as its recorded position.
 	reached *wire.Mark
 	// suspended takes its place from when the process hears of a later epoch, in the term suspendedIn, until it is shown that epoch's marks.
 	suspended   *wire.Mark
@@ -60,7 +60,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	if history.Empty() || history.Named() {
 		r.history, r.hadPeers = recorded, found.HadPeers
 	}
-	if !looksWhole(from) {
+	if !showsNoLoss(from) {
 		return r, known
 	}
 	if conflict := lineage.Compare(history, recorded); conflict != lineage.None {

@@ -21,7 +21,7 @@
 //
 // For example, a follower's disk is replaced. Its new process reports that it is unconfirmed. The leader's Readmit
 // says to log a rejoin entry, and MarkRejoin sets the member's rejoin mark there. The process catches up from a peer,
-// and EntersAt recognises the entry as it is applied. Once the entry is durable, LogIsDurableTo confirms the process.
+// and IsRejoinEntry recognises the entry as it is applied. Once the entry is durable, LogIsDurableTo confirms the process.
 //
 // The replica calls a Process from its loop, with a fresh group.View, and carries out each Decision before the next
 // call. The models in the folder model/ check these rules, and journal/rejoin.md and journal/resume.md explain them.
@@ -77,7 +77,7 @@ type standing struct {
 	resumed    bool   // it was confirmed by its record, and has yet to catch up
 	trusted    bool   // it was confirmed by its disk alone, and may be short of its member's rejoin mark
 
-	enteredAt   *wire.Mark // the entry by which it has caught up, or nil
+	rejoinedAt  *wire.Mark // the entry by which it has caught up, or nil
 	durableAt   uint64     // the number of the log record by which that entry is on the disk
 	confirmedAt time.Duration
 }
@@ -90,7 +90,7 @@ type Decision struct {
 	DropPolls bool
 	// AdoptTerms are to be moved to in turn, as a follower. Any that is no later than the replica's term is skipped.
 	AdoptTerms []uint64
-	// MarkDiskOld asks for a log record which says that the disk is not whole. That outlasts a reboot, and the
+	// MarkDiskOld asks for a log record which says that the disk has lost something. That outlasts a reboot, and the
 	// silence of the peer that gave the evidence.
 	MarkDiskOld bool
 	// DropUncommitted does the same, and cuts the log on the disk back to the commit index.
@@ -112,7 +112,7 @@ func (p *Process) Start(v group.View, from datadir.Recovered) Decision {
 	p.record, p.marks = openRecord(p.cfg.Record, from, p.cfg.Forks.Lineage(v), v.Store.Roster.GetVersion())
 	if p.record.wentBack {
 		p.cfg.Log.Warn(wentBackReason)
-	} else if (p.cfg.TrustDisk || p.cfg.Continues) && looksWhole(from) && !p.named(v).Outnumbered() && !p.AwaitsEpoch(v) {
+	} else if (p.cfg.TrustDisk || p.cfg.Continues) && showsNoLoss(from) && !p.named(v).Outnumbered() && !p.AwaitsEpoch(v) {
 		if !p.record.kept { // it must attest to no less than its earlier processes knew
 			p.assumeMarks(v)
 		}
@@ -122,10 +122,10 @@ func (p *Process) Start(v group.View, from datadir.Recovered) Decision {
 	return p.LearnRosterMarks(v)
 }
 
-// looksWhole reports whether nothing on a disk says that it lacks anything. A founding vote is not
+// showsNoLoss reports whether nothing on a disk says that it lacks anything. A founding vote is not
 // enough: the founding may have been cut short, or have come too late.
-func looksWhole(from datadir.Recovered) bool {
-	return from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0
+func showsNoLoss(from datadir.Recovered) bool {
+	return from.State.NoKnownLoss && !from.State.OnlyFoundingVote && from.Base.Index+uint64(len(from.Entries)) > 0
 }
 
 // Standing is what the process reports to its peers.
@@ -144,14 +144,14 @@ func (p *Process) ConfirmedAt() time.Duration { return p.standing.confirmedAt }
 // Only then may it serve.
 func (p *Process) Current() bool { return p.Confirmed() && !p.standing.resumed }
 
-// Describe adds the process's standing to a report. diskIsWhole is what the log's state says.
-func (p *Process) Describe(v group.View, report *wire.Report, diskIsWhole bool) {
+// Describe adds the process's standing to a report. diskShowsNoLoss is what the log's state says.
+func (p *Process) Describe(v group.View, report *wire.Report, diskShowsNoLoss bool) {
 	report.Standing = p.standing.level
 	report.Resumed = p.standing.resumed
-	report.Whole = diskIsWhole && !p.lostEntries(v)
-	report.Claim = p.claim(v)
-	report.Doubt = p.Doubt(v)
-	report.CanAttest = p.CanAttest(v)
+	report.NoKnownLoss = diskShowsNoLoss && !p.lostEntries(v)
+	report.RecordedPosition = p.recordedPosition(v)
+	report.EvidenceOfLaterCluster = p.EvidenceOfLaterCluster(v)
+	report.KnowsAllMarks = p.KnowsAllMarks(v)
 }
 
 // NoteElectors admits this process if it is among those that elected the leader of term unanimously.
@@ -174,26 +174,26 @@ func (p *Process) NoteLeader(v group.View, m *wire.Message) Decision {
 	return p.NoteElectors(v, report.Term, report.Electors)
 }
 
-// EntersAt reports whether a committed entry is the one that this process has been waiting for.
-// If so, the caller logs that its disk is whole, and then calls CaughtUp.
-func (p *Process) EntersAt(v group.View, term, index uint64, e *wire.Entry) bool {
+// IsRejoinEntry reports whether a committed entry is the one that this process has been waiting for.
+// If so, the caller logs that its disk has no known loss, and then calls CaughtUp.
+func (p *Process) IsRejoinEntry(v group.View, term, index uint64, e *wire.Entry) bool {
 	s := &p.standing
-	if p.Current() || s.enteredAt != nil || p.restored {
+	if p.Current() || s.rejoinedAt != nil || p.restored {
 		return false
 	}
 	elected := s.level == wire.Standing_STANDING_ADMITTED && term >= s.admittedIn
 	proposed := s.resumed && v.Leads() && term == v.Term
-	return elected || proposed || slices.Contains(e.GetRejoins(), v.Incarnation()) && p.mayEnterAt(v, &wire.Mark{Term: term, Index: index})
+	return elected || proposed || slices.Contains(e.GetRejoins(), v.Incarnation()) && p.mayRejoinAt(v, &wire.Mark{Term: term, Index: index})
 }
 
-// CaughtUp is given the entry that EntersAt accepted, and the number of the last record queued for the log.
+// CaughtUp is given the entry that IsRejoinEntry accepted, and the number of the last record queued for the log.
 func (p *Process) CaughtUp(term, index, logRecord uint64) {
-	p.standing.enteredAt, p.standing.durableAt = &wire.Mark{Term: term, Index: index}, logRecord
+	p.standing.rejoinedAt, p.standing.durableAt = &wire.Mark{Term: term, Index: index}, logRecord
 }
 
 // LogIsDurableTo is given the number of the last durable log record. It confirms a process that has caught up.
 func (p *Process) LogIsDurableTo(v group.View, logRecord uint64) Decision {
-	if p.Current() || p.standing.enteredAt == nil || logRecord < p.standing.durableAt {
+	if p.Current() || p.standing.rejoinedAt == nil || logRecord < p.standing.durableAt {
 		return Decision{}
 	}
 	p.standing.resumed = false
@@ -235,9 +235,9 @@ func (p *Process) Outgrown(v group.View) Decision {
 	return Decision{MarkDiskOld: true}
 }
 
-// DoubtElection is given a newer roster from a peer. It ends the trust in this process, if that rests on an election which has
+// DistrustElection is given a newer roster from a peer. It ends the trust in this process, if that rests on an election which has
 // committed nothing yet, and whose voters the cluster may have outgrown. The log holds nothing of a client's, and can catch up.
-func (p *Process) DoubtElection(v group.View, next *wire.Roster) Decision {
+func (p *Process) DistrustElection(v group.View, next *wire.Roster) Decision {
 	term, err := v.Log.Term(next.Lineage.GetCommittedIndex())
 	logged := err == nil && term == next.Lineage.GetCommittedTerm()
 	if p.standing.level != wire.Standing_STANDING_ADMITTED || logged || slices.Equal(members.Voters(next), v.Voters()) {

@@ -22,7 +22,7 @@ const incarnation, term = 7, 2
 
 // diskOf returns a whole disk with so many entries.
 func diskOf(entries uint64) datadir.Recovered {
-	disk := datadir.Recovered{State: wal.State{Term: term, Whole: true}}
+	disk := datadir.Recovered{State: wal.State{Term: term, NoKnownLoss: true}}
 	for i := range entries {
 		disk.Entries = append(disk.Entries, &raftpb.Entry{Index: new(i + 1), Term: new(uint64(term))})
 	}
@@ -45,10 +45,10 @@ func start(disk datadir.Recovered, record *[]byte) (*Process, group.View) {
 func confirmed(t *testing.T, record *[]byte) (*Process, group.View) {
 	t.Helper()
 	p, v := start(diskOf(3), record)
-	if p.EntersAt(v, term, 2, &wire.Entry{Rejoins: []uint64{incarnation + 2}}) {
+	if p.IsRejoinEntry(v, term, 2, &wire.Entry{Rejoins: []uint64{incarnation + 2}}) {
 		t.Fatal("an entry for another process admitted this one")
 	}
-	if !p.EntersAt(v, term, 3, &wire.Entry{Rejoins: []uint64{incarnation}}) {
+	if !p.IsRejoinEntry(v, term, 3, &wire.Entry{Rejoins: []uint64{incarnation}}) {
 		t.Fatal("its own entry did not admit it")
 	}
 	p.CaughtUp(term, 3, 5)
@@ -73,7 +73,7 @@ func TestALaterRejoinMarkSupersedesAProcess(t *testing.T) {
 	if !p.LearnMarks(v, markAt(1, 9)).Unconfirmed || p.Admitted() {
 		t.Fatal("it still counts")
 	}
-	if next, v := start(diskOf(3), &record); next.claim(v) != nil {
+	if next, v := start(diskOf(3), &record); next.recordedPosition(v) != nil {
 		t.Error("its record still counts")
 	}
 }
@@ -85,7 +85,7 @@ func TestOnlyADiskThatMatchesTheRecordHasAClaim(t *testing.T) {
 		p.LogSynced(v, walqueue.DiskState{Term: term, Last: wal.Position{Term: term, Index: 4}})
 		next, v := start(diskOf(entries), &record)
 		var report wire.Report
-		if next.Describe(v, &report, true); (report.Claim != nil) != want || report.Whole != want || next.Admitted() {
+		if next.Describe(v, &report, true); (report.RecordedPosition != nil) != want || report.NoKnownLoss != want || next.Admitted() {
 			t.Errorf("with %d of 4 entries it reports %v", entries, &report)
 		}
 	}
@@ -101,8 +101,8 @@ func TestALogWhoseEndALaterLeaderReplacedHasNotGoneBack(t *testing.T) {
 		p.LogQueued(v, walqueue.DiskState{Term: queued, Last: wal.Position{Term: queued, Index: 9}})
 		disk := diskOf(3)
 		disk.State.Term, disk.Entries[2].Term = max(synced, lastTerm), new(lastTerm)
-		if next, v := start(disk, &record); (next.claim(v) != nil) != want {
-			t.Errorf("a shorter log that ends in term %d has the claim %v", lastTerm, next.claim(v))
+		if next, v := start(disk, &record); (next.recordedPosition(v) != nil) != want {
+			t.Errorf("a shorter log that ends in term %d has the claim %v", lastTerm, next.recordedPosition(v))
 		}
 	}
 }
@@ -118,10 +118,10 @@ func TestARestoredProcessIsNotAdmittedByItsOwnRejoinEntry(t *testing.T) {
 	var record []byte
 	p, v := start(diskOf(3), &record)
 	own := &wire.Entry{Rejoins: []uint64{incarnation}}
-	if !p.EntersAt(v, term, 3, own) {
+	if !p.IsRejoinEntry(v, term, 3, own) {
 		t.Fatal("its own entry does not admit it")
 	}
-	if p.NoteRestore(); p.EntersAt(v, term, 3, own) {
+	if p.NoteRestore(); p.IsRejoinEntry(v, term, 3, own) {
 		t.Error("it was admitted after the restore")
 	}
 }

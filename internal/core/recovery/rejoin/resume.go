@@ -10,29 +10,29 @@ import (
 
 // This file lets a restarted process vote where too few are confirmed to admit it by an entry. Its record shows that
 // the disk holds all that the member promised on this machine. That leaves processes on other machines. So it resumes
-// only as one of a quorum in which each is confirmed, or has a claim that the rejoin marks of all allow. Were any of
+// only as one of a quorum in which each is confirmed, or has a recorded position that the rejoin marks of all allow. Were any of
 // their records out of date, the quorum that admitted the first of the later processes would include another of them,
 // whose record was then current, and has that mark.
 
-// claim returns how far an unconfirmed process's record goes, or nil if it has none that may be current.
-func (p *Process) claim(v group.View) *wire.Mark {
+// recordedPosition returns how far an unconfirmed process's record goes, or nil if it has none that may be current.
+func (p *Process) recordedPosition(v group.View) *wire.Mark {
 	if p.Admitted() || !p.marks.allow(v.ID(), p.record.reached) {
 		return nil
 	}
 	return p.record.reached
 }
 
-// CanAttest reports whether this process can be one of a quorum that resumes: it has forgotten no mark that it should know.
+// KnowsAllMarks reports whether this process can be one of a quorum that resumes: it has forgotten no mark that it should know.
 // The marks of earlier voters come with the roster, so a cluster whose roster predates that rule waits for every member.
-func (p *Process) CanAttest(v group.View) bool {
-	remembers := p.Confirmed() || p.claim(v) != nil && !p.named(v).Outnumbered()
+func (p *Process) KnowsAllMarks(v group.View) bool {
+	remembers := p.Confirmed() || p.recordedPosition(v) != nil && !p.named(v).Outnumbered()
 	return remembers && !p.cfg.Forks.WasAbandoned(v) && !members.IsBehind(v.Roster()) && v.RosterIsRecent()
 }
 
-// Attestation returns the marks by which a peer may judge its claim, or nil if it has no claim, or these may be incomplete.
+// Attestation returns the marks by which a peer may judge its recorded position, or nil if it has none, or these may be incomplete.
 func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.RejoinMarks {
 	maybeSuspended := peer.Report.LastTerm < v.Epoch() || v.Epoch() > 0 && !peer.Admitted()
-	if peer.Report.Claim == nil && !maybeSuspended || !p.CanAttest(v) {
+	if peer.Report.RecordedPosition == nil && !maybeSuspended || !p.KnowsAllMarks(v) {
 		return nil
 	}
 	return p.marks.known
@@ -40,12 +40,12 @@ func (p *Process) Attestation(v group.View, peer *group.Peer) *wire.RejoinMarks 
 
 // mayResume reports whether a quorum agrees that this process's record is current.
 func (p *Process) mayResume(v group.View) bool {
-	if p.claim(v) == nil || !v.Votes() || v.Quorum() == 1 || p.named(v).Outnumbered() {
+	if p.recordedPosition(v) == nil || !v.Votes() || v.Quorum() == 1 || p.named(v).Outnumbered() {
 		return false
 	}
 	witnesses := 1 + v.CountVoters(func(peer *group.Peer) bool {
 		attests := peer.Report.Attestation != nil && peer.Report.RosterVersion == v.Roster().Version
-		remembers := peer.Confirmed() || p.marks.allow(peer.ID, peer.Report.Claim)
+		remembers := peer.Confirmed() || p.marks.allow(peer.ID, peer.Report.RecordedPosition)
 		return attests && remembers && !p.MissedAdmission(v, peer.ID, peer.Incarnation, peer.Progress)
 	})
 	return witnesses >= v.Quorum() && v.RosterIsRecent()

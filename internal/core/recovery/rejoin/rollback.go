@@ -49,7 +49,7 @@ func (p *Process) CheckProgress(v group.View, peer *group.Peer, m *wire.Message)
 func (f *furthest) evidence(v group.View, m *wire.Message) *wire.Mark {
 	switch {
 	case m.Report != nil && m.Boot != f.incarnation:
-		return m.Report.Claim
+		return m.Report.RecordedPosition
 	case m.Echo != nil && m.ToBoot == v.Incarnation() && time.Duration(m.Echo.SentAt) > f.heardAt, isElectionMessage(m.Raft):
 		return m.Progress
 	}

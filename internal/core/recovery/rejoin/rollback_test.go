@@ -17,7 +17,7 @@ func TestAStrayThatIsAlreadySupersededCostsItsMemberNoMessages(t *testing.T) {
 	at := func(index uint64) *wire.Mark { return &wire.Mark{Term: term, Index: index} }
 	for _, index := range []uint64{10, 20} {
 		dropped(&wire.Message{Boot: present, Progress: at(index), Report: &wire.Report{Standing: wire.Standing_STANDING_CONFIRMED}})
-		dropped(&wire.Message{Boot: stray, Report: &wire.Report{Claim: at(5)}})
+		dropped(&wire.Message{Boot: stray, Report: &wire.Report{RecordedPosition: at(5)}})
 	}
 	if p.marks.allow(2, at(5)) || !dropped(&wire.Message{Boot: stray, Progress: at(5)}) {
 		t.Error("the stray counts")

@@ -77,10 +77,10 @@ func (p *Process) nameOldMark(v group.View, member uint64, at *wire.Mark) {
 // IsSuperseded reports whether a message is from a superseded process, and must be dropped. If the message is a
 // report, it also returns the marks that tell the sender so.
 //
-// A replica with neither standing nor claim accepts every process. It is in no quorum, and its marks may be from a
+// A replica with neither standing nor recorded position accepts every process. It is in no quorum, and its marks may be from a
 // campaign that came to nothing.
 func (p *Process) IsSuperseded(v group.View, peer *group.Peer, m *wire.Message) (superseded bool, reply *wire.RejoinMarks) {
-	if !p.Admitted() && p.claim(v) == nil || !p.MissedAdmission(v, peer.ID, m.Boot, m.Progress) {
+	if !p.Admitted() && p.recordedPosition(v) == nil || !p.MissedAdmission(v, peer.ID, m.Boot, m.Progress) {
 		return false, nil
 	}
 	if m.Report == nil {
@@ -99,7 +99,7 @@ func (p *Process) AdmissionsAheadOf(peer *group.Peer) *wire.RejoinMarks {
 
 // heedMarks is told that a mark may have risen. It comes before the log moves.
 func (p *Process) heedMarks(v group.View) Decision {
-	if !p.MissedAdmission(v, v.ID(), v.Incarnation(), cmp.Or(p.Progress(), p.standing.enteredAt)) {
+	if !p.MissedAdmission(v, v.ID(), v.Incarnation(), cmp.Or(p.Progress(), p.standing.rejoinedAt)) {
 		p.saveRecord(v)
 		return Decision{DropPolls: true}
 	}
@@ -124,8 +124,8 @@ func (p *Process) settleTrust(v group.View) {
 	}
 }
 
-// mayEnterAt reports whether a committed entry that names this process admits it.
-func (p *Process) mayEnterAt(v group.View, entry *wire.Mark) bool {
+// mayRejoinAt reports whether a committed entry that names this process admits it.
+func (p *Process) mayRejoinAt(v group.View, entry *wire.Mark) bool {
 	mark := p.admission(v, v.ID())
 	return !precedes(p.record.reached, mark) || mark.Incarnation == v.Incarnation() && entry.Term == v.Term && !precedes(entry, mark)
 }

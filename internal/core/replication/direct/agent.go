@@ -52,7 +52,7 @@ func (a *Agent) notice(v group.View, self Self, round uint64) *wire.Durable {
 		d.Index = self.Synced.Index
 	}
 	if self.MayRelease {
-		d.Released = d.Index
+		d.Committable = d.Index
 		a.cfg.Release(d.Index)
 	}
 	return d
@@ -85,7 +85,7 @@ func (a *Agent) Poll(v group.View, self Self, round uint64) bool {
 		return false
 	}
 	a.tally.Enter(v.Term, v.Roster().Version, v.Voters())
-	if !a.tally.Open(round, pollPatience*v.Peer(v.Leader).Path.Distance(), v.Now) {
+	if !a.tally.Open(round, pollTimeout*v.Peer(v.Leader).Path.Distance(), v.Now) {
 		return false
 	}
 	a.tally.Count(v.ID(), a.notice(v, self, round))

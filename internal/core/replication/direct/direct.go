@@ -5,14 +5,14 @@
 // in answer to a poll. It must be one whose acknowledgements count, so it has forgotten none of that term's.
 //
 //   - Notices count together only if they are of one term and one roster.
-//   - An entry of that term is committed if a quorum has it and the leader has released it. A leader releases
+//   - An entry of that term is committed if a quorum has it and the leader has called it committable. It does so for
 //     nothing while a change of roster is pending, so a follower counts just as the leader would have.
-//   - A follower may thus know of a commit first. So the leader's own reads wait for all that it has released.
+//   - A follower may thus know of a commit first. So the leader's own reads wait for all that it has called committable.
 //   - Whatever was committed before a poll began is on the disk of one of any quorum that answers. So reads may run
 //     once a quorum has answered, each with nothing beyond this replica's commit index, if that is in this term.
 //   - A voter with two changes of roster still to come answers no poll, since quorums so far apart need not meet.
 //
-// For example, the leader and two voters report entry 9 of term 3, and the leader has released it. A far follower
+// For example, the leader and two voters report entry 9 of term 3, and the leader has called it committable. A far follower
 // that holds entry 9 commits it at once, without waiting for the leader to count the acknowledgements and tell it.
 //
 // It only saves time: the leader still announces each commit, and serves the reads that a poll does not.
@@ -30,7 +30,7 @@ import (
 type tally struct {
 	term, roster uint64
 	voters       []voter
-	released     uint64
+	committable  uint64
 	polls        []poll // open, the oldest first
 	sorted       []uint64
 }
@@ -68,7 +68,7 @@ func (t *tally) Count(from uint64, d *wire.Durable) {
 	}
 	v := &t.voters[i]
 	v.durable = max(v.durable, d.Index)
-	t.released = max(t.released, d.Released)
+	t.committable = max(t.committable, d.Committable)
 	if len(t.polls) > 0 && d.Round > v.lastAnswered() && d.Round <= t.polls[len(t.polls)-1].round {
 		v.answers = append(v.answers, answer{d.Round, d.Index})
 	}
@@ -83,10 +83,10 @@ func (v *voter) lastAnswered() uint64 {
 
 // Committed returns an index up to which the leader's log is committed, or zero.
 func (t *tally) Committed() uint64 {
-	if t.released == 0 {
+	if t.committable == 0 {
 		return 0
 	}
-	return min(t.released, t.ofQuorum(func(v *voter) uint64 { return v.durable }))
+	return min(t.committable, t.ofQuorum(func(v *voter) uint64 { return v.durable }))
 }
 
 // ofQuorum returns the greatest value that a quorum has reached.
@@ -99,10 +99,10 @@ func (t *tally) ofQuorum(value func(*voter) uint64) uint64 {
 	return t.sorted[(len(t.sorted)-1)/2]
 }
 
-// Open begins a poll, and reports whether it did. It does not while an earlier one has been open for longer than patience.
+// Open begins a poll, and reports whether it did. It does not while an earlier one has been open for longer than timeout.
 // Rounds must rise.
-func (t *tally) Open(round uint64, patience, now time.Duration) bool {
-	overdue := len(t.polls) > 0 && now-t.polls[0].at > patience
+func (t *tally) Open(round uint64, timeout, now time.Duration) bool {
+	overdue := len(t.polls) > 0 && now-t.polls[0].at > timeout
 	if overdue || len(t.polls) == maxPolls {
 		return false
 	}

@@ -15,13 +15,13 @@ func TestOnlyAQuorumOfOneTermAndRosterCommitsWhatIsReleased(t *testing.T) {
 		from, committed uint64
 		word            *wire.Durable
 	}{
-		{"the leader", 1, 0, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9, Released: 7}},
+		{"the leader", 1, 0, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9, Committable: 7}},
 		{"half of the voters", 2, 0, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9}},
 		{"a learner", 5, 0, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9}},
 		{"another term", 3, 0, &wire.Durable{Term: 4, RosterVersion: 2, Index: 9}},
 		{"another roster", 3, 0, &wire.Durable{Term: 3, RosterVersion: 3, Index: 9}},
 		{"a quorum", 3, 7, &wire.Durable{Term: 3, RosterVersion: 2, Index: 8}},
-		{"a release", 1, 8, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9, Released: 9}},
+		{"a release", 1, 8, &wire.Durable{Term: 3, RosterVersion: 2, Index: 9, Committable: 9}},
 	} {
 		count.Count(step.from, step.word)
 		if got := count.Committed(); got != step.committed {

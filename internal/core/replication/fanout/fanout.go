@@ -1,6 +1,6 @@
 // Package fanout takes the fan-out of writes off the leader's link. A frontend sends a copy of its batch to each
-// follower, the leader's Elider leaves those bytes out of its appends, and each follower's Filler puts them back.
-// Standbys get copies too, and the followers that feed them use an Elider in the same way.
+// follower, the leader's BatchStripper leaves those bytes out of its appends, and each follower's BatchRestorer puts them back.
+// Standbys get copies too, and the followers that feed them use a BatchStripper in the same way.
 //
 //   - It only saves traffic. Raft sees the appends that the leader made, in their order, or else loses them.
 //   - No append waits for a frontend. A follower that lacks a batch asks the leader at once.

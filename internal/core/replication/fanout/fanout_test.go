@@ -31,20 +31,20 @@ func entryOf(batches ...*wire.Batch) []byte {
 	return data
 }
 
-func note(l *Elider, b *wire.Batch) {
+func note(l *BatchStripper, b *wire.Batch) {
 	l.Note(wire.BatchID{Incarnation: b.Incarnation, Number: b.Number}, b.SizeVT(), nil, []uint64{follower})
 }
 
-func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntry) {
+func appendOf(l *BatchStripper, entry []byte, now time.Duration) (Append, *wire.LogEntry) {
 	e := &wire.LogEntry{Term: 1, Data: entry}
-	l.Elide(e, follower, now)
+	l.Strip(e, follower, now)
 	return Append{From: 1, Message: &wire.Message{Raft: &wire.Raft{Term: 1, Entries: []*wire.LogEntry{e}}}}, e
 }
 
 func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 	whole, cut := batchOf(1, 2), batchOf(1, 1)
 	for _, entry := range [][]byte{entryOf(whole, cut), entryOf(cut, whole)} {
-		sent := NewElider(crc32.ChecksumIEEE).Supply(entry, []*wire.Gap{{Incarnation: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
+		sent := NewBatchStripper(crc32.ChecksumIEEE).Supply(entry, []*wire.Gap{{Incarnation: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
 		if len(sent) != 1 || !bytes.Equal(sent[0].Data, copyOf(whole).Data) {
 			t.Errorf("the leader sent %v", sent)
 		}
@@ -52,7 +52,7 @@ func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 }
 
 func TestABatchThatIsLoggedTwiceNeedsOneCopy(t *testing.T) {
-	l, f, b := NewElider(crc32.ChecksumIEEE), NewFiller(1<<20, crc32.ChecksumIEEE), batchOf(1, 2)
+	l, f, b := NewBatchStripper(crc32.ChecksumIEEE), NewBatchRestorer(1<<20, crc32.ChecksumIEEE), batchOf(1, 2)
 	f.Keep(copyOf(b))
 	for range 2 {
 		note(l, b)
@@ -71,7 +71,7 @@ func TestABatchThatIsLoggedTwiceNeedsOneCopy(t *testing.T) {
 }
 
 func TestCopiesThatAreNeverLoggedAreBounded(t *testing.T) {
-	f := NewFiller(200_000, crc32.ChecksumIEEE)
+	f := NewBatchRestorer(200_000, crc32.ChecksumIEEE)
 	for number := range uint64(1000) {
 		f.Keep(copyOf(batchOf(number+1, 1)))
 		if kept := len(f.copies.young) + len(f.copies.old); kept > 100 || kept < min(int(number), 40) {
@@ -81,7 +81,7 @@ func TestCopiesThatAreNeverLoggedAreBounded(t *testing.T) {
 }
 
 func TestALeaderSendsWholeWhatKeepsGoingMissing(t *testing.T) {
-	l := NewElider(crc32.ChecksumIEEE)
+	l := NewBatchStripper(crc32.ChecksumIEEE)
 	number := uint64(0)
 	missed := func(now time.Duration) bool {
 		number++
@@ -104,7 +104,7 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 	whole, cut := batchOf(1, 3), batchOf(1, 2)
 	whole.Commands[1].Session = 9
 	for source, kept := range map[string]*wire.Batch{"frontend": whole, "leader": cut} {
-		l, f := NewElider(crc32.ChecksumIEEE), NewFiller(1<<20, crc32.ChecksumIEEE)
+		l, f := NewBatchStripper(crc32.ChecksumIEEE), NewBatchRestorer(1<<20, crc32.ChecksumIEEE)
 		l.Note(wire.BatchID{Incarnation: 7, Number: 1}, cut.SizeVT(), []uint32{2}, []uint64{follower})
 		a, e := appendOf(l, entryOf(cut), 0)
 		f.Keep(copyOf(kept))
@@ -121,19 +121,19 @@ func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
 func TestFollowersWithDifferentCopiesEachRebuildTheEntry(t *testing.T) {
 	batches := []*wire.Batch{batchOf(1, 2), batchOf(2, 2), batchOf(3, 2)}
 	holders := [][]uint64{{2, 3}, {4}, {2, 3, 4, 5}}
-	l, entry := NewElider(crc32.ChecksumIEEE), entryOf(batches...)
+	l, entry := NewBatchStripper(crc32.ChecksumIEEE), entryOf(batches...)
 	for i, b := range batches {
 		l.Note(wire.BatchID{Incarnation: b.Incarnation, Number: b.Number}, b.SizeVT(), nil, slices.Clone(holders[i]))
 	}
 	for id := uint64(2); id <= 5; id++ {
-		f := NewFiller(1<<20, crc32.ChecksumIEEE)
+		f := NewBatchRestorer(1<<20, crc32.ChecksumIEEE)
 		for i, b := range batches {
 			if slices.Contains(holders[i], id) {
 				f.Keep(copyOf(b))
 			}
 		}
 		e := &wire.LogEntry{Term: 1, Data: entry}
-		l.Elide(e, id, 0)
+		l.Strip(e, id, 0)
 		f.Hold(Append{From: 1, Message: &wire.Message{Raft: &wire.Raft{Entries: []*wire.LogEntry{e}}}}, 0)
 		if !HasGaps(e) || !f.Ready() {
 			t.Fatalf("follower %d was sent the gaps %v", id, e.Gaps)

@@ -37,10 +37,10 @@ func newDuplicateFilter(writes int, seed uint64) *duplicateFilter {
 	return &duplicateFilter{seed: seed, sets: make([][4]takenWrite, writes/4+1)}
 }
 
-// take reports whether to log a write from the frontend of the given boot, which had applied the given index
+// take reports whether to log a write from the frontend of the given incarnation, which had applied the given index
 // when it sent it. If so it notes that the write will be logged at next, or later.
-func (f *duplicateFilter) take(c *api.Command, boot, applied, next uint64) bool {
-	lent := c.Session == boot // so no other replica has it
+func (f *duplicateFilter) take(c *api.Command, incarnation, applied, next uint64) bool {
+	lent := c.Session == incarnation // so no other replica has it
 	return lent || f.note(c, applied, next)
 }
 
@@ -51,9 +51,9 @@ func (f *duplicateFilter) setOf(c *api.Command) *[4]takenWrite {
 }
 
 // prefetch asks for the sets that take is about to need, so that the processor waits for them together.
-func (f *duplicateFilter) prefetch(commands []*api.Command, boot uint64) {
+func (f *duplicateFilter) prefetch(commands []*api.Command, incarnation uint64) {
 	for _, c := range commands {
-		if c.Session != boot {
+		if c.Session != incarnation {
 			prefetch.Value(f.setOf(c))
 		}
 	}

@@ -42,8 +42,8 @@ type Config struct {
 	Seed                    uint64
 	// IsChange picks the commands that the leader decides itself, each in an entry of its own.
 	IsChange func(*api.Command) bool
-	// Elider is told who has copies of each batch.
-	Elider *fanout.Elider
+	// BatchStripper is told who has copies of each batch.
+	BatchStripper *fanout.BatchStripper
 }
 
 // A Proposer lasts for one term.
@@ -110,7 +110,7 @@ func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes [
 	} else {
 		p.beyondBytes = 0
 	}
-	p.cfg.Elider.Note(id, len(rest), omitted, f.Holders)
+	p.cfg.BatchStripper.Note(id, len(rest), omitted, f.Holders)
 	p.batches = append(p.batches, rest) // Even an empty batch shows its frontend what was lost.
 	p.bytes += len(rest) + batchOverhead
 	p.longWrite = p.longWrite || hasLongWrite

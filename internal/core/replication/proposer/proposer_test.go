@@ -11,7 +11,7 @@ import (
 
 func TestAnEntryWaitsForTheLastOnesSyncButNotForLong(t *testing.T) {
 	const spacing, now = time.Millisecond, time.Second
-	p := New(Config{WindowBytes: 1 << 20, BatchBytes: 1 << 10, Spacing: spacing, Elider: fanout.NewElider(nil)})
+	p := New(Config{WindowBytes: 1 << 20, BatchBytes: 1 << 10, Spacing: spacing, BatchStripper: fanout.NewBatchStripper(nil)})
 	if p.DueAt(true) > 0 {
 		t.Error("the first entry waits")
 	}
@@ -29,7 +29,7 @@ func TestAnEntryWaitsForTheLastOnesSyncButNotForLong(t *testing.T) {
 func TestWhatAFullEntryLeavesIsDueAtOnceAndAloneCounts(t *testing.T) {
 	const batchBytes, now = 1 << 10, time.Second
 	p := New(Config{
-		WindowBytes: 1 << 20, BatchBytes: batchBytes, Spacing: time.Millisecond, Elider: fanout.NewElider(nil),
+		WindowBytes: 1 << 20, BatchBytes: batchBytes, Spacing: time.Millisecond, BatchStripper: fanout.NewBatchStripper(nil),
 		IsChange: func(*api.Command) bool { return false },
 	})
 	var each int

@@ -6,7 +6,7 @@
 //
 // Where two voters are a quorum, a follower's request needs no round. A round only shows that, at some moments after
 // a read began, each of a quorum had not left the leader's term, so that no later leader had been elected when it began.
-// The follower shows that of itself by asking, and the leader by taking the request. Such a request is called seconded.
+// The follower shows that of itself by asking, and the leader by taking the request.
 // It speaks for no other replica's reads, which may have begun after it was sent.
 package readindex
 
@@ -33,7 +33,7 @@ type Rounds struct {
 type Request struct {
 	From, Incarnation, Number uint64
 	At                        time.Duration // when it came, or the one that it replaces did
-	Seconded                  bool          // see Leader.IsSeconded
+	IsQuorum                  bool          // see Leader.RequestIsQuorum
 }
 
 type startedRound struct {
@@ -61,22 +61,22 @@ type Leader struct {
 	Settled bool
 }
 
-// IsSeconded reports whether a peer's request, which names a term, has a quorum already.
-func (l Leader) IsSeconded(from, term uint64) bool {
+// RequestIsQuorum reports whether a peer's request, which names a term, has a quorum already.
+func (l Leader) RequestIsQuorum(from, term uint64) bool {
 	twoAreQuorum := len(l.Voters) <= 3
 	return l.Settled && term == l.Term && twoAreQuorum && slices.Contains(l.Voters, l.ID) && slices.Contains(l.Voters, from)
 }
 
-// AnswerSeconded answers the requests that need no round. While followers may know of a later commit, it leaves them for one.
-func (q *Rounds) AnswerSeconded(commit uint64, answer func(to Request, index uint64)) {
+// AnswerWithoutRound answers the requests that need no round. While followers may know of a later commit, it leaves them for one.
+func (q *Rounds) AnswerWithoutRound(commit uint64, answer func(to Request, index uint64)) {
 	if q.released > commit {
 		return
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(request Request) bool {
-		if request.Seconded {
+		if request.IsQuorum {
 			answer(request, commit)
 		}
-		return request.Seconded
+		return request.IsQuorum
 	})
 }
 

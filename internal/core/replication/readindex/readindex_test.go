@@ -26,7 +26,7 @@ func TestARequestIsSecondedOnlyByAVoterOfTheTermAmongThreeAtMost(t *testing.T) {
 		"no term":             {[]uint64{1, 2, 3}, 0, true, false},
 		"an unsettled leader": {[]uint64{1, 2, 3}, 5, false, false},
 	} {
-		if got := (Leader{ID: 1, Term: 5, Voters: c.voters, Settled: c.settled}).IsSeconded(2, c.term); got != c.seconds {
+		if got := (Leader{ID: 1, Term: 5, Voters: c.voters, Settled: c.settled}).RequestIsQuorum(2, c.term); got != c.seconds {
 			t.Errorf("%s: seconded is %v", name, got)
 		}
 	}
@@ -35,11 +35,11 @@ func TestARequestIsSecondedOnlyByAVoterOfTheTermAmongThreeAtMost(t *testing.T) {
 func TestOnlySecondedRequestsNeedNoRound(t *testing.T) {
 	var q Rounds
 	q.Ask(Request{From: 1, Number: 1})
-	q.Ask(Request{From: 2, Number: 1, Seconded: true})
-	q.Ask(Request{From: 3, Number: 1, Seconded: true})
+	q.Ask(Request{From: 2, Number: 1, IsQuorum: true})
+	q.Ask(Request{From: 3, Number: 1, IsQuorum: true})
 	q.Ask(Request{From: 3, Number: 2}) // Its reads began after the seconded request was sent.
 	got := answers{}
-	if q.AnswerSeconded(7, got.take); !maps.Equal(got, answers{2: 7}) || !q.CanStart() {
+	if q.AnswerWithoutRound(7, got.take); !maps.Equal(got, answers{2: 7}) || !q.CanStart() {
 		t.Fatalf("answered %v, and others wait: %v", got, q.CanStart())
 	}
 }
@@ -47,9 +47,9 @@ func TestOnlySecondedRequestsNeedNoRound(t *testing.T) {
 func TestASecondedRequestWaitsForWhatFollowersMayHaveCommitted(t *testing.T) {
 	var q Rounds
 	q.Release(8)
-	q.Ask(Request{From: 2, Number: 1, Seconded: true})
+	q.Ask(Request{From: 2, Number: 1, IsQuorum: true})
 	got := answers{}
-	if q.AnswerSeconded(7, got.take); len(got) > 0 {
+	if q.AnswerWithoutRound(7, got.take); len(got) > 0 {
 		t.Fatalf("answered %v before the released entry was committed", got)
 	}
 	q.Confirm(raft.ReadState{Index: 7, RequestCtx: q.Start()})

@@ -33,7 +33,7 @@ type DiskState struct {
 // A Message is Raft's, with the incarnation of the recipient that it is meant for.
 type Message struct {
 	*raftpb.Message
-	ToBoot uint64
+	ToIncarnation uint64
 }
 
 // A Queue belongs to the consensus loop.
@@ -148,7 +148,7 @@ func (q *Queue) Release(send func(m *raftpb.Message, toIncarnation uint64)) {
 	}
 	for i, m := range q.held[:n] {
 		if i+1 == n || !q.held[i+1].supersedes(m.Message) {
-			send(m.Message.Message, m.ToBoot)
+			send(m.Message.Message, m.ToIncarnation)
 		}
 	}
 	clear(q.held[:n])

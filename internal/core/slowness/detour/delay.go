@@ -18,9 +18,9 @@ const (
 	worstLasts = 5 * time.Second
 	// smoothing is the time over which delays are averaged.
 	smoothing = 100 * time.Millisecond
-	// A link is slow once it has been late for patience. Time in which it is not late counts against that,
+	// A link is slow once it has been late for tolerance. Time in which it is not late counts against that,
 	// at one part in forgiveness, and it stays slow until none is left.
-	patience    = time.Second
+	tolerance   = time.Second
 	forgiveness = 5
 	// A link has stalled if its probes go unanswered for leastStall more than twice its latest round trip.
 	leastStall = 100 * time.Millisecond
@@ -41,7 +41,7 @@ func (m *timer) advance(elapsed, now time.Duration) {
 		delay = max(delay, now-m.awaitedSince)
 	}
 	delay += time.Duration(m.loss * float64(lossCosts))
-	m.mean += (min(delay, patience) - m.mean) * elapsed / smoothing
+	m.mean += (min(delay, tolerance) - m.mean) * elapsed / smoothing
 	if m.mean >= m.worst/2 {
 		m.worst, m.worstAt = max(m.worst, m.mean), now
 	} else if now-m.worstAt >= worstLasts {
@@ -139,11 +139,11 @@ func (t *Table) weigh(to *peer, excused bool, elapsed, now time.Duration) {
 	}
 	l.late = to.timer.mean > farSlowerThan(best)
 	if l.late && !excused {
-		l.level = min(l.level+elapsed, patience)
+		l.level = min(l.level+elapsed, tolerance)
 	} else {
 		l.level = max(l.level-elapsed/forgiveness, 0)
 	}
-	l.slow = l.level == patience || l.slow && l.level > 0
+	l.slow = l.level == tolerance || l.slow && l.level > 0
 	if l.late && !excused && to.timer.stalled(now) {
 		to.failedAt, l.stallsUntil = now, now+holdFactor*t.timeout
 	}

@@ -14,13 +14,13 @@ package failover
 import "time"
 
 const (
-	// The leader may be overdue by minSilence, plus noiseFactor times the machines' longest normal
+	// The leader may be overdue by minSilence, plus normalPauseFactor times the machines' longest normal
 	// pause. Pauses have a long tail, so the next one may well be twice the longest seen so far.
-	minSilence  = 5 * time.Millisecond
-	noiseFactor = 2.5
-	// A leader with a small CPU quota is silent for most of every 100 ms, so leeway adds nothing beyond starvedSilence.
+	minSilence        = 5 * time.Millisecond
+	normalPauseFactor = 2.5
+	// A leader with a small CPU quota is silent for most of every 100 ms, so allowance adds nothing beyond starvedSilence.
 	starvedSilence = 75 * time.Millisecond
-	// grossSilence ends any leader's term, whatever the noise and the budget. But a large write that stops every replica
+	// grossSilence ends any leader's term, whatever the normal pause and the budget. But a large write that stops every replica
 	// for longer would end the next term too, so after one change it may excuse up to longWriteSilence.
 	grossSilence     = 150 * time.Millisecond
 	longWriteSilence = time.Second
@@ -29,13 +29,13 @@ const (
 	// outlast proofFactor normal pauses. On quiet machines that is next to no time.
 	proofFactor = 16
 	// A change between distant machines upsets calls for about a second. So a verdict must also stand for
-	// settleFactor times the leeway, which gives the clients that it moves time to relieve the leader.
+	// settleFactor times the allowance, which gives the clients that it moves time to relieve the leader.
 	settleFactor = 64
 
-	// After one change, a slow leader stays for at least firstTenure. Each further change quadruples
-	// that, up to maxSpent of them, and doubles the silence that is allowed.
-	firstTenure = 250 * time.Millisecond
-	maxSpent    = 4
+	// After one change, a slow leader stays for at least firstMinLeadTime. Each further change quadruples
+	// that, up to maxRecentChanges of them, and doubles the silence that is allowed.
+	firstMinLeadTime = 250 * time.Millisecond
+	maxRecentChanges = 4
 	// refillEvery is how often one change is forgotten.
 	refillEvery = 15 * time.Second
 
@@ -45,13 +45,13 @@ const (
 	longWriteProof = 3 * time.Second
 
 	// MostSick leaders in a row may each be sick. If the next is slow as well, it is leading that makes it so.
-	// Until then the budget keeps none for longer than sickTenure after its verdict.
-	MostSick   = 2
-	sickTenure = time.Second
-	// A leader that goes for WellFor without a verdict ends the row.
+	// Until then the budget keeps none for longer than sickMinLeadTime after its verdict.
+	MostSick        = 2
+	sickMinLeadTime = time.Second
+	// A leader that goes for WellFor without a verdict ends the streak.
 	WellFor = 5 * time.Second
 	// Some loads draw a mild verdict on every leader, which must not hide those that are sick. So one whose replies
-	// take grossSilence is not in a row with those whose replies are under that, and this many times as quick.
+	// take grossSilence is not in a streak with those whose replies are under that, and this many times as quick.
 	likeFactor = 4
 
 	// reviewAfter is when a change is judged. A passing pause is no longer held against anyone by then.
@@ -74,22 +74,22 @@ const (
 
 // Evidence is what one replica knows of the leader.
 type Evidence struct {
-	// Silence is how long the leader has been overdue, and Noise the longest pause that is normal.
-	Silence, Noise time.Duration
-	// RarePause is a silence that these machines have now and then, too seldom for the noise to show it.
+	// Silence is how long the leader has been overdue, and NormalPause the longest pause that is normal.
+	Silence, NormalPause time.Duration
+	// RarePause is a silence that these machines have now and then, too seldom for NormalPause to show it.
 	RarePause time.Duration
 	// LongWritePause is how long its peers have lately paused, if it is sending a large write.
 	LongWritePause time.Duration
-	// Leeway is the further silence that the distance between the replicas allows. It is zero within a rack.
-	Leeway time.Duration
+	// DistanceAllowance is the further silence that the distance between the replicas allows. It is zero within a rack.
+	DistanceAllowance time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
 	Slow, Gross bool
 	// SlowFor is how long the verdict against it has stood.
 	SlowFor time.Duration
 	// Relapsed says that it came just after another, so one pause cannot explain both.
 	Relapsed bool
-	// Proven says that no pause could explain the verdict, so it need not outlast one.
-	Proven bool
+	// RulesOutPause says that no pause could explain the verdict, so it need not outlast one.
+	RulesOutPause bool
 	// LongWrite says that it is sending a large write, over a link that may be as good as any.
 	// NoLongWrite says that it is sending none at all.
 	LongWrite, NoLongWrite bool
@@ -117,16 +117,16 @@ func (o Outcome) String() string { return [...]string{"helped", "unproven", "no 
 
 // A Policy is one replica's memory of recent changes. The zero value is ready for use.
 type Policy struct {
-	spent     int // changes not yet forgotten
-	changedAt time.Duration
-	refillAt  time.Duration
-	reviewDue bool
+	recentChanges int // changes not yet forgotten
+	changedAt     time.Duration
+	refillAt      time.Duration
+	reviewDue     bool
 
-	slowInARow int           // leaders replaced for a verdict
+	slowStreak int           // leaders replaced for a verdict
 	verdictAt  time.Duration // when the leader last had one like theirs
 	wasSlow    bool          // that is why this one was last to go
-	// The worst replies of the last leader in the row, and of this one.
-	rowReply, worstReply time.Duration
+	// The worst replies of the last leader in the streak, and of this one.
+	streakReply, worstReply time.Duration
 
 	noLongWriteAt time.Duration
 
@@ -147,26 +147,26 @@ func (p *Policy) advance(now time.Duration) {
 		p.window = (p.window + 1) % rateWindows
 		p.commands[p.window] = 0
 	}
-	for ; p.spent > 0 && now >= p.refillAt; p.refillAt += refillEvery {
-		p.spent--
+	for ; p.recentChanges > 0 && now >= p.refillAt; p.refillAt += refillEvery {
+		p.recentChanges--
 	}
 }
 
 // SilenceLimit is how long the leader may now be overdue.
 func (p *Policy) SilenceLimit(e Evidence) time.Duration {
-	normal := time.Duration(noiseFactor * float64(min(e.Noise, grossSilence)))
-	limit := minSilence<<p.spent + normal
-	limit = min(max(e.RarePause, limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
-	if p.spent == 0 {
+	normal := time.Duration(normalPauseFactor * float64(min(e.NormalPause, grossSilence)))
+	limit := minSilence<<p.recentChanges + normal
+	limit = min(max(e.RarePause, limit, min(limit+e.DistanceAllowance<<p.recentChanges, starvedSilence)), grossSilence)
+	if p.recentChanges == 0 {
 		return limit
 	}
-	return max(limit, min(time.Duration(noiseFactor*float64(e.LongWritePause)), longWriteSilence))
+	return max(limit, min(time.Duration(normalPauseFactor*float64(e.LongWritePause)), longWriteSilence))
 }
 
 // Decide returns why the leader should go now, if it should.
 func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	p.advance(now)
-	p.followRow(e, now)
+	p.followStreak(e, now)
 	if e.NoLongWrite {
 		p.noLongWriteAt = now
 	}
@@ -182,23 +182,23 @@ func FarWorse(reply, than time.Duration) bool {
 	return reply >= grossSilence && reply > likeFactor*than
 }
 
-// followRow ends the row of slow leaders if this one is not slow in the same way.
-func (p *Policy) followRow(e Evidence, now time.Duration) {
-	if e.SlowFor > 0 && !FarWorse(p.rowReply, e.Reply) {
+// followStreak ends the streak of slow leaders if this one is not slow in the same way.
+func (p *Policy) followStreak(e Evidence, now time.Duration) {
+	if e.SlowFor > 0 && !FarWorse(p.streakReply, e.Reply) {
 		p.verdictAt = now
 	}
 	if now >= max(p.verdictAt, p.changedAt)+WellFor {
-		p.slowInARow, p.rowReply, p.worstReply = 0, 0, 0
+		p.slowStreak, p.streakReply, p.worstReply = 0, 0, 0
 	}
-	relieved := e.LongWrite && e.SlowFor > 0 && now-e.SlowFor >= p.changedAt+reviewAfter
-	if relieved || e.Slow && p.rowReply < grossSilence && FarWorse(e.Reply, p.rowReply) {
-		p.slowInARow = 0
+	wasWellAtFirst := e.LongWrite && e.SlowFor > 0 && now-e.SlowFor >= p.changedAt+reviewAfter
+	if wasWellAtFirst || e.Slow && p.streakReply < grossSilence && FarWorse(e.Reply, p.streakReply) {
+		p.slowStreak = 0
 	}
 	p.worstReply = max(p.worstReply, e.Reply)
 }
 
 func (p *Policy) decide(e Evidence, now time.Duration) Reason {
-	maybeSick := p.slowInARow < MostSick && e.SlowFor >= sickTenure
+	maybeSick := p.slowStreak < MostSick && e.SlowFor >= sickMinLeadTime
 	switch {
 	case e.Silence >= p.SilenceLimit(e):
 		return Silent
@@ -208,7 +208,7 @@ func (p *Policy) decide(e Evidence, now time.Duration) Reason {
 		return Slow
 	case e.LongWrite && p.awaitsLongWrite(e, now):
 		return None
-	case p.proven(e, now) && (now >= p.tenureEnd() || maybeSick || p.throughputHalved()):
+	case p.outlastsPause(e, now) && (now >= p.minLeadTimeEnd() || maybeSick || p.throughputHalved()):
 		return Slow
 	}
 	return None
@@ -218,32 +218,32 @@ func (p *Policy) decide(e Evidence, now time.Duration) Reason {
 func (p *Policy) awaitsLongWrite(e Evidence, now time.Duration) bool {
 	waited := min(e.SlowFor, now-p.noLongWriteAt) // The verdict may be left over from an earlier write.
 	switch {
-	case p.slowInARow >= MostSick && now < p.changedAt+refillEvery:
+	case p.slowStreak >= MostSick && now < p.changedAt+refillEvery:
 		return true
-	case p.slowInARow > 0 && now-e.SlowFor < p.changedAt+reviewAfter: // The last change brought no relief.
+	case p.slowStreak > 0 && now-e.SlowFor < p.changedAt+reviewAfter: // The last change brought no relief.
 		return waited < longWriteProof/2
 	}
 	return waited < longWriteProof
 }
 
-// proven reports whether a verdict is for more than a pause and its backlog.
-func (p *Policy) proven(e Evidence, now time.Duration) bool {
+// outlastsPause reports whether a verdict is for more than a pause and its backlog.
+func (p *Policy) outlastsPause(e Evidence, now time.Duration) bool {
 	if e.Starved || e.Lossy {
 		return true
 	}
-	proof := settleFactor * e.Leeway
-	if !e.Proven {
-		proof += proofFactor * min(e.Noise, grossSilence)
+	proof := settleFactor * e.DistanceAllowance
+	if !e.RulesOutPause {
+		proof += proofFactor * min(e.NormalPause, grossSilence)
 	}
 	// A relapse needs no more proof, and replies that late hurt too much to wait for it. But the last change's backlog can cause either.
 	return e.SlowFor >= proof || (e.Relapsed || e.Reply >= grossSilence) && now >= p.changedAt+proof
 }
 
-func (p *Policy) tenureEnd() time.Duration {
-	if p.spent == 0 {
+func (p *Policy) minLeadTimeEnd() time.Duration {
+	if p.recentChanges == 0 {
 		return p.changedAt
 	}
-	return p.changedAt + firstTenure<<(2*(p.spent-1))
+	return p.changedAt + firstMinLeadTime<<(2*(p.recentChanges-1))
 }
 
 // throughputHalved reports whether the leader carries under half of what one lately has. It then
@@ -260,12 +260,12 @@ func (p *Policy) throughputHalved() bool {
 // Changed records that a leader was replaced for one of the reasons.
 func (p *Policy) Changed(now time.Duration) {
 	p.advance(now)
-	if p.spent == 0 {
+	if p.recentChanges == 0 {
 		p.refillAt = now + refillEvery
 	}
-	p.spent = min(p.spent+1, maxSpent)
+	p.recentChanges = min(p.recentChanges+1, maxRecentChanges)
 	if p.wasSlow {
-		p.slowInARow, p.rowReply = p.slowInARow+1, p.worstReply
+		p.slowStreak, p.streakReply = p.slowStreak+1, p.worstReply
 	}
 	p.wasSlow, p.worstReply = false, 0
 	p.changedAt = now
@@ -283,7 +283,7 @@ func (p *Policy) Review(oldSlow, newSlow bool, now time.Duration) (outcome Outco
 	case newSlow:
 		return NoBetter, true
 	case oldSlow:
-		p.spent, p.slowInARow = max(p.spent-1, 0), 0
+		p.recentChanges, p.slowStreak = max(p.recentChanges-1, 0), 0
 		return Helped, true
 	}
 	return Unproven, true

@@ -47,7 +47,7 @@ func (r *run) pass(d time.Duration) {
 func exhausted() *run {
 	r := &run{load: 60}
 	r.pass(2 * time.Second)
-	for range maxSpent {
+	for range maxRecentChanges {
 		r.Changed(r.now)
 	}
 	return r
@@ -67,7 +67,7 @@ func TestEachChangeRaisesTheBarUntilTimePasses(t *testing.T) {
 	if want := []time.Duration{5 * ms, 10 * ms, 20 * ms, 40 * ms}; !slices.Equal(limits, want) {
 		t.Errorf("silence was allowed for %v, want %v", limits, want)
 	}
-	r.pass(maxSpent*refillEvery + ms)
+	r.pass(maxRecentChanges*refillEvery + ms)
 	if limit := r.SilenceLimit(Evidence{}); limit != minSilence {
 		t.Errorf("long afterwards, silence is allowed for %v", limit)
 	}
@@ -75,7 +75,7 @@ func TestEachChangeRaisesTheBarUntilTimePasses(t *testing.T) {
 
 func TestTheBudgetNeverProtectsAGrosslySlowLeader(t *testing.T) {
 	for name, e := range map[string]Evidence{
-		"silent on a noisy host": {Silence: grossSilence, Noise: time.Second},
+		"silent on a noisy host": {Silence: grossSilence, NormalPause: time.Second},
 		"a gross fault":          {Slow: true, Gross: true},
 	} {
 		if lasted := exhausted().until(e); lasted != 0 {
@@ -91,7 +91,7 @@ func TestTheBudgetNeverProtectsAGrosslySlowLeader(t *testing.T) {
 
 func TestAPauseThatIsNormalForTheMachinesIsTolerated(t *testing.T) {
 	var p Policy
-	if p.Decide(Evidence{Silence: 30 * ms, Noise: 15 * ms}, 0) != None || p.Decide(Evidence{Silence: 30 * ms}, 0) != Silent {
+	if p.Decide(Evidence{Silence: 30 * ms, NormalPause: 15 * ms}, 0) != None || p.Decide(Evidence{Silence: 30 * ms}, 0) != Silent {
 		t.Error("the limit on silence does not follow the noise")
 	}
 }
@@ -111,7 +111,7 @@ func TestOnlyAChangeThatHelpedIsFree(t *testing.T) {
 
 func TestOnNoisyMachinesAVerdictMustOutlastOnePause(t *testing.T) {
 	var p Policy
-	e := Evidence{Slow: true, Noise: 25 * ms, SlowFor: 200 * ms}
+	e := Evidence{Slow: true, NormalPause: 25 * ms, SlowFor: 200 * ms}
 	if p.Decide(e, 0) != None {
 		t.Error("the leader was to go for one pause")
 	}
@@ -130,7 +130,7 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 	}{
 		"a pause within the leeway":           {Evidence{Silence: leeway}, time.Minute, None},
 		"one beyond it":                       {Evidence{Silence: leeway + minSilence}, time.Minute, Silent},
-		"a small quota, on noisy machines":    {Evidence{Silence: 90 * ms, Noise: 30 * ms}, time.Minute, Silent},
+		"a small quota, on noisy machines":    {Evidence{Silence: 90 * ms, NormalPause: 30 * ms}, time.Minute, Silent},
 		"a fresh verdict":                     {Evidence{Slow: true, SlowFor: time.Second}, time.Minute, None},
 		"one that has stood":                  {Evidence{Slow: true, SlowFor: 2 * time.Second}, time.Minute, Slow},
 		"a quota that is used up":             {Evidence{Slow: true, Starved: true}, time.Minute, Slow},
@@ -142,7 +142,7 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 		r.pass(2 * time.Second)
 		r.Changed(r.now)
 		r.pass(c.sinceChange)
-		c.evidence.Leeway = leeway
+		c.evidence.DistanceAllowance = leeway
 		if got := r.Decide(c.evidence, r.now); got != c.want {
 			t.Errorf("%s: the reason is %v, want %v", name, got, c.want)
 		}
@@ -152,7 +152,7 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 func TestALargeWriteIsGivenTimeToCross(t *testing.T) {
 	r := &run{load: 60}
 	r.pass(time.Second)
-	sending := Evidence{Slow: true, Proven: true, LongWrite: true, SlowFor: time.Second, Reply: time.Second}
+	sending := Evidence{Slow: true, RulesOutPause: true, LongWrite: true, SlowFor: time.Second, Reply: time.Second}
 	if r.Decide(sending, r.now) != None {
 		t.Error("a leader was replaced a second into a large write")
 	}
@@ -173,13 +173,13 @@ func TestLargeWritesKeepNoSlowLeaderForLongAfterAnotherHasDied(t *testing.T) {
 	r := &run{load: 60}
 	r.pass(time.Second)
 	r.until(Evidence{Silence: grossSilence})
-	if lasted := r.convicted(Evidence{Slow: true, Proven: true, LongWrite: true}); lasted != longWriteProof {
+	if lasted := r.convicted(Evidence{Slow: true, RulesOutPause: true, LongWrite: true}); lasted != longWriteProof {
 		t.Errorf("it lasted %v", lasted)
 	}
 }
 
 func TestALaterLargeWriteIsGivenAsLongAsTheFirst(t *testing.T) {
-	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r, sending := &run{load: 60}, Evidence{Slow: true, RulesOutPause: true, LongWrite: true}
 	r.convicted(sending)
 	r.pass(2 * time.Second)
 	if lasted := r.convicted(sending); lasted != longWriteProof {
@@ -192,14 +192,14 @@ func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
 	r := &run{load: 60}
 	r.pass(time.Second)
 	var outcome error
-	if lasted := r.convicted(Evidence{Slow: true, Proven: true, LongWrite: true}); lasted < 4*time.Second {
+	if lasted := r.convicted(Evidence{Slow: true, RulesOutPause: true, LongWrite: true}); lasted < 4*time.Second {
 		outcome = fmt.Errorf("the leader was replaced after %v", lasted)
 	}
 	knownbug.Expect(t, "B89", "the leader was replaced", outcome)
 }
 
 func TestAnEarlierChangeDoesNotKeepTheSecondSickLeaderUnderLargeWrites(t *testing.T) {
-	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r, sending := &run{load: 60}, Evidence{Slow: true, RulesOutPause: true, LongWrite: true}
 	r.convicted(sending) // a healthy leader, for a write that was slow to cross
 	r.pass(reviewAfter)
 	r.Review(false, false, r.now)
@@ -211,7 +211,7 @@ func TestAnEarlierChangeDoesNotKeepTheSecondSickLeaderUnderLargeWrites(t *testin
 
 // Large writes on modest links keep a mild verdict standing against whoever leads.
 func TestAVerdictOnEveryLeaderHidesNoSickOne(t *testing.T) {
-	mild := Evidence{Slow: true, Proven: true, LongWrite: true, Reply: 50 * ms}
+	mild := Evidence{Slow: true, RulesOutPause: true, LongWrite: true, Reply: 50 * ms}
 	sick := mild
 	sick.Reply = time.Second
 	r := &run{load: 60}
@@ -234,7 +234,7 @@ func TestAVerdictOnEveryLeaderHidesNoSickOne(t *testing.T) {
 }
 
 func TestAChangeOnTheOthersEvidenceIsNotPutDownToAnEarlierVerdict(t *testing.T) {
-	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r, sending := &run{load: 60}, Evidence{Slow: true, RulesOutPause: true, LongWrite: true}
 	r.convicted(sending)
 	r.Changed(r.now)
 	if lasted := r.convicted(sending); lasted != longWriteProof/2 {

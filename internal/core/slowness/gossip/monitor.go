@@ -64,7 +64,7 @@ func (m *Monitor) Link() uplink.Figures { return m.capacity.Link }
 // Delays is what the replica knows of its own queues.
 type Delays struct {
 	Disk, State time.Duration
-	// DiskLoad is as in health.Testimony.
+	// DiskLoad is as in health.Report.
 	DiskLoad time.Duration
 	// DiskBacklogged says that what waits for the disk has nearly filled the leader's window.
 	DiskBacklogged bool
@@ -85,7 +85,7 @@ func (m *Monitor) Assess(v group.View, own Delays) (announce, verdictChanged boo
 	narrowed := link.Capacity > 0 && (before.Capacity == 0 || linkowner.Wider*float64(link.Capacity) < float64(before.Capacity))
 	linkIsNews := link.Full > 0 && link.Full != before.Full || narrowed // Probes wait behind the data that fills the link.
 	m.capacity = health.Capacity{Processor: m.cfg.Processor(), Cost: m.meter.Cost(v.Now), Link: link}
-	accusationsChanged, changed := m.cfg.Health.Update(health.Testimony{
+	accusationsChanged, changed := m.cfg.Health.Update(health.Report{
 		DiskDelay: own.Disk, DiskLoad: own.DiskLoad, LoopDelay: m.LoopDelay(v.Now), StateDelay: own.State, DiskBacklogged: own.DiskBacklogged, Capacity: m.capacity,
 		Leading: v.Leads(),
 	}, v.Now)
@@ -111,7 +111,7 @@ func (m *Monitor) Describe(report *wire.Report, own Delays, now time.Duration) {
 	report.LinkCapacity, report.LinkCarried = c.Link.Capacity, c.Link.Carried
 	report.LinkRate, report.LinkSpare = c.Link.Rate, c.Link.Spare
 	report.LinkQuorumWait, report.LinkAnswerWait = int64(c.Link.QuorumWait), int64(c.Link.AnswerWait)
-	report.Convicts = m.cfg.Health.Convicts()
+	report.SlowMembers = m.cfg.Health.SlowMembers()
 	for _, a := range m.cfg.Health.Accusations() {
 		report.Accusations = append(report.Accusations, &wire.Accusation{
 			Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual),
@@ -120,11 +120,11 @@ func (m *Monitor) Describe(report *wire.Report, own Delays, now time.Duration) {
 	}
 }
 
-// testimonyIn is the converse of Describe.
-func testimonyIn(report *wire.Report) health.Testimony {
-	t := health.Testimony{
+// healthReportIn is the converse of Describe.
+func healthReportIn(report *wire.Report) health.Report {
+	t := health.Report{
 		DiskDelay: time.Duration(report.DiskDelay), DiskLoad: time.Duration(report.DiskLoad), LoopDelay: time.Duration(report.LoopDelay),
-		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
+		Interval: min(time.Duration(report.Interval), health.Freshness/2), SlowMembers: report.SlowMembers,
 		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay), Leading: report.Leading,
 		Capacity: health.Capacity{
 			Processor: health.Processor{
@@ -188,7 +188,7 @@ func (m *Monitor) Heard(v group.View, p *group.Peer) {
 	if p.Report.Leading || v.Leader == raft.None {
 		lag = 0 // there is nothing to be behind
 	}
-	m.cfg.Health.Heard(p.ID, testimonyIn(p.Report), lag, v.Now)
+	m.cfg.Health.Heard(p.ID, healthReportIn(p.Report), lag, v.Now)
 }
 
 // Echoed is given p's answer to one of this process's probes. loaded says that a catch-up is filling the link.

@@ -63,20 +63,20 @@ func throttling(c, usual Capacity) time.Duration {
 	return 0
 }
 
-// Lesser reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
+// HasLowerCapacity reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
 // That may be enough for a follower, which then has no verdict, and still too little for a leader.
-func (d *Detector) Lesser(id uint64) bool {
-	return d.LesserQuota(id) || d.foundNarrow(id) || d.Narrow(id)
+func (d *Detector) HasLowerCapacity(id uint64) bool {
+	return d.HasLowerQuota(id) || d.foundNarrow(id) || d.Narrow(id)
 }
 
 // Starved reports whether id says that it has used up a quota that is smaller than a quorum's.
 func (d *Detector) Starved(id uint64) bool {
-	return d.LesserQuota(id) && d.member(id).testimony.usedUp()
+	return d.HasLowerQuota(id) && d.member(id).report.usedUp()
 }
 
-// LesserQuota reports whether id has a smaller CPU quota than a quorum has.
-func (d *Detector) LesserQuota(id uint64) bool {
-	quota := d.member(id).testimony.Limit
+// HasLowerQuota reports whether id has a smaller CPU quota than a quorum has.
+func (d *Detector) HasLowerQuota(id uint64) bool {
+	quota := d.member(id).report.Limit
 	usual := d.usualBound(func(p Processor) float64 { return p.Limit })
 	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota)
 }
@@ -92,16 +92,16 @@ func (p Processor) usedUp() bool {
 // they may be used up at any load, and that shows nothing about the cluster.
 func (d *Detector) Saturated(id uint64) bool {
 	m := d.member(id)
-	return m.testimony.usedUp() && !d.worseProcessor(m)
+	return m.report.usedUp() && !d.worseProcessor(m)
 }
 
 func (d *Detector) worseProcessor(m *member) bool {
-	return m.cost.tripped(d.updated) || d.LesserQuota(m.id)
+	return m.cost.tripped(d.updated) || d.HasLowerQuota(m.id)
 }
 
 func (d *Detector) noteSaturation(m *member, now time.Duration) {
 	switch {
-	case !m.testimony.usedUp():
+	case !m.report.usedUp():
 	case d.worseProcessor(m):
 		m.saturatedUntil = 0
 	default:
@@ -122,7 +122,7 @@ func (d *Detector) MostSaturated() bool {
 
 // usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.
 func (d *Detector) usualCapacity() (usual Capacity) {
-	usual.Cost = d.usual(func(m *member) time.Duration { return m.testimony.Cost })
+	usual.Cost = d.usual(func(m *member) time.Duration { return m.report.Cost })
 	usual.Limit = d.usualBound(func(p Processor) float64 { return p.Limit })
 	usual.Cores = d.usualBound(func(p Processor) float64 { return p.Cores })
 	return usual
@@ -132,7 +132,7 @@ func (d *Detector) usualCapacity() (usual Capacity) {
 func (d *Detector) usualBound(of func(Processor) float64) float64 {
 	bounds := make([]float64, 0, 8)
 	for _, m := range d.members {
-		if bound := of(m.testimony.Processor); bound > 0 {
+		if bound := of(m.report.Processor); bound > 0 {
 			bounds = append(bounds, bound)
 		}
 	}

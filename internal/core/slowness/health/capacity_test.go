@@ -60,11 +60,11 @@ func TestOnlyPausesThatMostReplicasMakeAreNoise(t *testing.T) {
 			w.machines[4-i].frozen = false
 			w.run(100 * ms)
 		}
-		if noise := w.detectors[0].Noise(w.now); (noise > 30*ms) != want {
+		if noise := w.detectors[0].NormalPause(w.now); (noise > 30*ms) != want {
 			t.Errorf("after %d replicas paused, the noise is %v", pausing, noise)
 		}
-		w.run(2 * noiseWindow)
-		if noise := w.detectors[0].Noise(w.now); noise > ms {
+		w.run(2 * normalPauseWindow)
+		if noise := w.detectors[0].NormalPause(w.now); noise > ms {
 			t.Errorf("long afterwards, the noise is %v", noise)
 		}
 	}
@@ -84,7 +84,7 @@ func TestABacklogThatDrainsIsNoFault(t *testing.T) {
 }
 
 func TestOnlyAQuorumsDistanceEarnsLeeway(t *testing.T) {
-	for far, want := range map[int]time.Duration{0: 0, 2: 0, 3: maxLeeway} {
+	for far, want := range map[int]time.Duration{0: 0, 2: 0, 3: maxAllowance} {
 		d := NewDetector(0, []uint64{0, 1, 2, 3, 4}, 0)
 		for id := 1; id < 5; id++ {
 			roundTrip := nearRoundTrip / 2
@@ -93,8 +93,8 @@ func TestOnlyAQuorumsDistanceEarnsLeeway(t *testing.T) {
 			}
 			d.Echoed(uint64(id), time.Second, time.Second+roundTrip)
 		}
-		if d.Leeway() != want {
-			t.Errorf("with %d far away, the leeway is %v", far, d.Leeway())
+		if d.DistanceAllowance() != want {
+			t.Errorf("with %d far away, the leeway is %v", far, d.DistanceAllowance())
 		}
 	}
 }
@@ -105,9 +105,9 @@ func TestAWaitForAProcessorIsNotTheDisksFault(t *testing.T) {
 		for now := ms; now < 3*time.Second; now += ms {
 			d.Received(1, now)
 			d.Received(2, now)
-			d.Heard(1, Testimony{DiskDelay: ms}, 0, now)
-			d.Heard(2, Testimony{DiskDelay: 13 * ms, LoopDelay: loopDelay}, 0, now)
-			d.Update(Testimony{DiskDelay: ms}, now)
+			d.Heard(1, Report{DiskDelay: ms}, 0, now)
+			d.Heard(2, Report{DiskDelay: 13 * ms, LoopDelay: loopDelay}, 0, now)
+			d.Update(Report{DiskDelay: ms}, now)
 		}
 		if accused := len(d.Accusations()) > 0; accused != want {
 			t.Errorf("with its loop %v late, the accusations are %v", loopDelay, d.Accusations())

@@ -77,19 +77,19 @@ func (g *distanceGauge) answered(roundTrip time.Duration) {
 type distanceNorm struct {
 	usual, mean time.Duration // a quorum's round trip, at the moment and on average
 	harmful     time.Duration
-	noise       time.Duration
+	normalPause time.Duration
 	paired      bool // two replicas' paths are each mildly longer
 	briefly     bool // the same, for a brief spell
 }
 
-// patience is how long a path must stay longer.
-func (n distanceNorm) patience() time.Duration {
-	return queuePatience + queueWeight*drainFactor*min(n.noise, QuotaPeriod)
+// tolerance is how long a path must stay longer.
+func (n distanceNorm) tolerance() time.Duration {
+	return queueTolerance + queueWeight*drainFactor*min(n.normalPause, QuotaPeriod)
 }
 
 // observe takes the latest round trip, of which the replica's quota explains so much.
 //
-// A write through a delayed door to a delayed leader meets the delay four times. So on a pair, a quarter of the
+// A write through a delayed frontend to a delayed leader meets the delay four times. So on a pair, a quarter of the
 // harmful rise is enough. Where all paths have grown, nobody's quickest reply exceeds a quorum's average.
 func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, elapsed, now time.Duration) {
 	stands := func(level *time.Duration, rise time.Duration) bool {
@@ -98,7 +98,7 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 			return false
 		}
 		*level += elapsed
-		return *level >= n.patience()
+		return *level >= n.tolerance()
 	}
 	g.mild = stands(&g.mildLevel, max(n.harmful/4, n.mean))
 	worse := delay > n.usual+n.harmful/8 // or else a quorum's paths have grown as much
@@ -107,7 +107,7 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 	if g.mildLevel == 0 {
 		g.answers, g.spells.during = 0, false
 	}
-	brief := n.patience() / briefFraction
+	brief := n.tolerance() / briefFraction
 	g.brief = g.mildLevel >= brief && g.answers >= briefAnswers
 	var spell time.Duration
 	// A link that is nearly full has such spells too. But a queue wanders, where a path grows by one step.
@@ -123,10 +123,10 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 
 // pairedPaths reports whether two replicas' paths are mildly longer, and those of a quorum are not on the way to
 // that. One that is plainly slow does not count, since its clients leave it.
-func (d *Detector) pairedPaths(patience time.Duration, longer func(*distanceGauge) bool, now time.Duration) bool {
+func (d *Detector) pairedPaths(tolerance time.Duration, longer func(*distanceGauge) bool, now time.Duration) bool {
 	mild, unchanged := 0, 0
 	for _, m := range d.members {
-		if m.distance.mildLevel < patience/2 {
+		if m.distance.mildLevel < tolerance/2 {
 			unchanged++
 		}
 		if longer(&m.distance) && !m.pauses.tripped(now) && !m.replies.tripped(now) && !m.behind.tripped(now) {

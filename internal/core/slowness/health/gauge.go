@@ -7,10 +7,10 @@ type rule struct {
 	// A single delay beyond acute, plus four times the usual, is enough.
 	acute time.Duration
 	// A delay beyond margin, plus twice the usual, is late. Being late for more than the
-	// tolerated share of the time is enough too, once the excess adds up to patience.
+	// tolerated share of the time is enough too, once the excess adds up to tolerance.
 	margin    time.Duration
 	tolerated float64
-	patience  time.Duration
+	tolerance time.Duration
 	// In each window only so much lateness counts: one bad moment is not a pattern.
 	mostAWindow time.Duration
 }
@@ -20,13 +20,13 @@ const ms = time.Millisecond
 var (
 	// Healthy machines pause for 5 ms often and for 15 ms now and then. A replica that is
 	// silent over 1% of the time is what a p99 sees.
-	pauseRule = rule{acute: 25 * ms, margin: 4 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
+	pauseRule = rule{acute: 25 * ms, margin: 4 * ms, tolerated: 0.01, tolerance: 60 * ms, mostAWindow: 20 * ms}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
-	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
+	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, tolerance: 100 * ms, mostAWindow: 20 * ms}
 	// A busy state loop takes one long step after another, so only a wait far beyond a step counts.
-	stallRule = rule{acute: 60 * ms, margin: 25 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
+	stallRule = rule{acute: 60 * ms, margin: 25 * ms, tolerated: 0.02, tolerance: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.
-	diskRule = rule{acute: 150 * ms, margin: 3 * ms, tolerated: 0.2, patience: 200 * ms, mostAWindow: 50 * ms}
+	diskRule = rule{acute: 150 * ms, margin: 3 * ms, tolerated: 0.2, tolerance: 200 * ms, mostAWindow: 50 * ms}
 )
 
 const (
@@ -67,11 +67,11 @@ func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now ti
 	if delay > r.margin+2*max(usual.now, usual.tail) {
 		gain := min(elapsed, r.mostAWindow-g.windowGain)
 		g.windowGain += gain
-		// The cap lets the level sink below patience soon after recovery.
-		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
+		// The cap lets the level sink below tolerance soon after recovery.
+		g.level = min(g.level+gain, r.tolerance+time.Duration(r.tolerated*float64(5*window)))
 		g.delay, g.usual = delay, usual.now
 	}
-	if g.level > r.patience || delay > r.acute+usual.explains() {
+	if g.level > r.tolerance || delay > r.acute+usual.explains() {
 		g.until = now + accusationHold
 	}
 }
@@ -103,9 +103,9 @@ func (p *longPauses) observe(silence time.Duration, usual norm, now time.Duratio
 const (
 	// A reply is late beyond queueMargin, plus twice what a quorum's take.
 	queueMargin = 2 * ms
-	// Barely late replies must stay so for queuePatience. Later ones count for more, up to queueWeight times.
-	queuePatience = 350 * ms
-	queueWeight   = 6
+	// Barely late replies must stay so for queueTolerance. Later ones count for more, up to queueWeight times.
+	queueTolerance = 350 * ms
+	queueWeight    = 6
 	// A pause leaves a backlog, which a link that is 85% full takes about drainFactor times as long to clear.
 	drainFactor = 6
 )
@@ -115,14 +115,14 @@ const (
 // It waits longer where machines normally pause, for as long as such a pause's backlog may last.
 type standingDelay struct{ gauge }
 
-func (s *standingDelay) observe(delay, usual, limit, noise, elapsed, now time.Duration) {
+func (s *standingDelay) observe(delay, usual, limit, normalPause, elapsed, now time.Duration) {
 	if delay <= limit || limit <= 0 {
 		s.level = 0
 		return
 	}
 	s.level += time.Duration(float64(elapsed) * min(float64(delay)/float64(limit), queueWeight))
 	s.delay, s.usual = delay, usual
-	if s.level >= queuePatience+queueWeight*drainFactor*min(noise, QuotaPeriod) {
+	if s.level >= queueTolerance+queueWeight*drainFactor*min(normalPause, QuotaPeriod) {
 		s.until = now + accusationHold
 	}
 }

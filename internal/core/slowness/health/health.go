@@ -97,18 +97,18 @@ func (a Accusation) Gross() bool {
 	return a.Resource == Silent || grossDisk || a.Loss >= grossLoss
 }
 
-// Proven reports whether the fault is one that no pause could explain.
-func (a Accusation) Proven() bool { return a.Resource == Narrowed || a.Loss > 0 }
+// RulesOutPause reports whether the fault is one that no pause could explain.
+func (a Accusation) RulesOutPause() bool { return a.Resource == Narrowed || a.Loss > 0 }
 
-// Testimony is what a replica says of itself and of the others.
-type Testimony struct {
+// Report is what a replica says of itself and of the others.
+type Report struct {
 	// DiskDelay is its latest sync, or the one in progress if that is longer.
 	DiskDelay time.Duration
 	// DiskLoad is the part of that which a well disk would need for the bytes concerned. It is no sign of slowness.
 	DiskLoad time.Duration
 	// DiskBacklogged says that so much waits for its disk that the leader will soon send it no more.
 	DiskBacklogged bool
-	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
+	// LoopDelay is how late its loop has recently run. It leads to no verdict, and only tells a
 	// slow CPU from a slow network.
 	LoopDelay time.Duration
 	// StateDelay is how long its state loop has now kept a batch waiting.
@@ -118,15 +118,15 @@ type Testimony struct {
 	Leading  bool
 	Capacity
 	Accusations []Accusation
-	// Convicts are the members that it holds to be slow or on probation.
-	Convicts []uint64
+	// SlowMembers are the members that it holds to be slow or on probation.
+	SlowMembers []uint64
 }
 
 const (
-	// Freshness is how long testimony counts. Replicas must testify more often than this.
+	// Freshness is how long a report counts. Replicas must report more often than this.
 	Freshness = 300 * time.Millisecond
-	// LastWordStands is how long it counts against the replica that heard it and that it convicts, whose fault may be what keeps newer words away.
-	LastWordStands = 3 * time.Second
+	// LastReportCounts is how long it counts against the replica that heard it, if it calls that one slow. That replica's fault may be what keeps newer reports away.
+	LastReportCounts = 3 * time.Second
 
 	// An observer that was itself stopped for longer than this cannot tell whose fault a
 	// late reply is.
@@ -134,19 +134,19 @@ const (
 
 	// syncWindow is how long, at least, a quorum's long syncs excuse any one disk's. It spans a few of an overload's.
 	syncWindow = time.Second
-	// noiseWindow is how long, at least, a pause counts towards what is normal for these machines.
-	noiseWindow = 4 * time.Second
+	// normalPauseWindow is how long, at least, a pause counts towards what is normal for these machines.
+	normalPauseWindow = 4 * time.Second
 	// Healthy machines that pause for up to briefPause every few seconds also pause for just under
 	// rarePause, about once in rareWindow.
 	briefPause = 10 * ms
 	rarePause  = 16 * ms
 	rareWindow = time.Minute
 
-	// A round trip within one rack takes up to nearRoundTrip. What it takes beyond that earns leewayFactor
-	// times as much leeway, up to maxLeeway.
-	nearRoundTrip = 400 * time.Microsecond
-	leewayFactor  = 32
-	maxLeeway     = 30 * ms
+	// A round trip within one rack takes up to nearRoundTrip. What it takes beyond that earns allowanceFactor
+	// times as much allowance, up to maxAllowance.
+	nearRoundTrip   = 400 * time.Microsecond
+	allowanceFactor = 32
+	maxAllowance    = 30 * ms
 	// A leader gets no more than jitterFactor times what the p99 of round trips exceeds the least, or than a change takes.
 	jitterFactor      = 8
 	roundTripsAChange = 2
@@ -171,10 +171,10 @@ type Detector struct {
 type member struct {
 	id uint64
 
-	probes    probes
-	heardAt   time.Duration
-	testimony Testimony
-	lag       time.Duration
+	probes  probes
+	heardAt time.Duration
+	report  Report
+	lag     time.Duration
 
 	silentFrom           time.Duration // its latest message of any kind, plus the observer's own pauses since
 	throttling           time.Duration // that its load explains, given its quota and its link
@@ -192,7 +192,7 @@ type member struct {
 	loss, lossInward     lossGauge
 	pauseTail, lagTail   tail
 	charge               Accusation // this observer's own
-	probation            probation
+	verdict              verdictState
 	filledAsLeader       bool // its link has been measured, and has had a queue since it began to lead
 	slowerToReply        bool // than a quorum, by however little
 	backlogged           bool // its disk, at any time in the present verdict
@@ -244,11 +244,11 @@ func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
 // Received records a message of any kind from id.
 func (d *Detector) Received(id uint64, now time.Duration) {
 	m := d.member(id)
-	m.worstPause.observe(m.overdue(now), noiseWindow, now)
+	m.worstPause.observe(m.overdue(now), normalPauseWindow, now)
 	m.silentFrom = now
 }
 
-// Arriving records part of a long message from id. Its next testimony waits behind that, so the last one stands.
+// Arriving records part of a long message from id. Its next report waits behind that, so the last one stands.
 func (d *Detector) Arriving(id uint64, now time.Duration) {
 	d.Received(id, now)
 	d.member(id).heardAt = now
@@ -256,16 +256,16 @@ func (d *Detector) Arriving(id uint64, now time.Duration) {
 
 // overdue is how long ago m should have been heard from.
 func (m *member) overdue(now time.Duration) time.Duration {
-	if m.testimony.Interval == 0 { // It has promised nothing yet.
+	if m.report.Interval == 0 { // It has promised nothing yet.
 		return max(0, now-m.silentFrom-Freshness/2)
 	}
-	return max(0, now-m.silentFrom-m.testimony.Interval)
+	return max(0, now-m.silentFrom-m.report.Interval)
 }
 
 // Reply is how long id now takes to answer a probe, or its state loop to take work, beyond what its load explains.
 func (d *Detector) Reply(id uint64, now time.Duration) time.Duration {
 	m := d.member(id)
-	return max(0, max(m.probes.delay(now), m.testimony.StateDelay)-m.throttling)
+	return max(0, max(m.probes.delay(now), m.report.StateDelay)-m.throttling)
 }
 
 // Silence is for how long id has been overdue, beyond what its load explains.
@@ -277,9 +277,9 @@ func (d *Detector) Silence(id uint64, now time.Duration) time.Duration {
 	return max(0, m.overdue(now)-m.throttling)
 }
 
-// Noise is the longest pause that is normal on these machines: most of them have lately made one as long.
-func (d *Detector) Noise(now time.Duration) time.Duration {
-	return d.usual(func(m *member) time.Duration { return m.worstPause.value(noiseWindow, now) })
+// NormalPause is the longest pause that is normal on these machines: most of them have lately made one as long.
+func (d *Detector) NormalPause(now time.Duration) time.Duration {
+	return d.usual(func(m *member) time.Duration { return m.worstPause.value(normalPauseWindow, now) })
 }
 
 // RarePause is the silence that id may have without being sick, going by the other machines. It is
@@ -299,26 +299,26 @@ func (m *member) notePause(length, now time.Duration) {
 	}
 }
 
-// Leeway is how much longer a pause may be because the replicas are far apart. Every call and every change
+// DistanceAllowance is how much longer a pause may be because the replicas are far apart. Every call and every change
 // of leader takes several round trips, so a short pause then matters less and its remedy costs more.
-// Unlike the noise, it is known before any pause has been seen, and load does not move it.
-func (d *Detector) Leeway() time.Duration {
+// Unlike NormalPause, it is known before any pause has been seen, and load does not move it.
+func (d *Detector) DistanceAllowance() time.Duration {
 	roundTrip := d.usual(func(m *member) time.Duration { return m.probes.best })
-	return min(leewayFactor*max(roundTrip-nearRoundTrip, 0), maxLeeway)
+	return min(allowanceFactor*max(roundTrip-nearRoundTrip, 0), maxAllowance)
 }
 
-// LeaderLeeway is the part of the leeway that a leader gets. It stands for pauses that have yet to be seen, so
+// LeaderAllowance is the part of the allowance that a leader gets. It stands for pauses that have yet to be seen, so
 // paths whose round trips hardly vary earn only what a change of leader takes.
-func (d *Detector) LeaderLeeway() time.Duration {
+func (d *Detector) LeaderAllowance() time.Duration {
 	roundTrip := d.usual(func(m *member) time.Duration { return m.probes.best })
 	jitter := d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) - m.probes.best })
-	return min(d.Leeway(), max(roundTripsAChange*roundTrip, jitterFactor*jitter))
+	return min(d.DistanceAllowance(), max(roundTripsAChange*roundTrip, jitterFactor*jitter))
 }
 
-// Heard records id's testimony, and how long ago this replica applied what id has not.
-func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
+// Heard records id's report, and how long ago this replica applied what id has not.
+func (d *Detector) Heard(id uint64, t Report, lag, now time.Duration) {
 	m := d.member(id)
-	m.testimony, m.lag, m.heardAt = t, lag, now
+	m.report, m.lag, m.heardAt = t, lag, now
 	d.noteSaturation(m, now)
 	m.notePause(t.LoopDelay, now)
 }
@@ -361,7 +361,7 @@ func (d *Detector) usualLoss(share func(*lossGauge) float64) float64 {
 func (d *Detector) Gross(id uint64, now time.Duration) bool {
 	m := d.member(id)
 	inward := Accusation{Loss: uint32(1e6 * m.lossInward.share)}
-	return m.probation.Loss == 0 && m.probation.Gross() || m.lossInward.tripped(now) && inward.Gross()
+	return m.verdict.Loss == 0 && m.verdict.Gross() || m.lossInward.tripped(now) && inward.Gross()
 }
 
 // Lossy reports whether packets are being lost on their way to id, which its own bursts cannot cause. The word of
@@ -369,7 +369,7 @@ func (d *Detector) Gross(id uint64, now time.Duration) bool {
 func (d *Detector) Lossy(id uint64, now time.Duration) bool {
 	shows := func(a Accusation) bool { return a.Member == id && a.LossInward }
 	return slices.ContainsFunc(d.members, func(witness *member) bool {
-		return witness.fresh(now) && witness.probation.Resource == None && slices.ContainsFunc(witness.testimony.Accusations, shows)
+		return witness.fresh(now) && witness.verdict.Resource == None && slices.ContainsFunc(witness.report.Accusations, shows)
 	})
 }
 
@@ -406,7 +406,7 @@ func (d *Detector) Paused(length, now time.Duration) {
 	// The pause may have begun at any moment since the loop last ran, and not only when it was next due.
 	away := max(length, now-d.updated)
 	d.updated = now
-	d.self.worstPause.observe(length, noiseWindow, now)
+	d.self.worstPause.observe(length, normalPauseWindow, now)
 	d.self.notePause(length, now)
 	for _, m := range d.judged {
 		m.probes.excuse(length, now)
@@ -417,16 +417,16 @@ func (d *Detector) Paused(length, now time.Duration) {
 // Update weighs the evidence, with what this replica says of itself. It reports
 // whether the set of members that this replica accuses has changed, which the others should
 // hear at once, and the members whose verdicts have.
-func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, verdicts []uint64) {
-	d.self.testimony, d.self.heardAt = own, now
+func (d *Detector) Update(own Report, now time.Duration) (accusations bool, verdicts []uint64) {
+	d.self.report, d.self.heardAt = own, now
 	d.noteSaturation(d.self, now)
 	usualCapacity := d.usualCapacity()
 	usualReply := d.UsualReply(now)
-	noise := d.Noise(now)
+	normalPause := d.NormalPause(now)
 	usualPause := norm{
 		now:     d.usual(func(m *member) time.Duration { return d.Silence(m.id, now) }),
 		tail:    d.usual(func(m *member) time.Duration { return time.Duration(m.pauseTail) }),
-		longest: noise,
+		longest: normalPause,
 	}
 	usualDisk := d.diskNorm(now)
 	usualReplyTail := d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })
@@ -434,24 +434,24 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	usualLag := norm{
 		now:     d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
 		tail:    max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
-		longest: d.Leeway(),
+		longest: d.DistanceAllowance(),
 	}
 	usualLoss := d.usualLoss((*lossGauge).lately)
 	usualStall := usualPause
-	usualStall.now = d.usual(func(m *member) time.Duration { return m.ifFresh(m.testimony.StateDelay, now) })
+	usualStall.now = d.usual(func(m *member) time.Duration { return m.ifFresh(m.report.StateDelay, now) })
 	elapsed := now - d.updated
 	d.updated = now
 	d.meanReply += (min(usualReply, harmful) - d.meanReply) * min(elapsed, window) / window
-	distance := distanceNorm{usual: usualReply, mean: d.meanReply, harmful: harmful, noise: noise}
-	distance.paired = d.pairedPaths(queuePatience, func(g *distanceGauge) bool { return g.mild }, now)
-	distance.briefly = d.pairedPaths(queuePatience/briefFraction, func(g *distanceGauge) bool { return g.brief }, now)
+	distance := distanceNorm{usual: usualReply, mean: d.meanReply, harmful: harmful, normalPause: normalPause}
+	distance.paired = d.pairedPaths(queueTolerance, func(g *distanceGauge) bool { return g.mild }, now)
+	distance.briefly = d.pairedPaths(queueTolerance/briefFraction, func(g *distanceGauge) bool { return g.brief }, now)
 
 	d.accusations = d.accusations[:0]
 	for i, m := range d.judged {
-		if i >= len(d.members) && (m.testimony.Interval == 0 || d.quorum == 1) {
+		if i >= len(d.members) && (m.report.Interval == 0 || d.quorum == 1) {
 			continue // The learner has yet to start, or there is no other link to compare its own with.
 		}
-		forProcessor := throttling(m.testimony.Capacity, usualCapacity)
+		forProcessor := throttling(m.report.Capacity, usualCapacity)
 		m.throttling = max(forProcessor, d.observeLink(m, now))
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
@@ -460,14 +460,14 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		}
 		m.pauseTail.observe(silence, elapsed)
 		reply := m.probes.delay(now)
-		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
+		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, normalPause, elapsed, now)
 		m.replyTail.observe(reply, elapsed)
 		m.distance.observe(reply, m.throttling, distance, elapsed, now)
-		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
-		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply+m.throttling && m.fresh(now) {
+		m.cost.observe(m.report.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
+		if link := m.report.Link; d.narrowed(m) && reply > queueMargin+2*usualReply+m.throttling && m.fresh(now) {
 			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
 		}
-		if m.testimony.Link.Full > 0 && m.fresh(now) {
+		if m.report.Link.Full > 0 && m.fresh(now) {
 			m.fullUntil = now + fullLasts
 		}
 		d.observeQueue(m, reply, norm{now: usualReply, tail: usualReplyTail}, elapsed, now)
@@ -475,9 +475,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			// A sync is timed by the process, so it includes any wait for a processor.
-			m.disk.observe(diskRule, m.testimony.DiskDelay-m.testimony.DiskLoad-max(forProcessor, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
+			m.disk.observe(diskRule, m.report.DiskDelay-m.report.DiskLoad-max(forProcessor, min(m.report.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
-			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
+			m.stalls.observe(stallRule, m.report.StateDelay-m.throttling, usualStall, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, usualLoss, now)
 		charge.LossInward = m.lossInward.tripped(now)
@@ -486,7 +486,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 			d.accusations = append(d.accusations, charge)
 		}
 	}
-	d.self.testimony.Accusations = d.accusations
+	d.self.report.Accusations = d.accusations
 	return accusations, d.judge(now)
 }
 
@@ -517,7 +517,7 @@ func (d *Detector) UsualQueueing(now time.Duration) time.Duration {
 
 // UsualDisk is the time within which a quorum syncs its log. It is huge while no quorum is heard.
 func (d *Detector) UsualDisk(now time.Duration) time.Duration {
-	return d.usual(func(m *member) time.Duration { return m.ifFresh(m.testimony.DiskDelay, now) })
+	return d.usual(func(m *member) time.Duration { return m.ifFresh(m.report.DiskDelay, now) })
 }
 
 // usual returns the least delay that a quorum is within, so at most a minority exceeds it.
@@ -554,7 +554,7 @@ func (m *member) diagnose(usualTail time.Duration, usualLoss float64, now time.D
 	switch {
 	case reply.tripped(now) && !m.fresh(now) && m.probes.delay(now) > 4*Freshness:
 		return charge(Silent, reply)
-	case reply.tripped(now) && m.testimony.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
+	case reply.tripped(now) && m.report.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
 		return charge(CPU, reply)
 	case m.narrowing.tripped(now):
 		return charge(Narrowed, &m.narrowing)
@@ -580,29 +580,29 @@ func (m *member) diagnose(usualTail time.Duration, usualLoss float64, now time.D
 func (d *Detector) judge(now time.Duration) (changed []uint64) {
 	slow := 0
 	for i, m := range d.judged {
-		m.probation.update(d.majorityCharge(m, now), d.upheld(m, now), now)
-		m.backlogged = m.probation.Resource != None && (m.backlogged || m.testimony.DiskBacklogged)
-		if m.probation.Resource != None && i < len(d.members) {
+		m.verdict.update(d.majorityCharge(m, now), d.upheld(m, now), now)
+		m.backlogged = m.verdict.Resource != None && (m.backlogged || m.report.DiskBacklogged)
+		if m.verdict.Resource != None && i < len(d.members) {
 			slow++
 		}
 	}
 	for ; slow > max(len(d.members)-d.quorum, 0); slow-- {
 		// Pardon whoever has behaved for longest; or else one that is merely behind, which a
-		// slow leader can cause; or else the latest to be convicted.
+		// slow leader can cause; or else the latest to get a verdict.
 		blame := func(m *member) int {
-			if m.probation.Resource == Behind {
+			if m.verdict.Resource == Behind {
 				return 0
 			}
 			return 1
 		}
-		convicts := slices.DeleteFunc(slices.Clone(d.members), func(m *member) bool { return m.probation.Resource == None })
-		slices.MinFunc(convicts, func(a, b *member) int {
-			return cmp.Or(cmp.Compare(a.probation.accusedAt, b.probation.accusedAt), blame(a)-blame(b), cmp.Compare(b.probation.since, a.probation.since))
-		}).probation.release(now)
+		slowMembers := slices.DeleteFunc(slices.Clone(d.members), func(m *member) bool { return m.verdict.Resource == None })
+		slices.MinFunc(slowMembers, func(a, b *member) int {
+			return cmp.Or(cmp.Compare(a.verdict.accusedAt, b.verdict.accusedAt), blame(a)-blame(b), cmp.Compare(b.verdict.since, a.verdict.since))
+		}).verdict.release(now)
 	}
 	for _, m := range d.judged {
-		if m.announced != m.probation.Resource {
-			m.announced, changed = m.probation.Resource, append(changed, m.id)
+		if m.announced != m.verdict.Resource {
+			m.announced, changed = m.verdict.Resource, append(changed, m.id)
 			if m.announced == None {
 				d.forgetLoss(m)
 			}
@@ -616,17 +616,17 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 func (d *Detector) upheld(m *member, now time.Duration) bool {
 	judges := 1
 	for _, judge := range d.members {
-		if judge.fresh(now) && slices.Contains(judge.testimony.Convicts, m.id) {
+		if judge.fresh(now) && slices.Contains(judge.report.SlowMembers, m.id) {
 			judges++
 		}
 	}
 	return judges >= d.quorum
 }
 
-// Convicts returns the members against which there is a verdict.
-func (d *Detector) Convicts() (ids []uint64) {
+// SlowMembers returns the members against which there is a verdict.
+func (d *Detector) SlowMembers() (ids []uint64) {
 	for _, m := range d.judged {
-		if m.probation.Resource != None {
+		if m.verdict.Resource != None {
 			ids = append(ids, m.id)
 		}
 	}
@@ -640,13 +640,13 @@ func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusati
 	var first [resources]Accusation
 	accusers := 0
 	for _, witness := range d.members {
-		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
-		lastWord := m == d.self && now-witness.heardAt < LastWordStands && slices.Contains(witness.testimony.Convicts, m.id)
-		stands := witness.fresh(now) || lastWord
-		if i < 0 || !stands || witness.testimony.Accusations[i].Resource >= resources {
+		i := slices.IndexFunc(witness.report.Accusations, func(a Accusation) bool { return a.Member == m.id })
+		lastReport := m == d.self && now-witness.heardAt < LastReportCounts && slices.Contains(witness.report.SlowMembers, m.id)
+		stands := witness.fresh(now) || lastReport
+		if i < 0 || !stands || witness.report.Accusations[i].Resource >= resources {
 			continue
 		}
-		a := witness.testimony.Accusations[i]
+		a := witness.report.Accusations[i]
 		if named[a.Resource]++; named[a.Resource] == 1 {
 			first[a.Resource] = a
 		}
@@ -662,12 +662,12 @@ func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusati
 
 // Verdict returns why id is slow, or on probation after having been. Its Resource is None
 // for a healthy member.
-func (d *Detector) Verdict(id uint64) Accusation { return d.member(id).probation.Accusation }
+func (d *Detector) Verdict(id uint64) Accusation { return d.member(id).verdict.Accusation }
 
-// Spell returns how long the verdict against id has stood, and for how much of that nobody
+// SlowPeriod returns how long the verdict against id has stood, and for how much of that nobody
 // has accused it. Both are zero if there is none.
-func (d *Detector) Spell(id uint64, now time.Duration) (length, quiet time.Duration) {
-	s := &d.member(id).probation
+func (d *Detector) SlowPeriod(id uint64, now time.Duration) (length, quiet time.Duration) {
+	s := &d.member(id).verdict
 	if s.Resource == None {
 		return 0, 0
 	}
@@ -675,7 +675,7 @@ func (d *Detector) Spell(id uint64, now time.Duration) (length, quiet time.Durat
 }
 
 // Relapsed reports whether the verdict against id came just after another.
-func (d *Detector) Relapsed(id uint64) bool { return d.Slow(id) && d.member(id).probation.relapsed }
+func (d *Detector) Relapsed(id uint64) bool { return d.Slow(id) && d.member(id).verdict.relapsed }
 
 // Slow reports whether there is a verdict against id.
 func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }
@@ -685,26 +685,26 @@ func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None 
 // A verdict stays harmful once the disk has been backlogged, or clients would leave and return at every sync.
 func (d *Detector) Harmless(id uint64, now time.Duration) bool {
 	m := d.member(id)
-	return m.probation.Resource == Disk && !m.backlogged && !m.behind.tripped(now)
+	return m.verdict.Resource == Disk && !m.backlogged && !m.behind.tripped(now)
 }
 
 // Lasting reports whether id has been slow for long enough to be worth a costly remedy.
 func (d *Detector) Lasting(id uint64) bool {
-	s := &d.member(id).probation
+	s := &d.member(id).verdict
 	return s.Resource != None && s.lasting
 }
 
 // SyncsPromptly reports whether id's latest sync, or the one in progress, is about as quick as a
 // quorum's. It needs no history, so it also finds a disk that has only just gone slow.
 func (d *Detector) SyncsPromptly(id uint64, now time.Duration) bool {
-	return d.member(id).testimony.DiskDelay <= diskRule.margin+2*d.UsualDisk(now)
+	return d.member(id).report.DiskDelay <= diskRule.margin+2*d.UsualDisk(now)
 }
 
 // Charged reports whether a majority accuses id right now, even if there is no room for one more verdict.
-func (d *Detector) Charged(id uint64) bool { return d.member(id).probation.accused }
+func (d *Detector) Charged(id uint64) bool { return d.member(id).verdict.accused }
 
 // Accused reports whether id is slow right now, rather than on probation.
 func (d *Detector) Accused(id uint64) bool {
-	s := &d.member(id).probation
+	s := &d.member(id).verdict
 	return s.Resource != None && s.accused
 }

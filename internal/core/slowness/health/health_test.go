@@ -17,8 +17,8 @@ type machine struct {
 	slanders               []Accusation // said instead of its real accusations
 }
 
-func (m machine) testimony() Testimony {
-	return Testimony{DiskDelay: m.disk, LoopDelay: m.loop, Interval: 5 * ms, Capacity: m.capacity}
+func (m machine) report() Report {
+	return Report{DiskDelay: m.disk, LoopDelay: m.loop, Interval: 5 * ms, Capacity: m.capacity}
 }
 
 // A world steps five detectors, numbered from 0, a millisecond at a time.
@@ -58,8 +58,8 @@ func (w *world) run(length time.Duration) {
 			if m.frozen {
 				continue
 			}
-			w.detectors[i].Update(m.testimony(), w.now)
-			for _, id := range w.detectors[i].Convicts() {
+			w.detectors[i].Update(m.report(), w.now)
+			for _, id := range w.detectors[i].SlowMembers() {
 				w.convicted[id] = true
 			}
 			if w.now%(5*ms) == 0 {
@@ -71,8 +71,8 @@ func (w *world) run(length time.Duration) {
 
 func (w *world) report(from uint64) {
 	m, d := w.machines[from], w.detectors[from]
-	said := m.testimony()
-	said.Accusations, said.Convicts = slices.Clone(d.Accusations()), d.Convicts()
+	said := m.report()
+	said.Accusations, said.SlowMembers = slices.Clone(d.Accusations()), d.SlowMembers()
 	if m.slanders != nil {
 		said.Accusations = m.slanders
 	}
@@ -151,8 +151,8 @@ func TestOnlyAMajorityConvictsAndOnlyAMinorityIsConvicted(t *testing.T) {
 		t.Errorf("two accusers convicted %v", w.everConvicted())
 	}
 	w.machines[2].slanders = everyone
-	if w.run(time.Second); len(w.detectors[0].Convicts()) != replicas/2 {
-		t.Errorf("three accusers convicted %v", w.detectors[0].Convicts())
+	if w.run(time.Second); len(w.detectors[0].SlowMembers()) != replicas/2 {
+		t.Errorf("three accusers convicted %v", w.detectors[0].SlowMembers())
 	}
 }
 
@@ -225,14 +225,14 @@ func TestARestartClearsTheVerdict(t *testing.T) {
 func TestAnObserverDoesNotBlameOthersForItsOwnPause(t *testing.T) {
 	for _, paused := range []bool{false, true} {
 		d := NewDetector(0, []uint64{0, 1, 2}, 0)
-		d.Heard(1, fast.testimony(), 0, 0)
-		d.Heard(2, fast.testimony(), 0, 0)
+		d.Heard(1, fast.report(), 0, 0)
+		d.Heard(2, fast.report(), 0, 0)
 		d.Probed(1, 0)
 		if paused {
 			d.Paused(200*ms, 200*ms)
 		}
 		d.Received(2, 201*ms)
-		if d.Update(fast.testimony(), 201*ms); (len(d.Accusations()) == 0) != paused {
+		if d.Update(fast.report(), 201*ms); (len(d.Accusations()) == 0) != paused {
 			t.Errorf("paused: %v; accusations: %v", paused, d.Accusations())
 		}
 	}

@@ -30,22 +30,22 @@ const (
 // That is so if it is full, sending about as much as any link here ever has, and another was full at that rate.
 func (d *Detector) AtSharedLimit(id uint64) bool {
 	m := d.member(id)
-	if r := m.probation.Resource; r == Narrowed || r == Behind || !d.FullLinkMayExplain(id) || d.Gross(id, d.updated) {
+	if r := m.verdict.Resource; r == Narrowed || r == Behind || !d.FullLinkMayExplain(id) || d.Gross(id, d.updated) {
 		return false
 	}
 	limit, equal := d.sharedLimit(m)
-	return limit > 0 && m.testimony.Link.Recent >= equal
+	return limit > 0 && m.report.Link.Recent >= equal
 }
 
 // FullLinkMayExplain reports whether id's link has lately been full, and it has a verdict that this can draw.
 // Late replies are put down to the processor wherever machines pause.
 func (d *Detector) FullLinkMayExplain(id uint64) bool {
-	r := d.member(id).probation.Resource
+	r := d.member(id).verdict.Resource
 	return (r == Network || r == Narrowed || r == Behind || r == CPU) && d.LatelyFull(id) && !d.Starved(id)
 }
 
 // Rate is the most that id's link has delivered in the last second, in bytes a second.
-func (d *Detector) Rate(id uint64) int64 { return d.member(id).testimony.Link.Recent }
+func (d *Detector) Rate(id uint64) int64 { return d.member(id).report.Link.Recent }
 
 // LatelyFull reports whether id's link has been full in the last second.
 func (d *Detector) LatelyFull(id uint64) bool { return d.updated < d.member(id).fullUntil }
@@ -54,12 +54,12 @@ func (d *Detector) LatelyFull(id uint64) bool { return d.updated < d.member(id).
 func (d *Detector) Outrun(id uint64) bool {
 	toBeat := d.RoughRateToBeat(id)
 	return d.LatelyFull(id) && slices.ContainsFunc(d.members, func(m *member) bool {
-		return m.fresh(d.updated) && !d.LatelyFull(m.id) && m.testimony.Link.Recent >= toBeat
+		return m.fresh(d.updated) && !d.LatelyFull(m.id) && m.report.Link.Recent >= toBeat
 	})
 }
 
 // Untried reports whether id's link has never been full, so that nobody knows what it can carry.
-func (d *Detector) Untried(id uint64) bool { return d.member(id).testimony.Link.Limit == 0 }
+func (d *Detector) Untried(id uint64) bool { return d.member(id).report.Link.Limit == 0 }
 
 // RateToBeat is what another link must deliver to count as wider than id's.
 func (d *Detector) RateToBeat(id uint64) int64 {
@@ -72,11 +72,11 @@ func (d *Detector) RateToBeat(id uint64) int64 {
 func (d *Detector) MayBeAnyLink(id uint64) bool {
 	const farBetter = 4
 	m := d.member(id)
-	link := m.testimony.Link
-	if r := m.probation.Resource; r != Network && r != Narrowed && (r != CPU || link.Limit == 0) {
+	link := m.report.Link
+	if r := m.verdict.Resource; r != Network && r != Narrowed && (r != CPU || link.Limit == 0) {
 		return false
 	}
-	return link.Full == 0 || !slices.ContainsFunc(d.members, func(other *member) bool { return other.testimony.Link.Best > farBetter*link.Full })
+	return link.Full == 0 || !slices.ContainsFunc(d.members, func(other *member) bool { return other.report.Link.Best > farBetter*link.Full })
 }
 
 // RoughRateToBeat is what another link must deliver to count as wider than id's, even at such rates.
@@ -88,14 +88,14 @@ func (d *Detector) RoughRateToBeat(id uint64) int64 {
 func (d *Detector) MayAllBeNarrow(id uint64) bool {
 	toBeat := d.RoughRateToBeat(id)
 	return d.LatelyFull(id) && toBeat < roughFactor*slowLink &&
-		!slices.ContainsFunc(d.members, func(m *member) bool { return m.testimony.Link.Best >= toBeat })
+		!slices.ContainsFunc(d.members, func(m *member) bool { return m.report.Link.Best >= toBeat })
 }
 
 // AllNarrow reports whether, besides, more links have been full at no better rate than can be sick.
 func (d *Detector) AllNarrow(id uint64) bool {
 	narrow := 0
 	for _, m := range d.members {
-		if limit := m.testimony.Link.Limit; m.id == id || limit > 0 && limit < d.RoughRateToBeat(id) {
+		if limit := m.report.Link.Limit; m.id == id || limit > 0 && limit < d.RoughRateToBeat(id) {
 			narrow++
 		}
 	}
@@ -118,13 +118,13 @@ func (d *Detector) Congested(queueing, now time.Duration) bool {
 func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
 	var best int64
 	for _, other := range d.members {
-		best = max(best, other.testimony.Link.Best)
+		best = max(best, other.report.Link.Best)
 		if other != m {
-			limit = max(limit, other.testimony.Link.Limit)
+			limit = max(limit, other.report.Link.Limit)
 		}
 	}
 	if m != nil && float64(limit) >= servingShare*float64(best) {
-		limit = max(limit, m.testimony.Link.Limit)
+		limit = max(limit, m.report.Link.Limit)
 	}
 	equal = int64(equalShare * float64(best))
 	if limit < equal {
@@ -137,14 +137,14 @@ func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
 func (d *Detector) foundNarrow(id uint64) bool {
 	m := d.member(id)
 	_, equal := d.sharedLimit(m)
-	return m.testimony.Link.Limit > 0 && m.testimony.Link.Limit < equal
+	return m.report.Link.Limit > 0 && m.report.Link.Limit < equal
 }
 
 // LinkPause is how long id may go unheard because links have just been full at a limit that they share.
 // An entry may be a megabyte, and nothing behind it arrives until it has.
 func (d *Detector) LinkPause(id uint64) time.Duration {
 	limit, equal := d.sharedLimit(d.member(id))
-	busy := func(m *member) bool { return m.testimony.Link.Recent >= equal }
+	busy := func(m *member) bool { return m.report.Link.Recent >= equal }
 	if limit == 0 || !slices.ContainsFunc(d.members, busy) {
 		return 0
 	}
@@ -154,7 +154,7 @@ func (d *Detector) LinkPause(id uint64) time.Duration {
 // narrowed reports whether m's link is full at a rate far below what it has just carried. That shows
 // nothing if links are known to fill at the higher rate, where clients' answers can crowd out peers' messages.
 func (d *Detector) narrowed(m *member) bool {
-	link := m.testimony.Link
+	link := m.report.Link
 	if link.Full == 0 || link.Capacity > 0 || float64(link.Full) >= narrowedShare*float64(link.Recent) {
 		return false
 	}

@@ -5,9 +5,9 @@ import "time"
 const (
 	// A link may lose this share of its packets, plus twice what a quorum's links do.
 	toleratedLoss = 0.001
-	// It is lossy once it has lost lossPatience packets more than that. One count adds at most
+	// It is lossy once it has lost lossTolerance packets more than that. One count adds at most
 	// mostLostAtOnce, since a single full buffer drops many packets and is not a pattern.
-	lossPatience   = 6
+	lossTolerance  = 6
 	mostLostAtOnce = 3
 	// On a quiet link, a card that loses 1% goes this long between losses quite often.
 	lossHold = 600 * ms
@@ -36,11 +36,11 @@ func (g *lossGauge) observe(sent, lost, usual float64, now time.Duration) {
 	kept := max(0, 1-sent/lossMemory)
 	g.longSent, g.longLost = kept*g.longSent+sent, kept*g.longLost+lost
 	g.spellSent, g.spellLost = g.spellSent+sent, g.spellLost+lost
-	g.level = min(g.level+min(lost, mostLostAtOnce)-(toleratedLoss+2*usual)*sent, lossPatience+mostLostAtOnce)
+	g.level = min(g.level+min(lost, mostLostAtOnce)-(toleratedLoss+2*usual)*sent, lossTolerance+mostLostAtOnce)
 	switch {
 	case g.level <= 0:
 		g.level, g.spellSent, g.spellLost = 0, 0, 0
-	case lost > 0 && g.level > lossPatience:
+	case lost > 0 && g.level > lossTolerance:
 		g.until, g.share, g.usual = now+lossHold, g.spellLost/max(g.spellSent, g.spellLost), usual
 	}
 }
@@ -52,7 +52,7 @@ func (g *lossGauge) tripped(now time.Duration) bool { return now < g.until }
 
 // lately is the share of the present spell, if that is a pattern. It stands while the link stalls.
 func (g *lossGauge) lately() float64 {
-	if g.level <= lossPatience {
+	if g.level <= lossTolerance {
 		return 0
 	}
 	return g.share

@@ -17,7 +17,7 @@ const shortFrom = 2 * queueMargin
 // Link is what id's owner has just said of its link, or else nothing.
 func (d *Detector) Link(id uint64) linkowner.Load {
 	if m := d.member(id); m.fresh(d.updated) {
-		return m.testimony.Link.Load
+		return m.report.Link.Load
 	}
 	return linkowner.Load{}
 }
@@ -25,9 +25,9 @@ func (d *Detector) Link(id uint64) linkowner.Load {
 // Tight reports whether id leads, has filled its link in doing so, and still has too little room. A link looks well once its
 // clients have left, so this goes by the most that any member sends its peers, which a leader may have to send twice over.
 func (d *Detector) Tight(id uint64) bool {
-	link := d.member(id).testimony.Link
+	link := d.member(id).report.Link
 	return d.member(id).filledAsLeader && (link.Queues || slices.ContainsFunc(d.members, func(m *member) bool {
-		return m.fresh(d.updated) && 2*m.testimony.Link.Recent > link.Capacity
+		return m.fresh(d.updated) && 2*m.report.Link.Recent > link.Capacity
 	}))
 }
 
@@ -42,7 +42,7 @@ func (d *Detector) Loaded(id uint64) bool {
 
 // WiderThan returns what another link must send to count as wider than id's.
 func (d *Detector) WiderThan(id uint64) int64 {
-	return int64(linkowner.Wider * float64(d.member(id).testimony.Link.Capacity))
+	return int64(linkowner.Wider * float64(d.member(id).report.Link.Capacity))
 }
 
 // widerLink returns the rate of a link that is clearly wider than m's, or zero. Links are taken to be alike, so what m's
@@ -55,7 +55,7 @@ func (d *Detector) widerLink(m *member) int64 {
 	var ever, now int64
 	narrow := 0
 	for _, other := range d.members {
-		link := other.testimony.Link
+		link := other.report.Link
 		ever = max(ever, link.Carried)
 		if link.Capacity > 0 && link.Capacity < toBeat {
 			narrow++
@@ -75,7 +75,7 @@ func (d *Detector) widerLink(m *member) int64 {
 // observeLink charges m if it is short of a capacity that others have, and otherwise returns the delay that its load explains.
 func (d *Detector) observeLink(m *member, now time.Duration) (explained time.Duration) {
 	link, wider := d.Link(m.id), d.widerLink(m)
-	m.filledAsLeader = m.testimony.Leading && link.Capacity > 0 && (m.filledAsLeader || m.testimony.Link.Queues)
+	m.filledAsLeader = m.report.Leading && link.Capacity > 0 && (m.filledAsLeader || m.report.Link.Queues)
 	if wider == 0 {
 		return min(link.QuorumWait, QuotaPeriod)
 	}

@@ -53,8 +53,8 @@ func TestANarrowLeaderIsStillChargedOnceItsClientsHaveLeft(t *testing.T) {
 		for now := ms; now < time.Second; now += ms {
 			link := uplink.Figures{Queues: c.filled && now < 100*ms, Load: linkowner.Load{Capacity: 25e6, Carried: 125e6}}
 			d.Received(2, now)
-			d.Heard(2, Testimony{Leading: c.leads, Capacity: Capacity{Link: link}}, 0, now)
-			d.Update(Testimony{Capacity: Capacity{Link: uplink.Figures{Recent: c.othersSend}}}, now)
+			d.Heard(2, Report{Leading: c.leads, Capacity: Capacity{Link: link}}, 0, now)
+			d.Update(Report{Capacity: Capacity{Link: uplink.Figures{Recent: c.othersSend}}}, now)
 		}
 		if charged := d.member(2).charge.Resource == Narrowed; charged != c.want {
 			t.Errorf("%s: charged is %v", name, charged)

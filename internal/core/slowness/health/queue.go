@@ -6,7 +6,7 @@ import (
 )
 
 // queueRule is for replies that are late much of the time. No single one counts for more.
-var queueRule = rule{acute: time.Hour, tolerated: 0.15, patience: 50 * ms, mostAWindow: 40 * ms}
+var queueRule = rule{acute: time.Hour, tolerated: 0.15, tolerance: 50 * ms, mostAWindow: 40 * ms}
 
 // observeQueue finds a link that is only just wide enough. Its queue wanders, so prompt replies keep clearing a standingDelay.
 // A replica that is merely busy has such replies too, so they count only against a link that is narrower than another.
@@ -21,8 +21,8 @@ func (d *Detector) observeQueue(m *member, reply time.Duration, usual norm, elap
 
 // queuesSooner reports whether data waits for m's link, while another carries as much without that.
 func (d *Detector) queuesSooner(m *member, now time.Duration) bool {
-	link := m.testimony.Link
+	link := m.report.Link
 	return link.Queues && m.fresh(now) && slices.ContainsFunc(d.members, func(other *member) bool {
-		return other.fresh(now) && !other.testimony.Link.Queues && other.testimony.Link.Recent >= link.Recent
+		return other.fresh(now) && !other.report.Link.Queues && other.report.Link.Recent >= link.Recent
 	})
 }

@@ -8,12 +8,12 @@ import (
 // Heavy loss stalls a replica's links in turn, so that it never has a majority's words at once.
 func TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow(t *testing.T) {
 	d := NewDetector(0, []uint64{0, 1, 2, 3, 4}, 0)
-	accusing := Testimony{Accusations: []Accusation{{Member: 0, Resource: Network, Loss: 200_000}}, Convicts: []uint64{0}}
+	accusing := Report{Accusations: []Accusation{{Member: 0, Resource: Network, Loss: 200_000}}, SlowMembers: []uint64{0}}
 	var now time.Duration
-	hear := func(said Testimony, length time.Duration) {
+	hear := func(said Report, length time.Duration) {
 		for end := now + length; now < end; now += ms {
 			d.Heard(1+uint64(now/(500*ms))%4, said, 0, now)
-			d.Update(Testimony{}, now)
+			d.Update(Report{}, now)
 		}
 	}
 	hear(accusing, 2*time.Second)
@@ -22,7 +22,7 @@ func TestAReplicaThatHearsItsAccusersOneAtATimeKnowsThatItIsSlow(t *testing.T) {
 			t.Fatalf("at %v it calls itself healthy", now)
 		}
 	}
-	if hear(Testimony{}, 3*time.Second); d.Slow(0) {
+	if hear(Report{}, 3*time.Second); d.Slow(0) {
 		t.Error("its verdict outlasts the accusations and the probation")
 	}
 }

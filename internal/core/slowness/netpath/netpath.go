@@ -20,9 +20,9 @@ const (
 	turnaround = 10 * time.Millisecond
 	// rounds is how many measurements of the rate are remembered.
 	rounds = 8
-	// Patience is leastPatience, which outlasts a busy machine's pauses, and patientRoundTrips, in which
+	// Timeout is leastTimeout, which outlasts a busy machine's pauses, and patientRoundTrips, in which
 	// a request and the first bytes of its answer can each be lost once.
-	leastPatience     = 100 * time.Millisecond
+	leastTimeout      = 100 * time.Millisecond
 	patientRoundTrips = 4
 )
 
@@ -85,5 +85,5 @@ func (e *Estimate) Rate() float64 { return slices.Max(e.rates[:]) }
 // keeps about a round's worth queued. The caller sets its least, which must let something cross, and its most.
 func (e *Estimate) Window() int { return int(2 * e.Rate() * e.round().Seconds()) }
 
-// Patience is how long to wait for the next byte. It is never the time for a whole message, which may be any length.
-func (e *Estimate) Patience() time.Duration { return leastPatience + patientRoundTrips*e.RoundTrip() }
+// Timeout is how long to wait for the next byte. It is never the time for a whole message, which may be any length.
+func (e *Estimate) Timeout() time.Duration { return leastTimeout + patientRoundTrips*e.RoundTrip() }

@@ -32,23 +32,23 @@ func (r *Replacer) judgeLeader() failover.Reason {
 func (r *Replacer) evidence() failover.Evidence {
 	h, leader, now := r.cfg.Health, r.view.Leader, r.view.Now
 	e := failover.Evidence{
-		Silence:     h.Silence(leader, now),
-		Noise:       max(h.Noise(now), h.LinkPause(leader)),
-		RarePause:   h.RarePause(leader, now),
-		Leeway:      h.LeaderLeeway(),
-		Slow:        h.Accused(leader),
-		Gross:       h.Gross(leader, now),
-		Proven:      h.Verdict(leader).Proven(),
-		Relapsed:    h.Relapsed(leader),
-		Starved:     h.Starved(leader) || h.Verdict(leader).Resource == health.Narrowed && h.Narrow(leader),
-		Lossy:       h.Lossy(leader, now),
-		Reply:       h.Reply(leader, now),
-		LongWrite:   r.view.LongWrite,
-		NoLongWrite: r.view.NoLongWrite,
+		Silence:           h.Silence(leader, now),
+		NormalPause:       max(h.NormalPause(now), h.LinkPause(leader)),
+		RarePause:         h.RarePause(leader, now),
+		DistanceAllowance: h.LeaderAllowance(),
+		Slow:              h.Accused(leader),
+		Gross:             h.Gross(leader, now),
+		RulesOutPause:     h.Verdict(leader).RulesOutPause(),
+		Relapsed:          h.Relapsed(leader),
+		Starved:           h.Starved(leader) || h.Verdict(leader).Resource == health.Narrowed && h.Narrow(leader),
+		Lossy:             h.Lossy(leader, now),
+		Reply:             h.Reply(leader, now),
+		LongWrite:         r.view.LongWrite,
+		NoLongWrite:       r.view.NoLongWrite,
 	}
-	e.SlowFor, _ = h.Spell(leader, now)
+	e.SlowFor, _ = h.SlowPeriod(leader, now)
 	if !e.NoLongWrite {
-		e.LongWritePause = h.Noise(now)
+		e.LongWritePause = h.NormalPause(now)
 	}
 	if h.AtSharedLimit(leader) || r.ExcusedByOverload() {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
@@ -57,11 +57,11 @@ func (r *Replacer) evidence() failover.Evidence {
 	if e.LongWrite && h.AllNarrow(leader) {
 		// The write would only begin again, and take as long. Packets to the followers take turns meanwhile.
 		e.Slow = false
-		e.Noise = max(e.Noise, health.Freshness)
+		e.NormalPause = max(e.NormalPause, health.Freshness)
 	}
 	if r.view.Role != raft.StateLeader && !h.SyncsPromptly(r.cfg.Self, now) {
 		// An election that needs this replica's vote would wait for its disk, and that for longer than most pauses.
-		e.Noise = max(e.Noise, r.view.DiskDelay)
+		e.NormalPause = max(e.NormalPause, r.view.DiskDelay)
 	}
 	return e
 }
@@ -106,8 +106,8 @@ func (r *Replacer) charge() (health.Resource, string) {
 	if r.reason == failover.Silent || joined {
 		resource = health.Silent
 		evidence = "overdue by " + latency.Text(r.silence)
-		if noise := r.cfg.Health.Noise(r.view.Now); r.silence > noise {
-			evidence += ", where its peers pause for up to " + latency.Text(noise)
+		if normalPause := r.cfg.Health.NormalPause(r.view.Now); r.silence > normalPause {
+			evidence += ", where its peers pause for up to " + latency.Text(normalPause)
 		} else if r.reason != failover.Silent {
 			evidence = "other replicas have found it silent"
 		}

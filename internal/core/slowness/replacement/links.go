@@ -11,41 +11,43 @@ import (
 // without them then every commit takes one. And if the fault is at its own end they do not help. It then hands over.
 
 // If more leaders in a row have slow links than may be sick, it is leading that makes them so.
-// The row ends once no leader has been hemmed in for hemmedInMemory.
-const hemmedInMemory = 2 * time.Minute
+// The streak ends once no leader has had slow links for slowLinkMemory.
+const slowLinkMemory = 2 * time.Minute
 
-// A hemmedInRow counts the leaders that have lately been hemmed in.
-type hemmedInRow struct {
+// A slowLinkStreak counts the leaders that have lately had slow links.
+type slowLinkStreak struct {
 	leaders int
 	term    uint64
 	seenAt  time.Duration
 }
 
-// betterLinkedPeer follows the row. If this replica leads and should hand over, it returns to whom.
+// betterLinkedPeer follows the streak. If this replica leads and should hand over, it returns to whom.
 func (r *Replacer) betterLinkedPeer() uint64 {
-	v, row := &r.view, &r.row
-	if v.Leader == 0 || !r.hemmedIn(v.Leader) {
+	v, streak := &r.view, &r.streak
+	if v.Leader == 0 || !r.hasSlowLinks(v.Leader) {
 		return 0
 	}
-	if v.Now-row.seenAt >= hemmedInMemory {
-		*row = hemmedInRow{}
+	if v.Now-streak.seenAt >= slowLinkMemory {
+		*streak = slowLinkStreak{}
 	}
-	if row.term != v.Term {
-		row.leaders++
+	if streak.term != v.Term {
+		streak.leaders++
 	}
-	row.term, row.seenAt = v.Term, v.Now
-	if v.Leader != r.cfg.Self || row.leaders > failover.MostSick || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
+	streak.term, streak.seenAt = v.Term, v.Now
+	if v.Leader != r.cfg.Self || streak.leaders > failover.MostSick || r.everyLinkIsOverloaded() && !r.cfg.Health.Outrun(v.Leader) {
 		return 0
 	}
 	if r.cfg.Health.Loaded(v.Leader) {
 		return 0 // Its own queue makes its links slow, and the next leader's would.
 	}
 	// An invitation could wait on a slow link for seconds, and then start an election that its guest cannot win.
-	return r.transferee(func(id uint64) bool { return !r.slowLink(r.cfg.Self, id) && r.hasSoundQuorum(id) && !r.hemmedIn(id) })
+	return r.transferee(func(id uint64) bool {
+		return !r.slowLink(r.cfg.Self, id) && r.hasSoundQuorum(id) && !r.hasSlowLinks(id)
+	})
 }
 
-// hemmedIn reports whether id needs a slow link for a quorum, or a voter has found every way to it slow.
-func (r *Replacer) hemmedIn(id uint64) bool {
+// hasSlowLinks reports whether id needs a slow link for a quorum, or a voter has found every way to it slow.
+func (r *Replacer) hasSlowLinks(id uint64) bool {
 	narrow := slices.Contains(r.view.NarrowPeers, id) || slices.ContainsFunc(r.voters, func(p Voter) bool {
 		return slices.Contains(p.Report.NarrowPeers, id)
 	})

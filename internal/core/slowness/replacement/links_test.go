@@ -27,7 +27,7 @@ func TestOnlyTwoLeadersInARowHandOverForSlowLinks(t *testing.T) {
 		handsOver bool
 	}{
 		{time.Second, two, false}, {time.Second, three, true}, {time.Second, three, true},
-		{time.Second, three, false}, {hemmedInMemory / 2, three, false}, {hemmedInMemory, three, true},
+		{time.Second, three, false}, {slowLinkMemory / 2, three, false}, {slowLinkMemory, three, true},
 	} {
 		view.Term++
 		view.Now, view.SlowLinks = view.Now+term.after, term.slowLinks

@@ -11,11 +11,11 @@ import (
 // Only a minority may be sick, so once more leaders in a row have had full links, the last of them stays.
 
 const (
-	// A row ends once the leader's link has been at ease for easedFor, or for overloadLingers if the row has shown an overload.
+	// A streak ends once the leader's link has been at ease for easedFor, or for overloadLingers if the streak has shown an overload.
 	easedFor        = time.Second
 	overloadLingers = 5 * time.Second
-	// overloadTenure is how long a leader is kept. The others' links may have mended by then, in a way that no test shows.
-	overloadTenure = 16 * time.Second
+	// overloadLeadTime is how long a leader is kept. The others' links may have mended by then, in a way that no test shows.
+	overloadLeadTime = 16 * time.Second
 	// LinkTestTurn is how long each follower has the right to test its link.
 	LinkTestTurn = 500 * time.Millisecond
 )
@@ -31,9 +31,9 @@ func (s strain) plus(other strain) strain {
 	return strain{s.leaders + other.leaders, s.lossy + other.lossy, max(s.worstReply, other.worstReply)}
 }
 
-// An overloadRow is the strain on one leader after another. Every replica keeps it from what it sees,
+// An overloadStreak is the strain on one leader after another. Every replica keeps it from what it sees,
 // whatever part it took in the changes.
-type overloadRow struct {
+type overloadStreak struct {
 	former, present   strain
 	accusedAt, fullAt time.Duration
 
@@ -42,28 +42,28 @@ type overloadRow struct {
 }
 
 func (r *Replacer) followOverload() {
-	v, h, row := &r.view, r.cfg.Health, &r.overload
-	if v.Leader != row.leader {
-		row.leader, row.since, row.fullAt = v.Leader, v.Now, v.Now
-		row.former, row.present = row.former.plus(row.present), strain{}
+	v, h, streak := &r.view, r.cfg.Health, &r.overload
+	if v.Leader != streak.leader {
+		streak.leader, streak.since, streak.fullAt = v.Leader, v.Now, v.Now
+		streak.former, streak.present = streak.former.plus(streak.present), strain{}
 	}
 	ease := easedFor
 	if r.everyLinkIsOverloaded() {
 		ease = overloadLingers
 	}
-	if v.Now >= min(row.fullAt+ease, row.accusedAt+overloadTenure) {
-		row.former, row.present = strain{}, strain{}
+	if v.Now >= min(streak.fullAt+ease, streak.accusedAt+overloadLeadTime) {
+		streak.former, streak.present = strain{}, strain{}
 	}
 	if !h.LatelyFull(v.Leader) {
 		return
 	}
-	row.fullAt = v.Now
+	streak.fullAt = v.Now
 	if h.Charged(v.Leader) {
-		row.accusedAt = v.Now
-		row.present.leaders = 1
-		row.present.worstReply = max(row.present.worstReply, h.Reply(v.Leader, v.Now))
+		streak.accusedAt = v.Now
+		streak.present.leaders = 1
+		streak.present.worstReply = max(streak.present.worstReply, h.Reply(v.Leader, v.Now))
 		if h.Lossy(v.Leader, v.Now) {
-			row.present.lossy = 1
+			streak.present.lossy = 1
 		}
 	}
 }
@@ -74,12 +74,12 @@ func (r *Replacer) everyLinkIsOverloaded() bool {
 
 // ExcusedByOverload reports whether the leader is slow only as the others were, and none is known to do better now.
 func (r *Replacer) ExcusedByOverload() bool {
-	v, h, row := &r.view, r.cfg.Health, &r.overload
-	if !r.everyLinkIsOverloaded() || v.Now >= row.since+overloadTenure || !h.FullLinkMayExplain(v.Leader) {
+	v, h, streak := &r.view, r.cfg.Health, &r.overload
+	if !r.everyLinkIsOverloaded() || v.Now >= streak.since+overloadLeadTime || !h.FullLinkMayExplain(v.Leader) {
 		return false
 	}
-	lossier := h.Gross(v.Leader, v.Now) && row.former.plus(row.present).lossy < v.Quorum
-	return !lossier && !failover.FarWorse(row.present.worstReply, row.former.worstReply) && !h.Outrun(v.Leader)
+	lossier := h.Gross(v.Leader, v.Now) && streak.former.plus(streak.present).lossy < v.Quorum
+	return !lossier && !failover.FarWorse(streak.present.worstReply, streak.former.worstReply) && !h.Outrun(v.Leader)
 }
 
 // TurnToTestLink reports whether, at the latest Step, it was for this replica to find out whether its link has mended.

@@ -54,8 +54,8 @@ type View struct {
 	DiskDelay           time.Duration
 	Quorum              int
 
-	// Votes says that this replica is a voter, Confirmed that it may use its vote, and Unfit that it should not lead.
-	Votes, Confirmed, Unfit bool
+	// Votes says that this replica is a voter, Confirmed that it may use its vote, and CannotLead that it should not lead.
+	Votes, Confirmed, CannotLead bool
 	// LeaderReport is nil unless a peer leads.
 	LeaderReport *wire.Report
 	// LongWrite and NoLongWrite are as in failover.Evidence.
@@ -99,8 +99,8 @@ type Replacer struct {
 	deposed  uint64 // the leader whose replacement was last counted
 
 	fence    fence // the latest
-	row      hemmedInRow
-	overload overloadRow
+	streak   slowLinkStreak
+	overload overloadStreak
 }
 
 type fence struct {
@@ -139,12 +139,12 @@ func (r *Replacer) Step(v View, voters []Voter) Order {
 		return Order{Campaign: v.Confirmed && v.Role == raft.StateFollower && r.isSuccessor()}
 	}
 	reason := r.judgeLeader()
-	heir := r.betterLinkedPeer()
+	transferee := r.betterLinkedPeer()
 	if v.Role == raft.StateLeader {
-		if heir == 0 && r.onlyDiskIsSlow(reason) {
-			heir = r.transferee(func(uint64) bool { return true })
+		if transferee == 0 && r.onlyDiskIsSlow(reason) {
+			transferee = r.transferee(func(uint64) bool { return true })
 		}
-		return Order{HandOverTo: heir}
+		return Order{HandOverTo: transferee}
 	}
 
 	var wantsIn uint64
@@ -173,13 +173,13 @@ func (r *Replacer) wantsChange(reason failover.Reason) bool {
 		return false
 	case r.fence.term == v.Term && v.Now < r.fence.from+retryReplacementAfter:
 		return false
-	case v.LeaderReport.Unfit && v.LeaderReport.Term == v.Term:
+	case v.LeaderReport.CannotLead && v.LeaderReport.Term == v.Term:
 		return true
 	case slices.ContainsFunc(r.voters, hasFenced):
 		// A quorum has agreed. Were this replica to think better of it, that one would be left without a leader.
 		return true
 	case r.onlyDiskIsSlow(reason):
-		length, _ := r.cfg.Health.Spell(v.Leader, v.Now)
+		length, _ := r.cfg.Health.SlowPeriod(v.Leader, v.Now)
 		return length >= retryReplacementAfter // It has had its chance to hand over.
 	}
 	return reason != failover.None
@@ -200,7 +200,7 @@ func (r *Replacer) changeAgreed() bool {
 
 func (r *Replacer) beginFence(reason failover.Reason) {
 	v := &r.view
-	if reason == failover.None && !v.LeaderReport.Unfit {
+	if reason == failover.None && !v.LeaderReport.CannotLead {
 		r.judgedIn = v.Term // on the others' evidence
 	}
 	r.leader = v.Leader

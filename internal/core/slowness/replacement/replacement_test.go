@@ -18,7 +18,7 @@ func successors(losses ...[2]uint64) (campaigning []uint64) {
 	reports, replacers := map[uint64]*wire.Report{}, map[uint64]*Replacer{}
 	for _, id := range ids {
 		roster.Members = append(roster.Members, &wire.Member{Id: id})
-		reports[id] = &wire.Report{Term: 1, Standing: wire.Standing_STANDING_CONFIRMED, Unfit: id == 1}
+		reports[id] = &wire.Report{Term: 1, Standing: wire.Standing_STANDING_CONFIRMED, CannotLead: id == 1}
 		detector := health.NewDetector(id, ids, 0)
 		for _, link := range losses {
 			if end := slices.Index(link[:], id); end >= 0 {

@@ -12,23 +12,23 @@ import (
 const stragglerWait = time.Millisecond
 
 // healthy reports whether this replica looks able to lead.
-func (r *Replacer) healthy() bool { return !r.view.Unfit && r.prompt(r.cfg.Self) }
+func (r *Replacer) healthy() bool { return !r.view.CannotLead && r.isResponsive(r.cfg.Self) }
 
 // couldSucceed reports the same of a peer.
 func (r *Replacer) couldSucceed(p Voter) bool {
-	return p.confirmed() && !p.Report.Unfit && r.prompt(p.ID)
+	return p.confirmed() && !p.Report.CannotLead && r.isResponsive(p.ID)
 }
 
 func (p Voter) confirmed() bool { return p.Report.Standing == wire.Standing_STANDING_CONFIRMED }
 
-// prompt reports whether a member is not slow, and its latest sync was quick. An election waits for its candidate's disk.
-func (r *Replacer) prompt(id uint64) bool {
+// isResponsive reports whether a member is not slow, and its latest sync was quick. An election waits for its candidate's disk.
+func (r *Replacer) isResponsive(id uint64) bool {
 	return !r.cfg.Health.Slow(id) && r.cfg.Health.SyncsPromptly(id, r.view.Now)
 }
 
-// seniority breaks ties between successors: the lead goes round, so that it is slow to
+// rotationOrder breaks ties between successors: the lead goes round, so that it is slow to
 // come back to a replica that has just lost it.
-func (r *Replacer) seniority(id uint64) int {
+func (r *Replacer) rotationOrder(id uint64) int {
 	members := r.view.Roster.Members
 	rank := func(id uint64) int {
 		return max(slices.IndexFunc(members, func(m *wire.Member) bool { return m.Id == id }), 0)
@@ -47,10 +47,10 @@ func (r *Replacer) transferee(eligible func(id uint64) bool) (best uint64) {
 }
 
 func (r *Replacer) betterTransferee(id, than uint64) bool {
-	if h := r.cfg.Health; h.Lesser(id) != h.Lesser(than) {
-		return h.Lesser(than)
+	if h := r.cfg.Health; h.HasLowerCapacity(id) != h.HasLowerCapacity(than) {
+		return h.HasLowerCapacity(than)
 	}
-	return r.seniority(id) > r.seniority(than)
+	return r.rotationOrder(id) > r.rotationOrder(than)
 }
 
 // isSuccessor reports whether this replica is the one to campaign, and would win. It does not wait
@@ -75,7 +75,7 @@ func (r *Replacer) isSuccessor() bool {
 		}
 		byLog := cmp.Or(cmp.Compare(p.Report.LastTerm, v.LastTerm), cmp.Compare(p.Report.LastIndex, v.LastIndex))
 		byLinks := cmp.Compare(r.fence.linksLosing, p.Report.LinksLosing)
-		better := cmp.Or(byLog, byLinks, cmp.Compare(r.seniority(p.ID), r.seniority(self))) > 0
+		better := cmp.Or(byLog, byLinks, cmp.Compare(r.rotationOrder(p.ID), r.rotationOrder(self))) > 0
 		if better && r.couldSucceed(p) && !r.passedOver(p.ID) {
 			return false
 		}
@@ -94,15 +94,15 @@ func (r *Replacer) isSuccessor() bool {
 // without its vote.
 func (r *Replacer) passedOver(id uint64) bool {
 	h := r.cfg.Health
-	if !h.Lesser(id) {
+	if !h.HasLowerCapacity(id) {
 		return false
 	}
 	others := 0
-	if r.healthy() && r.view.Votes && !h.Lesser(r.cfg.Self) {
+	if r.healthy() && r.view.Votes && !h.HasLowerCapacity(r.cfg.Self) {
 		others++
 	}
 	for _, p := range r.voters {
-		if p.Report.Fenced == r.view.Term && r.couldSucceed(p) && !h.Lesser(p.ID) {
+		if p.Report.Fenced == r.view.Term && r.couldSucceed(p) && !h.HasLowerCapacity(p.ID) {
 			others++
 		}
 	}
@@ -114,7 +114,7 @@ func (r *Replacer) passedOver(id uint64) bool {
 func (r *Replacer) FirstUntried() bool {
 	h, self := r.cfg.Health, r.cfg.Self
 	comesEarlier := func(p Voter) bool {
-		return p.ID != r.view.Leader && r.couldSucceed(p) && h.Untried(p.ID) && r.seniority(p.ID) > r.seniority(self)
+		return p.ID != r.view.Leader && r.couldSucceed(p) && h.Untried(p.ID) && r.rotationOrder(p.ID) > r.rotationOrder(self)
 	}
 	eligible := r.view.Votes && r.view.Confirmed && r.healthy() && h.Untried(self)
 	return eligible && !slices.ContainsFunc(r.voters, comesEarlier)

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// patience is far longer than any delay that an able quorum can cause, since each of those is under group.LeaderTimeout.
-	patience = 5 * group.LeaderTimeout
+	// timeout is far longer than any delay that an able quorum can cause, since each of those is under group.LeaderTimeout.
+	timeout = 5 * group.LeaderTimeout
 	// barredFor lets a successor be elected first, however many elections that takes.
-	barredFor = 2 * patience
+	barredFor = 2 * timeout
 )
 
 // A Watch follows one replica's work while it leads. The zero value is ready for use.
@@ -38,7 +38,7 @@ func (w *wait) overdue(v group.View, number uint64) bool {
 	if number == 0 || number != w.number || v.Term != w.term {
 		*w = wait{term: v.Term, number: number, since: v.Now}
 	}
-	return v.Now-w.since >= patience
+	return v.Now-w.since >= timeout
 }
 
 // Step is called at each of a leader's steps, with its oldest unfinished round of reads, or zero, and its own disk's delay.
@@ -66,7 +66,7 @@ func quorumIsAble(v group.View, diskDelay time.Duration) bool {
 	able := v.CountVoters(func(p *group.Peer) bool {
 		report := p.Report
 		prompt := max(time.Duration(report.DiskDelay), p.Path.RoundTrip(), v.LagOf(report.Applied)) < group.LeaderTimeout
-		return p.Confirmed() && prompt && !report.Unfit && report.AwaitsRest == 0
+		return p.Confirmed() && prompt && !report.CannotLead && report.AwaitsRest == 0
 	})
 	if diskDelay < group.LeaderTimeout {
 		able += v.OwnVote()

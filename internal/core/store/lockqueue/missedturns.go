@@ -60,7 +60,7 @@ func (q *Queues) TimeTurns(elapsedMillis, lagMillis int64, putsAllowed bool) {
 	maps.DeleteFunc(m.suspects, func(_ uint64, at int64) bool { return m.clock-at > suspectMillis })
 	var late []string
 	for key, h := range m.heads {
-		if m.clock-h.since >= m.patience(h.server)+lagMillis {
+		if m.clock-h.since >= m.timeout(h.server)+lagMillis {
 			late = append(late, key)
 		}
 	}
@@ -76,7 +76,7 @@ func (q *Queues) TimeTurns(elapsedMillis, lagMillis int64, putsAllowed bool) {
 	}
 }
 
-func (m *missedTurns) patience(server uint64) int64 {
+func (m *missedTurns) timeout(server uint64) int64 {
 	if _, suspect := m.suspects[server]; suspect {
 		return suspectClaimMillis
 	}

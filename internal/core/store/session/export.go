@@ -76,7 +76,7 @@ func (e *Export) lacks(s *Session) bool { return s.use <= e.uses && !e.setAside[
 func (e *Export) appendSession(b []byte, s *Session) []byte {
 	e.hash += s.hash()
 	b = codec.AppendNumbers(b, int64(s.id), int64(s.use), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed,
-		withParty(uint8(min(s.small.len(), manyResults)), s.owner.party()))
+		withTenant(uint8(min(s.small.len(), manyResults)), s.owner.tenant()))
 	if s.small.len() >= manyResults {
 		b = codec.AppendNumbers(b, int64(s.small.len()))
 	}
@@ -158,7 +158,7 @@ func (q *queueExport) stage(b []byte, limit int) ([]byte, bool) {
 			st := status.Convert(o.result.Err)
 			code, content = st.Code(), []byte(st.Message())
 		}
-		b = codec.AppendNumbers(b, int64(o.session), int64(o.sequence), withParty(uint8(code), o.payer))
+		b = codec.AppendNumbers(b, int64(o.session), int64(o.sequence), withTenant(uint8(code), o.payer))
 		b, q.done = codec.AppendBlob(b, content), serial
 	}
 	return b, q.done == q.last

@@ -1,7 +1,7 @@
 package session
 
 // This file decides which kept results become stubs. The newer a result, the likelier its retry, so the oldest go first.
-// But no flood may take those of a party that holds little.
+// But no flood may take those of a tenant that holds little.
 
 // newestBytes is how much of the newest results is kept beyond the limit, whoever else holds what.
 func (ss *Cache) newestBytes() int {

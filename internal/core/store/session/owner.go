@@ -18,30 +18,30 @@ type ownerID [3]byte
 
 func newOwnerID(id uint32) ownerID { return ownerID{byte(id), byte(id >> 8), byte(id >> 16)} }
 
-// party says whose share the session counts against.
-func (o ownerID) party() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
+// tenant says whose share the session counts against.
+func (o ownerID) tenant() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
 
 // number says who may use the session. It is 0 if anyone may take it.
 func (o ownerID) number() uint32 {
-	if p := o.party(); p != regularOwner && p != StrangerOwner {
+	if p := o.tenant(); p != regularOwner && p != StrangerOwner {
 		return p
 	}
 	return 0
 }
 
-// ReserveLent keeps clients out of the sessions that doors lend, and reports whether a command may use
-// its session. A client may have opened one before its door did, and then loses it with all its results.
+// ReserveLent keeps clients out of the sessions that frontends lend, and reports whether a command may use
+// its session. A client may have opened one before its frontend did, and then loses it with all its results.
 func (ss *Cache) ReserveLent(id uint64, lent bool) bool {
 	s := ss.table.find(id)
-	if s == nil || lent == (s.owner.party() == DoorOwner) {
+	if s == nil || lent == (s.owner.tenant() == FrontendOwner) {
 		return true
 	}
 	if lent {
 		ss.willChange(s)
 		ss.dropResults(s)
 		ss.hash -= s.counted
-		ss.setOwner(s, DoorOwner)
-		s.lowest, s.minBorn = 0, ss.minBorn // which covers whatever the door lent before this session opened
+		ss.setOwner(s, FrontendOwner)
+		s.lowest, s.minBorn = 0, ss.minBorn // which covers whatever the frontend lent before this session opened
 		ss.count(s)
 	}
 	return lent
@@ -50,7 +50,7 @@ func (ss *Cache) ReserveLent(id uint64, lent bool) bool {
 // vacate forgets the results in a session whose owner has been deleted, and reports whether another
 // may now have it. Otherwise the clients of a user who is made anew could not go on.
 func (ss *Cache) vacate(s *Session, users *auth.State) bool {
-	if owner := s.owner.number(); owner == DoorOwner || users.HasID(owner) {
+	if owner := s.owner.number(); owner == FrontendOwner || users.HasID(owner) {
 		return false
 	}
 	var newest uint64
@@ -78,7 +78,7 @@ func (ss *Cache) RefuseStranger(c *api.Command, users *auth.State, index uint64,
 	case known == nil && ss.table.len >= MaxSessions/2:
 		// Strangers must not crowd users out, and a denial that is not kept would promise too much.
 		return Result{Err: api.ErrForgotten}
-	case known != nil && known.owner.number() == DoorOwner:
+	case known != nil && known.owner.number() == FrontendOwner:
 		return denied
 	case known != nil && users.HasID(known.owner.number()):
 		return Result{Err: api.ErrNotOwner}

@@ -9,12 +9,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
-// withParty puts an owner or a payer above a small number, where older formats have zeros.
-func withParty(small uint8, party uint32) int64 { return int64(party)<<8 | int64(small) }
+// withTenant puts an owner or a payer above a small number, where older formats have zeros.
+func withTenant(small uint8, tenant uint32) int64 { return int64(tenant)<<8 | int64(small) }
 
-func readWithParty(d *codec.Decoder) (small uint8, party uint32) {
+func readWithTenant(d *codec.Decoder) (small uint8, tenant uint32) {
 	n := d.Uint()
-	return uint8(n), newOwnerID(uint32(n >> 8)).party()
+	return uint8(n), newOwnerID(uint32(n >> 8)).tenant()
 }
 
 // Restore replaces everything by what an Export wrote.
@@ -26,7 +26,7 @@ func (ss *Cache) Restore(d *codec.Decoder) (ok bool) {
 		if s.id == 0 || s.use > ss.uses || ss.table.find(s.id) != nil {
 			return false
 		}
-		results, owner := readWithParty(d)
+		results, owner := readWithTenant(d)
 		s.owner = newOwnerID(owner)
 		if !ss.restoreRing(d, ss.open(s), int(results)) {
 			return false
@@ -35,7 +35,7 @@ func (ss *Cache) Restore(d *codec.Decoder) (ok bool) {
 	for _, stub := range []bool{false, true} {
 		for n := d.Count(); n > 0; n-- {
 			owner, sequence := ss.table.find(d.Uint()), d.Uint()
-			code, payer := readWithParty(d)
+			code, payer := readWithTenant(d)
 			if owner == nil {
 				return false
 			}

@@ -67,7 +67,7 @@ type Cache struct {
 	// undivided says that the latest entry is from before the limits were divided. Under such an entry
 	// the oldest of all goes first, and nobody is charged.
 	undivided bool
-	// sparesNewest is false before version.Third, when the heaviest party lost its results however new they were.
+	// sparesNewest is false before version.Third, when the heaviest tenant lost its results however new they were.
 	sparesNewest bool
 	// loweredLimit is the latest entry's on kept results, or zero.
 	loweredLimit int
@@ -94,7 +94,7 @@ type Session struct {
 }
 
 func (s *Session) hash() uint64 {
-	return splitmix.Hash(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
+	return splitmix.Hash(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.tenant())*s.id
 }
 
 // count adds a session's hash to the cache's. Whoever changes the session takes that off first, and counts it again afterwards.
@@ -138,11 +138,11 @@ type outcome struct {
 	link    node[*node[outcome]] // in the account
 }
 
-func (o *outcome) party() party {
+func (o *outcome) tenant() tenant {
 	if o.payer == 0 {
-		return party{session: o.session.id}
+		return tenant{session: o.session.id}
 	}
-	return party{user: o.payer}
+	return tenant{user: o.payer}
 }
 
 // weigh returns the ledger that an outcome is in, and how much it counts there.
@@ -169,7 +169,7 @@ func (ss *Cache) BeginEntry(e *wire.Entry, sparesNewest bool) {
 	ss.rings.mayGrow = e.GetRules() >= ringRules
 }
 
-// Divided reports whether the latest entry divides the limits among parties.
+// Divided reports whether the latest entry divides the limits among tenants.
 func (ss *Cache) Divided() bool { return !ss.undivided }
 
 // Reset forgets everything, and makes the zero value ready for use.
@@ -185,7 +185,7 @@ func (ss *Cache) Admit(c *api.Command, owner uint32, users *auth.State, index ui
 	} else {
 		ss.willChange(s)
 		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
-			if owner == DoorOwner || s.owner.number() == DoorOwner {
+			if owner == FrontendOwner || s.owner.number() == FrontendOwner {
 				return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
 			}
 			return nil, Result{Err: api.ErrNotOwner}
@@ -327,7 +327,7 @@ func (ss *Cache) spill(o outcome) {
 	o.session.spilled.Set(o.sequence, n)
 	ss.hash += o.hash()
 	payers, weight := ss.weigh(&o)
-	n.item.account, n.item.link.item = payers.open(o.party()), n
+	n.item.account, n.item.link.item = payers.open(o.tenant()), n
 	n.item.account.held.push(&n.item.link)
 	payers.charge(n.item.account, weight)
 	if o.stub {

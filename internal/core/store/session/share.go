@@ -11,7 +11,7 @@ import (
 )
 
 // This file divides the limits on sessions and kept results. Anyone may use what is free. Once a
-// limit is reached, whoever holds the most gives up their oldest, so a party within an equal share
+// limit is reached, whoever holds the most gives up their oldest, so a tenant within an equal share
 // never loses anything; kept.go has more on results. The accounts follow from the sessions and results, and are not exported.
 
 // These stand where a user's ID would, for sessions and results that belong to no user. A session
@@ -22,36 +22,36 @@ const (
 	regularOwner = auth.MaxUserID + 1
 	// StrangerOwner has the denials given to those who name no user while authentication is on.
 	StrangerOwner = auth.MaxUserID + 2
-	// DoorOwner has the sessions from which replicas lend identities to any user's commands.
-	DoorOwner = auth.MaxUserID + 3
+	// FrontendOwner has the sessions from which replicas lend identities to any user's commands.
+	FrontendOwner = auth.MaxUserID + 3
 )
 
-// A party is who pays for something. Results that were made with authentication off are paid for by
+// A tenant is who pays for something. Results that were made with authentication off are paid for by
 // their session, which is all that the log says of their sender.
-type party struct {
+type tenant struct {
 	user    uint32
 	session uint64
 }
 
-// An account is what one party holds of one limit.
+// An account is what one tenant holds of one limit.
 type account[T any] struct {
-	party  party
+	tenant tenant
 	weight int
 	rank   int // its place in the heap
 	held   T
 }
 
-// A ledger has an account for each party that holds anything, and knows the heaviest. Ties are
-// broken by the party, so the heaviest does not depend on the order in which accounts were opened.
+// A ledger has an account for each tenant that holds anything, and knows the heaviest. Ties are
+// broken by the tenant, so the heaviest does not depend on the order in which accounts were opened.
 type ledger[T any] struct {
-	byParty map[party]*account[T]
-	ranked  accountHeap[T]
-	spare   []*account[T] // so that a client with one result at a time allocates no account
+	byTenant map[tenant]*account[T]
+	ranked   accountHeap[T]
+	spare    []*account[T] // so that a client with one result at a time allocates no account
 }
 
-// open returns a party's account. The caller must charge a new one at once.
-func (l *ledger[T]) open(p party) *account[T] {
-	a := l.byParty[p]
+// open returns a tenant's account. The caller must charge a new one at once.
+func (l *ledger[T]) open(p tenant) *account[T] {
+	a := l.byTenant[p]
 	if a != nil {
 		return a
 	}
@@ -60,11 +60,11 @@ func (l *ledger[T]) open(p party) *account[T] {
 	} else {
 		a = new(account[T])
 	}
-	if l.byParty == nil {
-		l.byParty = map[party]*account[T]{}
+	if l.byTenant == nil {
+		l.byTenant = map[tenant]*account[T]{}
 	}
-	a.party = p
-	l.byParty[p] = a
+	a.tenant = p
+	l.byTenant[p] = a
 	heap.Push(&l.ranked, a)
 	return a
 }
@@ -77,7 +77,7 @@ func (l *ledger[T]) charge(a *account[T], weight int) {
 		return
 	}
 	heap.Remove(&l.ranked, a.rank)
-	delete(l.byParty, a.party)
+	delete(l.byTenant, a.tenant)
 	if len(l.spare) < maxSpareResults {
 		*a = account[T]{}
 		l.spare = append(l.spare, a)
@@ -101,10 +101,10 @@ func (h accountHeap[T]) Less(i, j int) bool {
 	switch {
 	case a.weight != b.weight:
 		return a.weight > b.weight
-	case a.party.user != b.party.user:
-		return a.party.user < b.party.user
+	case a.tenant.user != b.tenant.user:
+		return a.tenant.user < b.tenant.user
 	}
-	return a.party.session < b.party.session
+	return a.tenant.session < b.tenant.session
 }
 
 func (h accountHeap[T]) Swap(i, j int) {
@@ -126,10 +126,10 @@ func (h *accountHeap[T]) Pop() any {
 	return a
 }
 
-// heldResults are one party's kept results, or its stubs, oldest first.
+// heldResults are one tenant's kept results, or its stubs, oldest first.
 type heldResults = queue[*node[outcome]]
 
-// heldSessions are one party's sessions, by their IDs.
+// heldSessions are one tenant's sessions, by their IDs.
 type heldSessions struct {
 	byID  btree.Map[uint64, *Session]
 	stale staleList
@@ -147,16 +147,16 @@ func (h *heldSessions) oldest() *Session {
 	})
 }
 
-// crowdable reports whether a session may be forgotten to make room. That of a door or a stranger
-// may not, since it would raise everyone's floor. Doors are few, and RefuseStranger bounds the others.
+// crowdable reports whether a session may be forgotten to make room. That of a frontend or a stranger
+// may not, since it would raise everyone's floor. Frontends are few, and RefuseStranger bounds the others.
 func (s *Session) crowdable() bool {
-	return s.owner.party() != DoorOwner && s.owner.party() != StrangerOwner
+	return s.owner.tenant() != FrontendOwner && s.owner.tenant() != StrangerOwner
 }
 
 // enrol charges a session to its owner, until withdraw.
 func (ss *Cache) enrol(s *Session) {
 	if s.crowdable() {
-		a := ss.owners.open(party{user: s.owner.party()})
+		a := ss.owners.open(tenant{user: s.owner.tenant()})
 		a.held.byID.Set(s.id, s)
 		ss.owners.charge(a, 1)
 	}
@@ -164,7 +164,7 @@ func (ss *Cache) enrol(s *Session) {
 
 func (ss *Cache) withdraw(s *Session) {
 	if s.crowdable() {
-		a := ss.owners.open(party{user: s.owner.party()})
+		a := ss.owners.open(tenant{user: s.owner.tenant()})
 		a.held.byID.Delete(s.id)
 		ss.owners.charge(a, -1)
 	}
@@ -172,7 +172,7 @@ func (ss *Cache) withdraw(s *Session) {
 
 // setOwner leaves the hash to its caller.
 func (ss *Cache) setOwner(s *Session, owner uint32) {
-	if owner != s.owner.party() {
+	if owner != s.owner.tenant() {
 		ss.withdraw(s)
 		s.owner = newOwnerID(owner)
 		ss.enrol(s)
@@ -185,13 +185,13 @@ func (ss *Cache) nextOwner(s *Session, sender uint32, users *auth.State, clock i
 	case sender != 0:
 		return sender
 	case s.owner.number() != 0, ss.undivided:
-		return s.owner.party()
+		return s.owner.tenant()
 	case users.Enabled():
 		return StrangerOwner
 	case clock > s.lastUsed:
 		return regularOwner
 	}
-	return s.owner.party()
+	return s.owner.tenant()
 }
 
 // firstToGo returns the oldest kept result, or stub, of whoever has the most. There must be one.

@@ -140,7 +140,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 func limits(scale int, m Machines) replica.Limits {
 	l := replica.DefaultLimits()
 	for _, bytes := range []*int{
-		&l.FrontendBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes,
+		&l.FrontendBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.RetainedLogBytes, &l.FetchBytes,
 		&l.CopyBytesASecond,
 	} {
 		*bytes /= scale

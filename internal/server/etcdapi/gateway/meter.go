@@ -223,7 +223,7 @@ type (
 	progressKey struct{}
 )
 
-// A meteredWriter hangs up on a client that takes nothing for h2.UnreadPatience, while others want its response's room.
+// A meteredWriter hangs up on a client that takes nothing for h2.UnreadTimeout, while others want its response's room.
 type meteredWriter struct {
 	http.ResponseWriter
 	ctx   context.Context
@@ -267,7 +267,7 @@ func (w meteredWriter) watch() (stop func()) {
 			}
 			if n := w.written(); n != written {
 				written, since = n, time.Now()
-			} else if time.Since(since) >= h2.UnreadPatience && w.meter.RoomIsWanted() {
+			} else if time.Since(since) >= h2.UnreadTimeout && w.meter.RoomIsWanted() {
 				_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
 				return
 			}

@@ -13,10 +13,10 @@ import (
 const (
 	// MaxReady is how many sockets one round can report.
 	MaxReady = 128
-	// A set is crowded while it has crowdSockets, and for crowdMemory afterwards, since a crowd that leaves is apt to return.
-	crowdSockets = 4096
-	crowdMemory  = 10 * time.Second
-	// gatherTime is how long a crowded set rests between two rounds (journal/crowds.md).
+	// A set is busy while it has busySockets, and for busyMemory afterwards, since a crowd that leaves is apt to return.
+	busySockets = 4096
+	busyMemory  = 10 * time.Second
+	// gatherTime is how long a busy set rests between two rounds (journal/crowds.md).
 	gatherTime = 2 * time.Millisecond
 )
 
@@ -29,7 +29,7 @@ const (
 // Invariants:
 //   - Unless it is resting, a ready socket is reported at once.
 //   - A rest lasts its whole time.
-//   - It rests only after a round that had sockets and left no backlog, and only if it is crowded or was told to.
+//   - It rests only after a round that had sockets and left no backlog, and only if it is busy or was told to.
 type Set struct {
 	size    atomic.Int64
 	closed  atomic.Bool
@@ -40,12 +40,12 @@ type Set struct {
 	sockets, waker, timer int // sockets is -1 once they are closed
 
 	// Run's.
-	events       [MaxReady]unix.EpollEvent
-	rest         time.Duration
-	resting      bool
-	restUntil    time.Time // no later than the timer's expiry
-	rested       bool      // before the round in hand
-	crowdedUntil time.Time
+	events    [MaxReady]unix.EpollEvent
+	rest      time.Duration
+	resting   bool
+	restUntil time.Time // no later than the timer's expiry
+	rested    bool      // before the round in hand
+	busyUntil time.Time
 }
 
 // A ServeFunc is given one round's ready sockets. It reports whether it has left some work, and is then called again at once,
@@ -142,7 +142,7 @@ func (s *Set) serveAll(serve ServeFunc) (rest time.Duration) {
 		}
 		s.rest = 0
 		more = serve(s.events[:ready]) || ready == MaxReady
-		if s.isCrowded() {
+		if s.isBusy() {
 			s.rest = max(s.rest, gatherTime)
 		}
 		if !more && s.rest > 0 {
@@ -152,11 +152,11 @@ func (s *Set) serveAll(serve ServeFunc) (rest time.Duration) {
 	return 0
 }
 
-func (s *Set) isCrowded() bool {
-	if s.size.Load() >= crowdSockets {
-		s.crowdedUntil = time.Now().Add(crowdMemory)
+func (s *Set) isBusy() bool {
+	if s.size.Load() >= busySockets {
+		s.busyUntil = time.Now().Add(busyMemory)
 	}
-	return time.Until(s.crowdedUntil) > 0
+	return time.Until(s.busyUntil) > 0
 }
 
 // setRest has the timer wake the set after d, or if that is zero has the sockets wake it. No call here can fail.

@@ -42,10 +42,10 @@ func rounds(t *testing.T, others int64, n int, more bool) time.Duration {
 
 func TestOnlyACrowdWithoutABacklogIsLeftToGather(t *testing.T) {
 	const few, many = 20, 5000
-	if took := rounds(t, crowdSockets, few+1, false); took < few*gatherTime {
+	if took := rounds(t, busySockets, few+1, false); took < few*gatherTime {
 		t.Errorf("a crowd had %d rounds in %v", few, took)
 	}
-	if took := rounds(t, crowdSockets, many+1, true); took >= many*gatherTime {
+	if took := rounds(t, busySockets, many+1, true); took >= many*gatherTime {
 		t.Errorf("a backlog took %v", took)
 	}
 	if took := rounds(t, 0, many+1, false); took >= many*gatherTime {

@@ -29,8 +29,8 @@ func Closing() bool {
 
 // A Gatherer is what a server's calls go to, if that takes them in batches. Its methods are called by all the pollers, and must not block.
 type Gatherer interface {
-	// Rest is asked after each round. It returns how long input may gather before the next.
-	Rest() time.Duration
+	// NextReadIn is asked after each round. It returns how long input may gather before the next.
+	NextReadIn() time.Duration
 	// BeginGathered and EndGathered enclose the round that follows a rest.
 	BeginGathered()
 	EndGathered()

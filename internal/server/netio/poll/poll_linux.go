@@ -181,7 +181,7 @@ func (p *Poller[C]) serveAndRest(events []unix.EpollEvent, r *reader) {
 		defer p.gatherer.EndGathered()
 	}
 	p.serve(events, r)
-	p.sockets.Rest(p.gatherer.Rest())
+	p.sockets.Rest(p.gatherer.NextReadIn())
 }
 
 func (p *Poller[C]) isBehind() bool { return p != nil && p.behind.Load() }

@@ -17,36 +17,36 @@ import (
 // Only committed entries count as lacking. So if a quorum comes to need that follower, the commit
 // index stands still, the follower reaches it, and the leader's appends resume.
 //
-// A standby counts as a laggard for as long as it is one. So its promotion is the end of a catch-up, and a voter's demotion the start of one.
+// A standby always counts as catching up. So its promotion is the end of a catch-up, and a voter's demotion the start of one.
 
 const (
-	// A follower is a laggard once it lacks entries as old as laggardAfter, and until they are under laggardUntil.
-	laggardAfter = 100 * time.Millisecond
-	laggardUntil = 25 * time.Millisecond
-	// It must also lack laggardBatches, and until it lacks only one. Each change sends some entries twice, which
+	// A follower is catching up once it lacks entries as old as catchUpAfter, and until they are under catchUpUntil.
+	catchUpAfter = 100 * time.Millisecond
+	catchUpUntil = 25 * time.Millisecond
+	// It must also lack catchUpBatches, and until it lacks only one. Each change sends some entries twice, which
 	// on a narrow link would otherwise bring on the next change.
-	laggardBatches = 4
+	catchUpBatches = 4
 )
 
-// noteLaggards decides which followers are to fetch their entries.
-func (r *Replica) noteLaggards() {
+// noteCatchingUp decides which followers are to fetch their entries.
+func (r *Replica) noteCatchingUp() {
 	for _, p := range r.group.Peers() {
 		r.links.Of(p).enter(r.raft.Term())
-		limit, much := laggardAfter, min(laggardBatches*r.limits.BatchBytes, r.limits.TailBytes/2)
-		if r.links.Of(p).laggard {
-			limit, much = laggardUntil, min(r.limits.BatchBytes, much)
+		limit, much := catchUpAfter, min(catchUpBatches*r.limits.BatchBytes, r.limits.RetainedLogBytes/2)
+		if r.links.Of(p).catchingUp {
+			limit, much = catchUpUntil, min(r.limits.BatchBytes, much)
 		}
 		limit += 2 * p.Path.Distance() // its reports are late by its distance
 		has := p.Report.LastIndex
 		// The next entry does not count. It may be crossing, and would then cross twice only because it is long.
 		lacksMuch := r.memLog.Total(r.raft.Commit())-r.memLog.Total(has+1) > much
-		was := r.links.Of(p).laggard
-		// One that is unfit may be unable to fetch.
-		r.links.Of(p).laggard = r.view().LagOf(has) > limit && !p.Report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
+		was := r.links.Of(p).catchingUp
+		// One that cannot lead may be unable to fetch.
+		r.links.Of(p).catchingUp = r.view().LagOf(has) > limit && !p.Report.CannotLead && (lacksMuch || r.appendsAwaitDisk(p))
 		if p.Fed || r.burdensLink(p, was) {
-			r.links.Of(p).laggard = true
+			r.links.Of(p).catchingUp = true
 		}
-		if was && !r.links.Of(p).laggard && !p.Report.Unfit {
+		if was && !r.links.Of(p).catchingUp && !p.Report.CannotLead {
 			r.resumeAppends(p)
 		}
 	}
@@ -54,17 +54,17 @@ func (r *Replica) noteLaggards() {
 
 // burdensLink reports whether p should fetch its entries however few it lacks. Frontends send no copies to a follower that is
 // slow to reach, so the leader would send it every write, over a link that the quorum needs. That link looks
-// well as soon as it is spared, so such a laggard stays one for as long as it is slow and outside the quorum.
-func (r *Replica) burdensLink(p *group.Peer, isLaggard bool) bool {
+// well as soon as it is spared, so it goes on catching up for as long as it is slow and outside the quorum.
+func (r *Replica) burdensLink(p *group.Peer, isCatchingUp bool) bool {
 	link := r.monitor.Link()
-	crowded := link.Crowded() || isLaggard && link.Capacity > 0
-	return crowded && p.Report.LastIndex < r.raft.Commit() && !p.Report.Unfit && r.health.Slow(p.ID) && r.view().SlowToReach(p.ID)
+	crowded := link.NearlyFull() || isCatchingUp && link.Capacity > 0
+	return crowded && p.Report.LastIndex < r.raft.Commit() && !p.Report.CannotLead && r.health.Slow(p.ID) && r.view().SlowToReach(p.ID)
 }
 
 // appendsAwaitDisk reports whether raft keeps committed entries from p until p's disk has synced, as it does once
 // p's window is full. However few they are, p can then get them only by fetching.
 func (r *Replica) appendsAwaitDisk(p *group.Peer) (waiting bool) {
-	if time.Duration(p.Report.DiskDelay) <= laggardAfter {
+	if time.Duration(p.Report.DiskDelay) <= catchUpAfter {
 		return false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -74,7 +74,7 @@ func (r *Replica) appendsAwaitDisk(p *group.Peer) (waiting bool) {
 }
 
 // resumeAppends sends p the last of the entries that raft takes to be on their way. Raft would find out
-// that they are not, but would then send no more until p had synced, by when it might be a laggard again.
+// that they are not, but would then send no more until p had synced, by when it might be catching up again.
 func (r *Replica) resumeAppends(p *group.Peer) {
 	var next uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -119,7 +119,7 @@ const sparedHeartbeatInterval = group.HeartbeatInterval / 5
 // one, and to answer them all would take most of a starved follower's time.
 func (r *Replica) sparesHeartbeat(p *group.Peer) bool {
 	isSoon := r.now-r.links.Of(p).heartbeatAt < sparedHeartbeatInterval
-	if isSoon && (p.Fed || r.view().LagOf(p.Report.LastIndex) > laggardAfter+2*p.Path.Distance() && r.view().SlowToReach(p.ID)) {
+	if isSoon && (p.Fed || r.view().LagOf(p.Report.LastIndex) > catchUpAfter+2*p.Path.Distance() && r.view().SlowToReach(p.ID)) {
 		return true
 	}
 	r.links.Of(p).heartbeatAt = r.now

@@ -58,7 +58,7 @@ func (c *promptConn) Close() error {
 	return c.Conn.Close()
 }
 
-// promptClient is stockClient, but however busy the machine is, a put of "k" that is waiting does not miss its glimpse.
+// promptClient is stockClient, but however busy the machine is, a put of "k" that is waiting does not miss its opening.
 func promptClient(t *testing.T, replicas ...*fixture) *clientv3.Client {
 	return dialStockClient(t, replicas, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -109,7 +109,7 @@ func TestACrowdThatCameTogetherDialsAgainInTimeAndAtAnEvenPace(t *testing.T) {
 			l.enter(h2.Socket{Conn: connFrom{}})
 		}
 		for range looks {
-			time.Sleep(lobbyPatience / looks)
+			time.Sleep(maxParkTime / looks)
 			if overdue, _ := l.takeDue(0); len(overdue) > guests/10 {
 				t.Fatalf("%d at once", len(overdue))
 			}
@@ -128,7 +128,7 @@ func TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain(t *testing.T) {
 			l.expect(hostOf(connFrom{}.RemoteAddr()))
 			l.enter(h2.Socket{Conn: connFrom{}})
 		}
-		time.Sleep(glimpseShare * glimpseLasts)
+		time.Sleep(openingShare * openingLasts)
 		for range guests {
 			l.takeDue(1)
 		}
@@ -138,7 +138,7 @@ func TestAGuestsGlimpseDoesNotWaitForItsNeighboursToDialAgain(t *testing.T) {
 	})
 }
 
-// A promptClient would be served in a glimpse of any length.
+// A promptClient would be served in an opening of any length.
 func TestAGuestHasTimeToSendItsCallsInAGlimpse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const enoughForGRPC = 2 * time.Millisecond
@@ -150,7 +150,7 @@ func TestAGuestHasTimeToSendItsCallsInAGlimpse(t *testing.T) {
 		s.Adopt(Slow)
 		s.expectBack(parkedConn.RemoteAddr(), true)
 		s.ServeConn(parkedConn, []byte(http2.ClientPreface), nil)
-		time.Sleep(glimpseShare * glimpseLasts)
+		time.Sleep(openingShare * openingLasts)
 		s.Adopt(Slow)
 		_ = near.SetReadDeadline(time.Now().Add(time.Second))
 		frames, cameAt := http2.NewFramer(nil, near), map[http2.FrameType]time.Time{}
@@ -167,10 +167,10 @@ func TestAGuestHasTimeToSendItsCallsInAGlimpse(t *testing.T) {
 	})
 }
 
-// putsGoThrough makes more puts than glimpses alone would serve in its time.
+// putsGoThrough makes more puts than openings alone would serve in its time.
 func putsGoThrough(t *testing.T, cli *clientv3.Client) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxParkTime)
 	defer cancel()
 	for n := range 50 {
 		if _, err := cli.Put(ctx, "k", fmt.Sprint(n)); err != nil {
@@ -217,7 +217,7 @@ func TestGlimpsesFailNoCallOfABusyClientAndLetItInOnceAtMost(t *testing.T) {
 	}
 }
 
-// Each server takes the client to be served by the other. A glimpse that a pause has lengthened then puts off the next.
+// Each server takes the client to be served by the other. An opening that a pause has lengthened then puts off the next.
 func TestALeaseOutlastsTheStarvationOfBothItsClientsEndpoints(t *testing.T) {
 	t.Parallel()
 	const ttl = 5 * time.Second
@@ -236,7 +236,7 @@ func TestALeaseOutlastsTheStarvationOfBothItsClientsEndpoints(t *testing.T) {
 	}
 	for _, f := range servers {
 		f.server.mu.Lock()
-		f.server.glimpses.nextAt = time.Now().Add(lobbyPatience)
+		f.server.openings.nextAt = time.Now().Add(maxParkTime)
 		f.server.mu.Unlock()
 		f.keepAdopting(t, Starved)
 	}

@@ -5,7 +5,7 @@ import "time"
 const (
 	firstProbation = 1500 * time.Millisecond
 	maxProbation   = 24 * time.Second
-	// A replica convicted again within this time of its release serves twice as long.
+	// A replica that gets another verdict within this time of its release has twice as long a probation.
 	relapseWindow = 20 * time.Second
 	// No single pause or collection keeps a replica accused for this long.
 	lastingAfter = 1200 * time.Millisecond
@@ -16,10 +16,10 @@ const (
 	renameAfter = 500 * time.Millisecond
 )
 
-// A sentence is the verdict on one replica over time. It outlasts the accusations by a
+// A verdictState is the verdict on one replica over time. It outlasts the accusations by a
 // probation, since a replica relieved of its clients and leadership often looks well
 // before it is.
-type probation struct {
+type verdictState struct {
 	Accusation
 	accused    bool
 	since      time.Duration
@@ -27,13 +27,13 @@ type probation struct {
 	namedAt    time.Duration // when the accusers last did not dispute Resource
 	releasedAt time.Duration
 	probation  time.Duration
-	accusedFor time.Duration // in all, since the conviction
+	accusedFor time.Duration // in all, since the verdict
 	streakFrom time.Duration // accusations have been less than lastingAfter apart since then
 	lasting    bool
 	relapsed   bool // it had only just served its probation for another
 }
 
-func (s *probation) update(charge Accusation, upheld bool, now time.Duration) {
+func (s *verdictState) update(charge Accusation, upheld bool, now time.Duration) {
 	if s.accused && s.Resource != None {
 		s.accusedFor += min(now-s.accusedAt, Freshness)
 	}
@@ -66,4 +66,4 @@ func (s *probation) update(charge Accusation, upheld bool, now time.Duration) {
 	s.accusedAt, s.lasting = now, s.lasting || s.accusedFor >= lastingAfter || now-s.streakFrom >= recurringAfter
 }
 
-func (s *probation) release(now time.Duration) { s.Accusation, s.releasedAt = Accusation{}, now }
+func (s *verdictState) release(now time.Duration) { s.Accusation, s.releasedAt = Accusation{}, now }

@@ -8,18 +8,18 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
-// Glimpse completes the sockets' handshakes, and after window tells their clients to make no more calls on them. gRPC takes
+// OpenBriefly completes the sockets' handshakes, and after window tells their clients to make no more calls on them. gRPC takes
 // that for a success, and dials again with no back-off. Calls that were waiting for a connection are sent meanwhile, and
 // are served to their end. With no window, both go in one write. It returns how long the window really lasted, at most.
-func (s *Server) Glimpse(sockets []Socket, window time.Duration) time.Duration {
+func (s *Server) OpenBriefly(sockets []Socket, window time.Duration) time.Duration {
 	began := time.Now()
 	var open []*conn
 	scratch := new(batch)
 	for _, socket := range sockets {
 		c := newConn(s, socket)
-		c.glimpse = true
+		c.briefOpening = true
 		if window == 0 {
-			c.endGlimpse()
+			c.endBriefOpening()
 		}
 		if !s.take(c) {
 			socket.Discard()
@@ -32,13 +32,13 @@ func (s *Server) Glimpse(sockets []Socket, window time.Duration) time.Duration {
 		time.Sleep(window)
 	}
 	for _, c := range open {
-		c.endGlimpse()
+		c.endBriefOpening()
 		c.flush(scratch, poll.Prompt)
 	}
 	return time.Since(began)
 }
 
-func (c *conn) endGlimpse() {
+func (c *conn) endBriefOpening() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.final && !c.dismissed.Load() {
@@ -51,5 +51,5 @@ func (c *conn) sayGoAway() {
 	c.control = appendWords(c.control, http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
 }
 
-// InGlimpse reports whether the call came on a connection of Server.Glimpse.
-func (s *Stream) InGlimpse() bool { return s.conn.glimpse }
+// InBriefOpening reports whether the call came on a connection of Server.OpenBriefly.
+func (s *Stream) InBriefOpening() bool { return s.conn.briefOpening }

@@ -15,17 +15,17 @@ import (
 const (
 	// longestDial is a little less than gRPC's own wait for a handshake, so that a client's place is free when it dials again.
 	longestDial = 19 * time.Second
-	// lobbyPatience is less again, by what a starved server needs to get round a crowd.
-	lobbyPatience = 15 * time.Second
+	// maxParkTime is less again, by what a starved server needs to get round a crowd.
+	maxParkTime = 15 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away, once it has accepted all that have dialled again.
 	placeKept = 5 * time.Second
 	// mostDoubted is the most guests that one dial brings to the front.
 	mostDoubted = 8
 )
 
-// A lobby holds the connections of clients that were sent away, without a handshake. Their clients
+// The parked connections are those of clients that were sent away, without a handshake. Their clients
 // make no calls on them, and do not dial again; and when the replica is well they are let in at a
-// pace of its choosing, and not of their back-off's. Until then they get only glimpses.
+// pace of its choosing, and not of their back-off's. Until then they get only brief openings.
 //
 // A client that tries one address at a time is better off refused. So each host has places only
 // for the etcd clients that were sent away from it, which are connected to the other replicas too.
@@ -130,10 +130,10 @@ func (l *parkedConns) admit() []h2.Socket {
 	return l.admitUpTo(l.openAt)
 }
 
-// admitOverdue is admit for a server that cannot serve, and has stepped aside. It keeps nobody for longer than patience.
-func (l *parkedConns) admitOverdue(patience time.Duration) []h2.Socket {
+// admitOverdue is admit for a server that cannot serve, and has stepped aside. It keeps nobody for longer than timeout.
+func (l *parkedConns) admitOverdue(timeout time.Duration) []h2.Socket {
 	l.forgetAbsent()
-	if overdue := time.Now().Add(-patience); overdue.After(l.openAt) {
+	if overdue := time.Now().Add(-timeout); overdue.After(l.openAt) {
 		return l.admitUpTo(overdue)
 	}
 	return l.admitUpTo(l.openAt)

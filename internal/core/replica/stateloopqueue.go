@@ -11,8 +11,8 @@ import (
 // maxTaskBytes limits the tasks that the state loop has yet to take, and so the time that it spends on them at once.
 const maxTaskBytes = 256 << 10
 
-// A handoff gathers the next batch of requests for the state loop, and remembers what that has last said of itself.
-type handoff struct {
+// A stateLoopQueue gathers the next batch of requests for the state loop, and remembers what that has last said of itself.
+type stateLoopQueue struct {
 	next       state.Requests
 	number     uint64           // of the last batch
 	conditions state.Conditions // in it
@@ -34,21 +34,21 @@ type postedBatch struct {
 	taskBytes int64 // the total by then
 }
 
-func (h *handoff) apply(e *state.Apply)    { h.next.Entries = append(h.next.Entries, e) }
-func (h *handoff) read(r state.Read)       { h.next.Reads = append(h.next.Reads, r) }
-func (h *handoff) lookUp(l state.Lookup)   { h.next.Lookups = append(h.next.Lookups, l) }
-func (h *handoff) control(c state.Control) { h.next.Controls = append(h.next.Controls, c) }
-func (h *handoff) start(j state.Job)       { h.next.Jobs = append(h.next.Jobs, j) }
+func (h *stateLoopQueue) apply(e *state.Apply)    { h.next.Entries = append(h.next.Entries, e) }
+func (h *stateLoopQueue) read(r state.Read)       { h.next.Reads = append(h.next.Reads, r) }
+func (h *stateLoopQueue) lookUp(l state.Lookup)   { h.next.Lookups = append(h.next.Lookups, l) }
+func (h *stateLoopQueue) control(c state.Control) { h.next.Controls = append(h.next.Controls, c) }
+func (h *stateLoopQueue) start(j state.Job)       { h.next.Jobs = append(h.next.Jobs, j) }
 
-func (h *handoff) task(t state.Task, bytes int) {
+func (h *stateLoopQueue) task(t state.Task, bytes int) {
 	h.taskBytes += int64(bytes)
 	h.control(t)
 }
 
-func (h *handoff) hasRoomForTasks() bool { return h.taskBytes-h.takenTaskBytes < maxTaskBytes }
+func (h *stateLoopQueue) hasRoomForTasks() bool { return h.taskBytes-h.takenTaskBytes < maxTaskBytes }
 
 // seal returns the batch and begins another, unless there is no reason to wake the state loop.
-func (h *handoff) seal(conditions state.Conditions, now time.Duration) (batch state.Requests, sealed bool) {
+func (h *stateLoopQueue) seal(conditions state.Conditions, now time.Duration) (batch state.Requests, sealed bool) {
 	mayBeHeldUp := h.next.FreedBytes >= state.MaxResultBytes/2
 	if !h.next.HasWork() && conditions == h.conditions && !mayBeHeldUp {
 		return batch, false
@@ -63,7 +63,7 @@ func (h *handoff) seal(conditions state.Conditions, now time.Duration) (batch st
 	return batch, true
 }
 
-func (h *handoff) took(results *state.Results) {
+func (h *stateLoopQueue) took(results *state.Results) {
 	h.next.FreedBytes += results.Bytes
 	if n := int(results.Taken - h.taken()); n > 0 {
 		h.takenTaskBytes = h.untaken[n-1].taskBytes
@@ -74,10 +74,10 @@ func (h *handoff) took(results *state.Results) {
 }
 
 // taken is the number of the last batch that the state loop is known to have taken.
-func (h *handoff) taken() uint64 { return h.number - uint64(len(h.untaken)) }
+func (h *stateLoopQueue) taken() uint64 { return h.number - uint64(len(h.untaken)) }
 
 // delay is how long the state loop has kept a batch waiting. It is timed here, since a loop that is stuck says nothing.
-func (h *handoff) delay(now time.Duration) time.Duration {
+func (h *stateLoopQueue) delay(now time.Duration) time.Duration {
 	if len(h.untaken) == 0 {
 		return 0
 	}
@@ -85,4 +85,4 @@ func (h *handoff) delay(now time.Duration) time.Duration {
 }
 
 // excuse is told that the consensus loop has been late, as it is when the whole process is paused.
-func (h *handoff) excuse(late time.Duration) { h.excused += late }
+func (h *stateLoopQueue) excuse(late time.Duration) { h.excused += late }

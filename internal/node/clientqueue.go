@@ -13,10 +13,10 @@ import (
 )
 
 // The loop takes so many calls at once, or so many bytes of them. That is some tens of microseconds
-// of work, for which a party that comes just afterwards must wait.
+// of work, for which a tenant that comes just afterwards must wait.
 const (
-	lotCalls = 64
-	lotBytes = 128 << 10
+	batchCalls = 64
+	batchBytes = 128 << 10
 )
 
 // A task is something that a client wants of the loop: a call, or else whatever do does.
@@ -30,7 +30,7 @@ type task struct {
 	claim share.Claim
 }
 
-// chargeWait takes the time that a call has spent in the backlog off the time that its client will wait.
+// chargeWait takes the time that a call has spent in the queue off the time that its client will wait.
 func (t *task) chargeWait(now time.Duration) {
 	t.call.Queued = max(now-t.at, 0)
 	if t.call.Timeout > 0 {
@@ -41,32 +41,32 @@ func (t *task) chargeWait(now time.Duration) {
 // joinsBatch reports whether the task will wait for the frontend's next batch, or round of reads.
 func (t *task) joinsBatch() bool { return t.call != nil && !t.call.Repeat && t.kind != store.StaleRead }
 
-// A backlog holds clients' tasks for the loop, which takes them in turn and only as many as it has
+// A clientQueue holds clients' tasks for the loop, which takes them in turn and only as many as it has
 // time for. It is apart from the inbox, so peers' messages wait neither behind them nor for their room.
 //
 // While a poller reads what has gathered, the loop is neither woken nor given tasks, unless they are pressing. So they make one batch.
-type backlog struct {
-	ready  queue.Signal // the backlog is no longer empty
-	urgent queue.Signal // it has a task that would not just wait for a batch, or a whole lot, or gathered calls
+type clientQueue struct {
+	ready  queue.Signal // the queue is no longer empty
+	urgent queue.Signal // it has a task that would not just wait for a batch, or a whole batch, or gathered calls
 
 	gathered atomic.Bool // since the loop last asked
 
 	// Only the goroutine that calls next uses these.
-	lot  [lotCalls]task
-	left []task // of lot
+	batch [batchCalls]task
+	left  []task // of batch
 
-	mu       sync.Mutex
-	tasks    share.Turns[task]
-	ordinary *share.Ledger
-	renewals *share.Ledger // apart, since other calls can fill their room while the loop is held up
-	closed   bool
-	cadence  cadence
-	filling  int  // pollers that are reading what has gathered
-	pressing bool // a task would not just wait for a batch, or there has been a whole lot, since it was last empty
+	mu           sync.Mutex
+	tasks        share.Turns[task]
+	ordinary     *share.Ledger
+	renewals     *share.Ledger // apart, since other calls can fill their room while the loop is held up
+	closed       bool
+	readSchedule readSchedule
+	filling      int  // pollers that are reading what has gathered
+	pressing     bool // a task would not just wait for a batch, or there has been a whole batch, since it was last empty
 }
 
-func newBacklog(ordinaryBytes, renewalBytes int) *backlog {
-	return &backlog{
+func newClientQueue(ordinaryBytes, renewalBytes int) *clientQueue {
+	return &clientQueue{
 		ready:    queue.NewSignal(),
 		urgent:   queue.NewSignal(),
 		ordinary: share.NewLedger(int64(ordinaryBytes)),
@@ -74,8 +74,8 @@ func newBacklog(ordinaryBytes, renewalBytes int) *backlog {
 	}
 }
 
-// offer adds a task that holds so many bytes, unless its holder has had its share or the backlog is closed.
-func (b *backlog) offer(h share.Holder, t task, bytes int) bool {
+// offer adds a task that holds so many bytes, unless its holder has had its share or the queue is closed.
+func (b *clientQueue) offer(h share.Holder, t task, bytes int) bool {
 	t.room = b.ordinary
 	if t.call != nil && service.IsRenewal(t.call.Command) {
 		t.room = b.renewals
@@ -84,9 +84,9 @@ func (b *backlog) offer(h share.Holder, t task, bytes int) bool {
 }
 
 // force adds a task whatever its holder has, for a caller that keeps a limit of its own.
-func (b *backlog) force(h share.Holder, t task) bool { return b.add(h, t, 0) }
+func (b *clientQueue) force(h share.Holder, t task) bool { return b.add(h, t, 0) }
 
-func (b *backlog) add(h share.Holder, t task, bytes int) bool {
+func (b *clientQueue) add(h share.Holder, t task, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed {
@@ -101,10 +101,10 @@ func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 	}
 	b.tasks.Push(h, t)
 	if t.call != nil {
-		b.cadence.note(t.kind, t.at)
+		b.readSchedule.note(t.kind, t.at)
 	}
 	switch {
-	case !t.joinsBatch() || b.tasks.Len() >= lotCalls || b.ordinary.Total() >= lotBytes:
+	case !t.joinsBatch() || b.tasks.Len() >= batchCalls || b.ordinary.Total() >= batchBytes:
 		b.pressing = true
 		b.wake()
 	case b.tasks.Len() == 1 && b.filling == 0:
@@ -113,15 +113,15 @@ func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 	return true
 }
 
-func (b *backlog) wake() {
+func (b *clientQueue) wake() {
 	b.ready.Raise()
 	b.urgent.Raise()
 }
 
 // next removes the task whose turn it is, if there is any. Whoever stops before it reports false cannot wait for ready.
-func (b *backlog) next() (t task, ok bool) {
+func (b *clientQueue) next() (t task, ok bool) {
 	if len(b.left) == 0 {
-		b.takeLot()
+		b.takeBatch()
 		prefetchCalls(b.left)
 	}
 	if len(b.left) == 0 {
@@ -147,8 +147,8 @@ func prefetchCalls(tasks []task) {
 	}
 }
 
-// takeLot takes the next tasks in their turns, for one use of the lock.
-func (b *backlog) takeLot() {
+// takeBatch takes the next tasks in their turns, for one use of the lock.
+func (b *clientQueue) takeBatch() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.tasks.Len() == 0 {
@@ -156,13 +156,13 @@ func (b *backlog) takeLot() {
 		b.urgent.Clear()
 		b.pressing = false
 	}
-	b.left = b.lot[:0]
+	b.left = b.batch[:0]
 	if b.filling > 0 && !b.pressing && !b.closed {
 		return
 	}
-	prefetch.Each(b.tasks.Upcoming(make([]*task, 0, lotCalls)))
+	prefetch.Each(b.tasks.Upcoming(make([]*task, 0, batchCalls)))
 	var bytes int64
-	for b.tasks.Len() > 0 && len(b.left) < lotCalls && bytes < lotBytes {
+	for b.tasks.Len() > 0 && len(b.left) < batchCalls && bytes < batchBytes {
 		t := b.tasks.Pop()
 		if t.room != nil {
 			t.room.Return(t.claim)
@@ -175,14 +175,14 @@ func (b *backlog) takeLot() {
 	}
 }
 
-// close refuses further tasks. Those already in the backlog can still be taken.
-func (b *backlog) close() {
+// close refuses further tasks. Those already in the queue can still be taken.
+func (b *clientQueue) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.closed = true
 }
 
-func (b *backlog) figure() service.Queue {
+func (b *clientQueue) figure() service.Queue {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return service.Bytes("client_tasks", b.ordinary.Total(), b.ordinary.Capacity())

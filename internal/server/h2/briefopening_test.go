@@ -13,7 +13,7 @@ func TestAGlimpseLeavesItsClientTheWholeWindow(t *testing.T) {
 		const window = 2 * time.Millisecond
 		near, far := net.Pipe()
 		defer near.Close()
-		go f.Glimpse([]Socket{{Conn: far}}, window)
+		go f.OpenBriefly([]Socket{{Conn: far}}, window)
 		frames, cameAt := http2.NewFramer(nil, near), map[http2.FrameType]time.Time{}
 		for cameAt[http2.FrameGoAway].IsZero() {
 			frame, err := frames.ReadFrame()

@@ -36,7 +36,7 @@ func TestEveryVoterNeedsItsOwnWordFromTheStandbyOfASwap(t *testing.T) {
 	v := amidSwap(4)
 	expect := func(when, want string) {
 		t.Helper()
-		if got := doubtOfSwaps(v); !strings.Contains(got, want) || want == "" && got != "" {
+		if got := evidenceOfSwaps(v); !strings.Contains(got, want) || want == "" && got != "" {
 			t.Errorf("%s the doubt is %q, want %q", when, got, want)
 		}
 	}
@@ -55,7 +55,7 @@ func TestAStandbyWithTwoChangesToApplyDoubtsEvenWithALeader(t *testing.T) {
 	v := amidSwap(1)
 	v.Leader = 3
 	for i := range uint64(2) {
-		if doubt := doubtOfSwaps(v); doubt != "" {
+		if doubt := evidenceOfSwaps(v); doubt != "" {
 			t.Fatalf("with %d changes to apply it doubts: %s", i, doubt)
 		}
 		data, err := (&wire.Entry{Change: &wire.Change{From: swapRoster + i}}).MarshalVT()
@@ -64,7 +64,7 @@ func TestAStandbyWithTwoChangesToApplyDoubtsEvenWithALeader(t *testing.T) {
 		}
 		v.Log.Append([]*raftpb.Entry{{Index: new(v.Log.Last().Index + 1), Term: new(uint64(term)), Data: data}})
 	}
-	if doubtOfSwaps(v) == "" {
+	if evidenceOfSwaps(v) == "" {
 		t.Error("it vouches for a roster that it knows has ended")
 	}
 }
@@ -84,7 +84,7 @@ func TestAVoterNeedsItsOwnWordFromTheLearnerThatACandidateNames(t *testing.T) {
 	} {
 		report := &wire.Report{LastTerm: term, LastIndex: c.lastIndex}
 		v.Peer(3).TakeReport(&wire.Message{ToBoot: c.toIncarnation, Report: report}, incarnation, v.Now)
-		got := DoubtOfPromotions(v, []uint64{c.named}, &wire.Mark{Term: term, Index: 7})
+		got := EvidenceOfPromotions(v, []uint64{c.named}, &wire.Mark{Term: term, Index: 7})
 		if !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("with %+v the doubt is %q", c, got)
 		}

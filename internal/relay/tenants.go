@@ -22,11 +22,11 @@ const maxProven = 1 << 17
 // token's claim to be some user's must not draw on that user's share.
 type proven struct {
 	mu      sync.RWMutex
-	parties map[string]proof
+	tenants map[string]proof
 }
 
 type proof struct {
-	party     share.Tenant
+	tenant    share.Tenant
 	goodUntil time.Time // a voter has prolonged the token so far, if not zero
 }
 
@@ -37,8 +37,8 @@ func (r *Relay) Tenant(credential []byte, address share.Tenant) share.Tenant {
 	}
 	r.proven.mu.RLock()
 	defer r.proven.mu.RUnlock()
-	if known, ok := r.proven.parties[string(credential)]; ok {
-		return known.party
+	if known, ok := r.proven.tenants[string(credential)]; ok {
+		return known.tenant
 	}
 	return share.Unauthenticated
 }
@@ -62,7 +62,7 @@ func (r *Relay) learn(c *service.Call, a service.Answer) {
 func (p *proven) goodUntil(credential []byte) time.Time {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	return p.parties[string(credential)].goodUntil
+	return p.tenants[string(credential)].goodUntil
 }
 
 func (p *proven) add(credential []byte) { p.addUntil(credential, p.goodUntil(credential)) }
@@ -74,29 +74,29 @@ func (p *proven) addUntil(credential []byte, goodUntil time.Time) {
 	if token.IsJWT() {
 		name = []byte(token.Name)
 	}
-	party := share.User(token.User)
+	tenant := share.User(token.User)
 	switch {
 	case len(name) > 0:
-		party = share.User(crc32.ChecksumIEEE(name) | knownByName)
+		tenant = share.User(crc32.ChecksumIEEE(name) | knownByName)
 	case !isToken:
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.parties == nil {
-		p.parties = map[string]proof{}
+	if p.tenants == nil {
+		p.tenants = map[string]proof{}
 	}
-	for old := range p.parties {
-		if len(p.parties) < maxProven {
+	for old := range p.tenants {
+		if len(p.tenants) < maxProven {
 			break
 		}
-		delete(p.parties, old)
+		delete(p.tenants, old)
 	}
-	p.parties[string(credential)] = proof{party, goodUntil}
+	p.tenants[string(credential)] = proof{tenant, goodUntil}
 }
 
 func (p *proven) forget(credential []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.parties, string(credential))
+	delete(p.tenants, string(credential))
 }

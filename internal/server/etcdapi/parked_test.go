@@ -22,7 +22,7 @@ func TestANewcomerWhoTookAnothersPlaceIsLetInWhenThatOneReturns(t *testing.T) {
 	f.server.Adopt(Starved)
 	f.keepAdopting(t, Starved)
 	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
-	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience/2)
+	ctx, cancel := context.WithTimeout(t.Context(), maxParkTime/2)
 	defer cancel()
 	newcomer := promptClient(t, f)
 	put := async(func() (any, error) { return newcomer.Put(ctx, "k", "v") })
@@ -81,7 +81,7 @@ func TestAGuestThatHasBackedOffHasItsWholeWaitAgain(t *testing.T) {
 		l.dismiss(0)
 		time.Sleep(time.Minute)
 		l.enter(socket)
-		if l.dismiss(lobbyPatience); len(l.waiting) == 0 {
+		if l.dismiss(maxParkTime); len(l.waiting) == 0 {
 			t.Error("it is closed as it arrives, and so backs off further")
 		}
 	})

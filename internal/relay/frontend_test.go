@@ -258,8 +258,8 @@ func TestARelayHedgesALargeCallOnlyOnceItsTransferStops(t *testing.T) {
 			if p.call.route.Copies() != 1 {
 				t.Errorf("it was hedged while its %s moved", name)
 			}
-			p.wait(l.meter.patience())
-			if p.wait(l.meter.patience()); p.call.route.Copies() != 2 {
+			p.wait(l.meter.timeout())
+			if p.wait(l.meter.timeout()); p.call.route.Copies() != 2 {
 				t.Errorf("it was not hedged after its %s had stopped", name)
 			}
 		})

@@ -14,18 +14,18 @@ import (
 )
 
 // Disks that were once all the voters agree with each other, however far the cluster has gone on since. Only something
-// outside them can show that: a machine's record, the flags, or a peer's call. Such evidence is a doubt. While any voter has
-// a doubt, the voters hold no unanimous election. They wait to be called by the present members, or for an operator.
+// outside them can show that: a machine's record, the flags, or a peer's call. While any voter has
+// such evidence, the voters hold no unanimous election. They wait to be called by the present members, or for an operator.
 
-// Doubt returns this process's evidence, phrased for an operator, or "" if it has none.
-func (p *Process) Doubt(v group.View) string {
+// EvidenceOfLaterCluster returns this process's evidence, phrased for an operator, or "" if it has none.
+func (p *Process) EvidenceOfLaterCluster(v group.View) string {
 	if v.Leader == raft.None && v.Votes() { // A leader would say what came of a promotion.
-		if doubt := DoubtOfPromotions(v, NewVoters(v), bestLogEnd(v)); doubt != "" {
-			return doubt
+		if evidence := EvidenceOfPromotions(v, NewVoters(v), bestLogEnd(v)); evidence != "" {
+			return evidence
 		}
 	}
-	if doubt := doubtOfSwaps(v); doubt != "" || p.Admitted() || !v.Votes() {
-		return doubt
+	if evidence := evidenceOfSwaps(v); evidence != "" || p.Admitted() || !v.Votes() {
+		return evidence
 	}
 	own, recordIsAhead := p.cfg.Forks.Lineage(v), p.recordIsAhead(v)
 	switch {
@@ -39,11 +39,11 @@ func (p *Process) Doubt(v group.View) string {
 	case recordIsAhead, p.record.wentBack && len(v.Voters()) == 1:
 		return wentBackReason + ", and no voter that it knows of has what it lacks; put the newer one back"
 	}
-	return p.doubtByFlags(v)
+	return p.evidenceInFlags(v)
 }
 
-// doubtByFlags is Doubt's part for flags that show a larger cluster than the roster.
-func (p *Process) doubtByFlags(v group.View) string {
+// evidenceInFlags is Doubt's part for flags that show a larger cluster than the roster.
+func (p *Process) evidenceInFlags(v group.View) string {
 	named := p.named(v)
 	var absent []string // A learner that is present would tell of its promotion.
 	for _, id := range named.Learners {
@@ -69,14 +69,14 @@ func (p *Process) named(v group.View) members.Named {
 	return members.SortNamed(p.cfg.Named, v.Roster(), p.cfg.Roster, v.Self())
 }
 
-// doubtOfSwaps is Doubt's part for standbys. Former voters keep running as standbys, and any number of those may lose their disks.
+// evidenceOfSwaps is Doubt's part for standbys. Former voters keep running as standbys, and any number of those may lose their disks.
 // So all the voters of this roster may be here, with none that knows of a later one. The election waits for the standby of a
 // swap that is under way, and while the standbys that cannot deny a later roster are enough to be the intact majority of its
 // voters. model/swaps.pml checks this.
 //
 // A report may have been held up for any time, and is known only to be later than the start of the process that takes it. So every
 // voter asks for itself, by the same roster. The one that started last then has word from after the last disk was lost.
-func doubtOfSwaps(v group.View) string {
+func evidenceOfSwaps(v group.View) string {
 	switch {
 	case len(v.Voters()) <= group.FewVoters:
 		return ""
@@ -105,7 +105,7 @@ func doubtOfSwaps(v group.View) string {
 
 // vouches reports whether a learner is present, and knows of no later roster than this replica's.
 func vouches(v group.View, learner *group.Peer) bool {
-	return learner.Present(v.Now) && (!learner.Standby || learner.Report.Doubt == "" && learner.Report.RosterVersion <= v.Roster().Version)
+	return learner.Present(v.Now) && (!learner.Standby || learner.Report.EvidenceOfLaterCluster == "" && learner.Report.RosterVersion <= v.Roster().Version)
 }
 
 // NewVoters returns the learners whose promotion is logged here, and may have been committed. Where that left the quorum as small as it
@@ -134,11 +134,11 @@ func promotedAfter(v group.View, learner *group.Peer, index uint64) bool {
 
 func promotionKeepsQuorum(v group.View) bool { return len(v.Voters())%2 == 0 }
 
-// DoubtOfPromotions returns what speaks against a unanimous election of the log that ends at logEnd, given its NewVoters, or "".
+// EvidenceOfPromotions returns what speaks against a unanimous election of the log that ends at logEnd, given its NewVoters, or "".
 // A learner's acknowledgements count before it knows of its promotion, so its log must be no better than that one.
 //
-// The candidate names its NewVoters to every voter, and each asks for itself, for the reason given at doubtOfSwaps.
-func DoubtOfPromotions(v group.View, newVoters []uint64, logEnd *wire.Mark) string {
+// The candidate names its NewVoters to every voter, and each asks for itself, for the reason given at evidenceOfSwaps.
+func EvidenceOfPromotions(v group.View, newVoters []uint64, logEnd *wire.Mark) string {
 	for _, id := range newVoters {
 		switch peer := v.Peer(id); {
 		case peer == nil:
@@ -177,14 +177,14 @@ func (p *Process) recordIsAhead(v group.View) bool {
 		if !lacks && peer.PresentVoter(v.Now) && peer.Report.LastIndex > 0 {
 			return false
 		}
-		lacking = lacking || lacks // even before it is present, so that the first report that it can count has the doubt
+		lacking = lacking || lacks // even before it is present, so that the first report that it can count has the evidence
 	}
 	// Founders that were the only members may found again: nobody is left to go on with the first cluster.
 	return lacking || p.recordHasOtherMembers(v)
 }
 
 // lostEntries reports whether the disk has gone back, and no voter present holds all that it had. That need not have been
-// committed, so it is no doubt by itself. But the disk counts as emptied, and more than a minority of those wait.
+// committed, so it is no evidence by itself. But the disk counts as emptied, and more than a minority of those wait.
 func (p *Process) lostEntries(v group.View) bool {
 	holds := func(peer *group.Peer) bool { return !precedes(peer.LogEnd(), p.record.lost) }
 	return p.record.wentBack && !p.Admitted() && v.CountVoters(holds) == 0
@@ -212,7 +212,7 @@ func learnerIsAhead(v group.View) bool {
 // CheckDiskAge is for a process that cannot campaign, and is given the other voters that are present. It marks the disk
 // as old if that is of the recorded history, and the record shows that the cluster has since had other members.
 func (p *Process) CheckDiskAge(v group.View, present []*group.Peer) Decision {
-	if p.Admitted() || p.standing.enteredAt != nil {
+	if p.Admitted() || p.standing.rejoinedAt != nil {
 		return Decision{}
 	}
 	allLack := len(present) == len(v.Voters())-1 && continues(p.cfg.Forks.Lineage(v), p.record.history) && p.recordIsAhead(v)
@@ -224,14 +224,14 @@ func (p *Process) recordHasOtherMembers(v group.View) bool {
 	return seen.Named() && !lineage.SameVoters(seen, seen.WithVoters(v.Voters())) || p.record.hadPeers && len(v.Peers()) == 0
 }
 
-// FirstDoubt returns the doubt of this replica, or else of one of the voters, or "".
-func (p *Process) FirstDoubt(v group.View, voters []*group.Peer) string {
-	if doubt := p.Doubt(v); doubt != "" {
-		return doubt
+// FirstEvidence returns the evidence of this replica, or else of one of the voters, or "".
+func (p *Process) FirstEvidence(v group.View, voters []*group.Peer) string {
+	if evidence := p.EvidenceOfLaterCluster(v); evidence != "" {
+		return evidence
 	}
 	for _, peer := range voters {
-		if peer.Report.Doubt != "" {
-			return "at " + peer.Name + ", " + peer.Report.Doubt
+		if peer.Report.EvidenceOfLaterCluster != "" {
+			return "at " + peer.Name + ", " + peer.Report.EvidenceOfLaterCluster
 		}
 	}
 	return ""
@@ -242,8 +242,8 @@ func (p *Process) KnownLoss(v group.View, voters []*group.Peer) string {
 	if learnerIsAhead(v) {
 		return "; a learner has writes that no voter present has, and only a salvage of its folder would keep them"
 	}
-	if doubt := p.FirstDoubt(v, voters); doubt != "" {
-		return "; besides, " + doubt
+	if evidence := p.FirstEvidence(v, voters); evidence != "" {
+		return "; besides, " + evidence
 	}
 	return ""
 }

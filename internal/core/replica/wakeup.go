@@ -6,28 +6,28 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/group"
 )
 
-// A rest says which events need not wake the loop, because they would only wait for the next Step that it has planned.
+// A deferrable says which events need not wake the loop, because they would only wait for the next Step that it has planned.
 // It holds until that Step, or until any other event.
-type rest struct{ calls, batches bool }
+type deferrable struct{ calls, batches bool }
 
 // CallsCanWait reports whether writes and linearizable reads would only wait, if they were submitted before the next Step.
-func (r *Replica) CallsCanWait() bool { return r.rest.calls }
+func (r *Replica) CallsCanWait() bool { return r.deferrable.calls }
 
 // BatchesCanWait is the same for peers' messages with a batch, or a copy of one.
-func (r *Replica) BatchesCanWait() bool { return r.rest.batches }
+func (r *Replica) BatchesCanWait() bool { return r.deferrable.batches }
 
 // CallsGathered says that the calls just submitted have waited for one another already, so the next Step may forward them.
 func (r *Replica) CallsGathered() { r.frontend.EndSpacing() }
 
-// planRest ends a Step. It asks for another by the time that whatever waits is of use.
-func (r *Replica) planRest() {
-	r.rest.calls = !r.due(r.frontend.GathersUntil())
+// planWakeUp ends a Step. It asks for another by the time that whatever waits is of use.
+func (r *Replica) planWakeUp() {
+	r.deferrable.calls = !r.due(r.frontend.GathersUntil())
 	if r.raft.Leads() {
-		r.rest.batches = !r.due(r.nextEntryAt())
+		r.deferrable.batches = !r.due(r.nextEntryAt())
 		return
 	}
-	_, needsCopy := r.filler.WaitingSince()
-	r.rest.batches = !needsCopy
+	_, needsCopy := r.restorer.WaitingSince()
+	r.deferrable.batches = !needsCopy
 }
 
 // GatherPeriod is how long a busy replica lets its clients' calls gather for one batch. It is a spacing longer if the quorum is far away.

@@ -13,7 +13,7 @@ import (
 
 func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 	const taskTakes = clientSlice / 10
-	n := &node{backlog: newBacklog(1<<20, 1<<20)}
+	n := &node{clientQueue: newClientQueue(1<<20, 1<<20)}
 	var now time.Duration
 	var served []share.Tenant
 	offer := func(party share.Tenant, client uint64) bool {
@@ -21,7 +21,7 @@ func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 			now += taskTakes
 			served = append(served, party)
 		}
-		return n.backlog.offer(share.Holder{Tenant: party, Client: client}, task{do: run}, 0)
+		return n.clientQueue.offer(share.Holder{Tenant: party, Client: client}, task{do: run}, 0)
 	}
 	for client := range uint64(10_000) {
 		offer(share.User(1), client)
@@ -36,8 +36,8 @@ func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 }
 
 func TestALatecomerWaitsForOneLotOfCallsAtMost(t *testing.T) {
-	for bytes, most := range map[int]int{0: lotCalls, lotBytes: 1} {
-		b := newBacklog(1<<30, 1<<20)
+	for bytes, most := range map[int]int{0: batchCalls, batchBytes: 1} {
+		b := newClientQueue(1<<30, 1<<20)
 		offer := func(user uint32) {
 			call := &service.Call{Command: new(api.Command), Tenant: share.User(user)}
 			b.offer(call.Holder(), task{call: call}, bytes)
@@ -59,14 +59,14 @@ func TestALatecomerWaitsForOneLotOfCallsAtMost(t *testing.T) {
 
 func TestLongStepsDoNotStarveClients(t *testing.T) {
 	const taskTakes, stepTakes = 10 * time.Microsecond, 8 * time.Millisecond
-	n := &node{backlog: newBacklog(64<<20, 1<<20)}
+	n := &node{clientQueue: newClientQueue(64<<20, 1<<20)}
 	var now, forClients time.Duration
 	run := func(time.Duration) {
 		now += taskTakes
 		forClients += taskTakes
 	}
 	for client := range uint64(10_000) {
-		n.backlog.offer(share.Holder{Client: client}, task{do: run}, 0)
+		n.clientQueue.offer(share.Holder{Client: client}, task{do: run}, 0)
 	}
 	for range 20 {
 		n.runTasks(func() time.Duration { return now })
@@ -96,15 +96,15 @@ func TestOnlyCallsThatWouldWaitForABatchLeaveTheLoopAsleep(t *testing.T) {
 		count, bytes int
 		urgent       bool
 	}{
-		"writes":       {call(store.Write, false), lotCalls - 1, 0, false},
+		"writes":       {call(store.Write, false), batchCalls - 1, 0, false},
 		"a read":       {call(store.Read, false), 1, 0, false},
-		"a whole lot":  {call(store.Write, false), lotCalls, 0, true},
-		"a long write": {call(store.Write, false), 1, lotBytes, true},
+		"a whole lot":  {call(store.Write, false), batchCalls, 0, true},
+		"a long write": {call(store.Write, false), 1, batchBytes, true},
 		"a hedge":      {call(store.Write, true), 1, 0, true},
 		"a stale read": {call(store.StaleRead, false), 1, 0, true},
 		"no call":      {task{}, 1, 0, true},
 	} {
-		b := newBacklog(1<<30, 1<<20)
+		b := newClientQueue(1<<30, 1<<20)
 		for range c.count {
 			b.offer(share.Holder{}, c.task, c.bytes)
 		}

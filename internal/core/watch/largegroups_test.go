@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// crowd returns a client with so many watchers of the keys that begin with "c".
+// large group returns a client with so many watchers of the keys that begin with "c".
 func (r *rig) crowd(watchers int) *client {
 	c := r.client()
 	for range watchers {
@@ -79,25 +79,25 @@ func TestTheLargestCrowdRestsOnlyBriefly(t *testing.T) {
 
 func TestACrowdWaitsForNoMoreThanOneResponseHolds(t *testing.T) {
 	r := newRig(t, 1<<24)
-	crowd := r.crowd(crowdWatchers)
+	crowd := r.crowd(largeGroupWatchers)
 	r.writeAt(0, "c", 1)
 	crowd.take()
 	for range 4 {
 		r.writeAt(0, "c", batchBytes/8)
 	}
-	crowd.expectEvents(t, crowdWatchers, 4)
+	crowd.expectEvents(t, largeGroupWatchers, 4)
 }
 
 // Kubernetes asks for progress in each consistent read from its cache.
 func TestAProgressRequestEndsACrowdsRest(t *testing.T) {
 	r := newRig(t, 1<<20)
-	crowd, asker := r.crowd(crowdWatchers), r.crowd(1)
+	crowd, asker := r.crowd(largeGroupWatchers), r.crowd(1)
 	r.writeAt(0, "c", 1)
 	revision := r.writeAt(0, "c", 1)
 	crowd.take()
 	asker.askProgress()
 	r.pumpAt(0)
-	crowd.expectEvents(t, crowdWatchers, 1)
+	crowd.expectEvents(t, largeGroupWatchers, 1)
 	got := asker.take()
 	if last := got[len(got)-1]; last.WatchId != wholeStream || last.Header.Revision != revision {
 		t.Fatalf("got %v, want a notice of revision %d", last, revision)
@@ -106,7 +106,7 @@ func TestAProgressRequestEndsACrowdsRest(t *testing.T) {
 
 func TestAWatchFromThePastIsNotHeldUpByACrowdsRest(t *testing.T) {
 	r := newRig(t, 1<<20)
-	r.crowd(crowdWatchers)
+	r.crowd(largeGroupWatchers)
 	r.writeAt(0, "c", 1)
 	r.writeAt(0, "c", 1)
 	from := r.writeAt(0, "lock", 1)
@@ -126,7 +126,7 @@ func (resumingClient) Leaving() bool { return false }
 
 func TestAQuietWatchIsToldItsPlaceIfItEndsDuringACrowdsRest(t *testing.T) {
 	r := newRig(t, 1<<20)
-	r.crowd(crowdWatchers)
+	r.crowd(largeGroupWatchers)
 	c := &client{room: 1 << 30}
 	c.Stream = r.Open(resumingClient{c})
 	c.watch(&pb.WatchCreateRequest{Key: []byte("quiet")})

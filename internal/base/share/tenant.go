@@ -23,13 +23,13 @@ const (
 	ipv6Kind
 )
 
-// User returns the party of the user with an ID.
+// User returns the tenant of the user with an ID.
 func User(id uint32) Tenant { return userKind | Tenant(id) }
 
 // IsUser reports whether p came from User.
 func (p Tenant) IsUser() bool { return p&ipv6Kind == userKind }
 
-// UserID undoes User. It is 0 for any other party.
+// UserID undoes User. It is 0 for any other tenant.
 func (p Tenant) UserID() uint32 {
 	if !p.IsUser() {
 		return 0
@@ -37,7 +37,7 @@ func (p Tenant) UserID() uint32 {
 	return uint32(p)
 }
 
-// Address returns the party of a connection's remote address. An IPv6 host can choose freely among
+// Address returns the tenant of a connection's remote address. An IPv6 host can choose freely among
 // the addresses of its network, so only the network counts.
 func Address(remote net.Addr) Tenant {
 	tcp, ok := remote.(interface{ AddrPort() netip.AddrPort })
@@ -52,8 +52,8 @@ func Address(remote net.Addr) Tenant {
 	return ipv6Kind | Tenant(binary.BigEndian.Uint64(raw[:8]))
 }
 
-// A Holder is one client of a party: usually a connection. Clients only subdivide their party's
-// share, so a party gains nothing by claiming to have many.
+// A Holder is one client of a tenant: usually a connection. Clients only subdivide their tenant's
+// share, so a tenant gains nothing by claiming to have many.
 type Holder struct {
 	Tenant Tenant
 	Client uint64

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/slowness/netpath"
 )
 
-// A report with another incarnation usually means a restart. But it may be late, or come from a twin: a second
+// A report with another incarnation usually means a restart. But it may be late, or come from a duplicate: a second
 // process under the member's name, which can send although nothing reaches it. So a process that has been
 // replaced is believed again only once it answers a probe that was sent since.
 
@@ -20,7 +20,7 @@ type formerProcess struct {
 }
 
 func (f *formerProcess) hear(now time.Duration) {
-	if now-f.heardAt >= twinAfter {
+	if now-f.heardAt >= duplicateAfter {
 		f.heardSince = now
 	}
 	f.heardAt = now
@@ -53,8 +53,10 @@ func (p *Peer) Echoed(incarnation uint64, sentAt time.Duration) {
 	p.former = slices.DeleteFunc(p.former, func(f formerProcess) bool { return f.incarnation == incarnation && sentAt >= f.replacedAt })
 }
 
-// HasTwin reports whether a second process keeps claiming to be p.
-func (p *Peer) HasTwin(now time.Duration) bool {
-	lasts := func(f formerProcess) bool { return f.heardAt-f.heardSince >= twinAfter && now-f.heardAt < twinAfter }
+// HasDuplicateProcess reports whether a second process keeps claiming to be p.
+func (p *Peer) HasDuplicateProcess(now time.Duration) bool {
+	lasts := func(f formerProcess) bool {
+		return f.heardAt-f.heardSince >= duplicateAfter && now-f.heardAt < duplicateAfter
+	}
 	return lasts(p.superseded) || slices.ContainsFunc(p.former, lasts)
 }

@@ -16,11 +16,11 @@ const (
 	notedBytes = 1 << 20
 )
 
-// An Elider leaves out of a leader's appends the batches that a follower has copies of. A leader's lasts for one term.
+// A BatchStripper leaves out of a leader's appends the batches that a follower has copies of. A leader's lasts for one term.
 //
 // A batch is left out once for each follower. So whatever goes wrong with a gap, Raft's next sending
 // mends it, and a follower can drop a copy that it has used.
-type Elider struct {
+type BatchStripper struct {
 	checksum Checksum
 	batches  recent[*copied]
 	supplies map[route]supply // only those that have had misses
@@ -34,7 +34,7 @@ type copied struct {
 }
 
 // A route leads from one process's frontend to one follower.
-type route struct{ boot, follower uint64 }
+type route struct{ incarnation, follower uint64 }
 
 // A supply is how well copies travel a route.
 type supply struct {
@@ -42,21 +42,21 @@ type supply struct {
 	resumeAt time.Duration
 }
 
-// NewElider returns one that knows of no copies.
-func NewElider(checksum Checksum) *Elider {
-	return &Elider{checksum: checksum, batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
+// NewBatchStripper returns one that knows of no copies.
+func NewBatchStripper(checksum Checksum) *BatchStripper {
+	return &BatchStripper{checksum: checksum, batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
 }
 
 // Note is told who has copies of a batch that is about to be logged, in so many bytes, less some commands.
 // It takes over holders.
-func (l *Elider) Note(id wire.BatchID, size int, omitted []uint32, holders []uint64) {
+func (l *BatchStripper) Note(id wire.BatchID, size int, omitted []uint32, holders []uint64) {
 	if _, known := l.batches.get(id); !known && len(holders) > 0 {
 		l.batches.put(id, &copied{holders, size, omitted}, 8*len(holders)+4*len(omitted))
 	}
 }
 
 // Amend is shown the entries of a leader's append. Their gaps tell a feeder which commands the leader has left out of a batch.
-func (l *Elider) Amend(entries []*wire.LogEntry) {
+func (l *BatchStripper) Amend(entries []*wire.LogEntry) {
 	for _, e := range entries {
 		for _, g := range e.Gaps {
 			if c, known := l.batches.get(gapID(g)); known && len(g.Omitted) > 0 {
@@ -66,9 +66,9 @@ func (l *Elider) Amend(entries []*wire.LogEntry) {
 	}
 }
 
-// Elide makes gaps in an entry that is about to go to a follower. It does not alter the bytes that e refers to.
-func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
-	elided := 0
+// Strip makes gaps in an entry that is about to go to a follower. It does not alter the bytes that e refers to.
+func (l *BatchStripper) Strip(e *wire.LogEntry, follower uint64, now time.Duration) {
+	stripped := 0
 	for at, batch := range wire.BatchesIn(e.Data) {
 		id := batch.ID()
 		if !l.useCopy(id, len(batch), follower) || !l.useRoute(route{id.Incarnation, follower}, now) {
@@ -76,14 +76,14 @@ func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
 		}
 		c, _ := l.batches.get(id)
 		e.Gaps = append(e.Gaps, &wire.Gap{
-			At: uint32(at - elided), Incarnation: id.Incarnation, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
+			At: uint32(at - stripped), Incarnation: id.Incarnation, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
 		})
-		elided += len(batch)
+		stripped += len(batch)
 	}
 	if !HasGaps(e) {
 		return
 	}
-	l.last.cut(e.Data, e.Gaps, len(e.Data)-elided)
+	l.last.cut(e.Data, e.Gaps, len(e.Data)-stripped)
 	e.Checksum = l.checksum(e.Data)
 	e.Data = l.last.rest
 }
@@ -113,7 +113,7 @@ func (c *cutEntry) cut(whole []byte, gaps []*wire.Gap, restBytes int) {
 }
 
 // useCopy reports whether a follower has an unused copy of a batch, and counts it as used.
-func (l *Elider) useCopy(id wire.BatchID, size int, follower uint64) bool {
+func (l *BatchStripper) useCopy(id wire.BatchID, size int, follower uint64) bool {
 	c, known := l.batches.get(id)
 	if !known || c.size != size {
 		return false
@@ -127,7 +127,7 @@ func (l *Elider) useCopy(id wire.BatchID, size int, follower uint64) bool {
 }
 
 // useRoute reports whether a route is relied on, and counts one more batch in its favour.
-func (l *Elider) useRoute(r route, now time.Duration) bool {
+func (l *BatchStripper) useRoute(r route, now time.Duration) bool {
 	s := l.supplies[r]
 	switch {
 	case now < s.resumeAt:
@@ -141,7 +141,7 @@ func (l *Elider) useRoute(r route, now time.Duration) bool {
 }
 
 // Supply returns the batches of an encoded entry that a follower has found missing.
-func (l *Elider) Supply(entry []byte, missing []*wire.Gap, follower uint64, now time.Duration) []*wire.Copy {
+func (l *BatchStripper) Supply(entry []byte, missing []*wire.Gap, follower uint64, now time.Duration) []*wire.Copy {
 	var copies []*wire.Copy
 	for _, batch := range wire.BatchesIn(entry) {
 		id := batch.ID()
@@ -153,7 +153,7 @@ func (l *Elider) Supply(entry []byte, missing []*wire.Gap, follower uint64, now 
 	return copies
 }
 
-func (l *Elider) noteMiss(r route, now time.Duration) {
+func (l *BatchStripper) noteMiss(r route, now time.Duration) {
 	s := l.supplies[r]
 	s.score += 2
 	if s.score >= missesTolerated {
