@@ -74,3 +74,6 @@ func WatchClientOf(r *pb.WatchRequest) []byte {
 	client, _ := bytesField(r.ProtoReflect().GetUnknown(), clientField)
 	return client
 }
+
+// WholeStream is the watch ID of a response that concerns no one watcher: a refusal, or the answer to a progress request.
+const WholeStream = -1

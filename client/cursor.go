@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
@@ -44,7 +45,7 @@ func (c *cursor) take(resp *pb.WatchResponse) (out clientv3.WatchResponse, show 
 	out.Header = resp.Header
 	from := c.Next
 	step := c.Take(watching.Summarize(resp))
-	isAnswer := resp.WatchId == watching.WholeStream
+	isAnswer := resp.WatchId == api.WholeStream
 	if isAnswer {
 		c.probing = false
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -82,12 +83,11 @@ func (r *router) arrives(l *link, answerID uint64, bytes int) {
 
 // mayReturnKeys reports whether the cluster may be unable to keep a write's result for a retry.
 func mayReturnKeys(c *api.Command) bool {
-	const putPrevKV, deletePrevKV = 4, 3
 	switch c.Op {
 	case api.Op_OP_PUT:
-		return hasField(c.Body, putPrevKV)
+		return hasField(c.Body, etcdfield.PutPrevKV)
 	case api.Op_OP_DELETE_RANGE:
-		return hasField(c.Body, deletePrevKV)
+		return hasField(c.Body, etcdfield.DeletePrevKV)
 	}
 	return c.Op == api.Op_OP_TXN
 }

@@ -10,12 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 )
 
-// Socket options of Linux 6.15, in microseconds.
-const (
-	tcpMinRetransmitTimeout = 45
-	tcpMaxAckDelay          = 46
-)
-
 // TuneSocket does what the kernel allows to keep a connection from stalling. Whatever it
 // refuses costs only time.
 func TuneSocket(_, _ string, conn syscall.RawConn) error {
@@ -29,10 +23,10 @@ func TuneSocket(_, _ string, conn syscall.RawConn) error {
 			}
 		}
 		// A lost packet otherwise costs up to 200 ms. The least allowed is two of the kernel's
-		// ticks, which are 1, 4 or 10 ms.
+		// ticks, which are 1, 4 or 10 ms. The options are those of Linux 6.15.
 		for _, micros := range []int{2000, 8000, 20000} {
-			if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpMaxAckDelay, micros) == nil {
-				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpMinRetransmitTimeout, micros+3000)
+			if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, micros) == nil {
+				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, micros+3000)
 				break
 			}
 		}

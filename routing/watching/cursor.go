@@ -11,13 +11,9 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-const (
-	// WholeStream is the watch ID of a refusal, and of the answer to a progress request.
-	WholeStream = -1
-	// ProbeInterval is how long a stream may be quiet before it asks for progress. History can be as short as a few
-	// seconds, and a watch should be within it when it has to move.
-	ProbeInterval = 2 * time.Second
-)
+// ProbeInterval is how long a stream may be quiet before it asks for progress. History can be as short as a few
+// seconds, and a watch should be within it when it has to move.
+const ProbeInterval = 2 * time.Second
 
 // ProgressRequest asks a stream for progress. It must not be modified.
 var ProgressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}

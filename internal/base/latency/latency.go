@@ -4,6 +4,7 @@ package latency
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -112,3 +113,6 @@ func Text(d time.Duration) string {
 	}
 	return fmt.Sprintf("%.0f h", d.Hours())
 }
+
+// Never is a time that does not come.
+const Never = time.Duration(math.MaxInt64)

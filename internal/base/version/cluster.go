@@ -21,7 +21,7 @@ const (
 
 // The formats of the state that the cluster versions write.
 const (
-	firstState   = 10
+	FirstState   = 10 // the first that has jumps, stamps of renewals, withdrawable keys and sealed histories
 	HoldersState = 11
 	ThirdState   = 12
 	FourthState  = 13
@@ -37,7 +37,7 @@ func StateOf(cluster uint32) uint8 {
 	case cluster >= LeaseHolders:
 		return HoldersState
 	}
-	return firstState
+	return FirstState
 }
 
 // A Range is the cluster versions that a program can run.
@@ -84,3 +84,7 @@ func (e *BehindError) Error() string {
 	return fmt.Sprintf("it runs an older program at cluster version %d, and an upgrade rolls only from version %d: "+
 		"run `steadyhand upgrade finalize` while every member has the previous release, or stop every member before you start this program", e.Cluster, Oldest)
 }
+
+// FirstRules is the edition of the Rules that the first cluster version logs. Entries of an earlier edition replay without sealed
+// histories, withdrawable keys, or rings of results that grow.
+const FirstRules = 3

@@ -5,4 +5,5 @@ package version
 // Newest is the newest cluster version that this program can run.
 const Newest = Fourth
 
-const newestState = FourthState
+// State is the format of the chunks in checkpoints, catch-ups and backups: see StateOf.
+const State = FourthState

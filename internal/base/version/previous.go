@@ -6,4 +6,5 @@ package version
 // Gates test this constant, so the compiler leaves out the code of the newest version.
 const Newest = Third
 
-const newestState = ThirdState
+// State is the format of the chunks in checkpoints, catch-ups and backups: see StateOf.
+const State = ThirdState

@@ -9,13 +9,12 @@ import (
 
 // A format's number goes up with any change that an older program would misread.
 const (
-	Folder     = 6           // which files a data folder has, and what the log's entries may say
-	Log        = 3           // a segment of the log
-	Checkpoint = 1           // a checkpoint file
-	State      = newestState // the chunks in checkpoints, catch-ups and backups; see StateOf
-	Backup     = 1           // a backup file
-	Archive    = 1           // the objects of an archive, and their names
-	Peer       = 9           // the greeting between replicas. What follows it goes by the cluster version.
+	Folder     = 6 // which files a data folder has, and what the log's entries may say
+	Log        = 3 // a segment of the log
+	Checkpoint = 1 // a checkpoint file
+	Backup     = 1 // a backup file
+	Archive    = 1 // the objects of an archive, and their names
+	Peer       = 9 // the greeting between replicas. What follows it goes by the cluster version.
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was
 	// logged by an older program replays as it first ran. Entries that name none have edition 0.

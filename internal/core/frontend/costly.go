@@ -5,11 +5,11 @@ import (
 	"math"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
-	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -57,7 +57,7 @@ func (f *Frontend) noteCost(c *call, excess int64) {
 func (f *Frontend) deferCall(c *call) {
 	if !c.deferred {
 		c.deferred = true
-		c.sentAt = timing.Never // All its time until its turn is the frontend's.
+		c.sentAt = latency.Never // All its time until its turn is the frontend's.
 		for t := c; t != nil; t = t.duplicate {
 			if t.Room != nil {
 				t.Room.Reserve(0)

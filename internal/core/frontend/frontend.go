@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -152,7 +153,7 @@ func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Dur
 		f.refuse(request, refusal)
 		return
 	}
-	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: timing.Never, deadline: now + timeout}
+	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, sentAt: latency.Never, deadline: now + timeout}
 	switch {
 	case classOf(request) == admission.Renewal:
 		f.takeRenewal(c)

@@ -5,7 +5,7 @@ import "time"
 // LongestUnreadMillis is the most by which unread input can put off the expiry of a lease. It is part of the state machine.
 const LongestUnreadMillis = 30_000
 
-const longestUnread = LongestUnreadMillis * time.Millisecond
+const LongestUnread = LongestUnreadMillis * time.Millisecond
 
 // A Horizon says how far expiry must lag so that it passes no renewal that waits unread at a replica, or in a relay.
 // Times are offsets on this replica's monotonic clock. The zero value is ready.
@@ -30,7 +30,7 @@ func (h *Horizon) Unread(wait, now time.Duration) {
 }
 
 // Lag is twice the longest wait, since behind a full socket as much again may wait in its sender.
-func (h *Horizon) Lag(now time.Duration) time.Duration { return min(2*h.wait.at(now), longestUnread) }
+func (h *Horizon) Lag(now time.Duration) time.Duration { return min(2*h.wait.at(now), LongestUnread) }
 
 // Relayed is told how long a renewal that has just come had waited in a relay. Others may wait there still.
 func (h *Horizon) Relayed(wait, now time.Duration) {

@@ -44,11 +44,9 @@ type Stamp struct{ Sender, Sequence uint64 }
 // userMask is the part of a Sender that names its user, or is zero while authentication is off. The rest is of its session.
 const userMask = 1<<24 - 1
 
-const spread = 0x9e3779b97f4a7c15 // carries a session's low bits upwards
-
 // NewStamp makes the user part of the sender, so that nobody can make another's renewals pass for old copies.
 func NewStamp(session, sequence uint64, user uint32) Stamp {
-	return Stamp{Sender: session*spread&^userMask | uint64(user)&userMask, Sequence: sequence}
+	return Stamp{Sender: session*splitmix.Gamma&^userMask | uint64(user)&userMask, Sequence: sequence}
 }
 
 // Covers reports whether a renewal with this stamp was made no sooner than one with the other.

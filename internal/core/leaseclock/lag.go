@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // A renewal that was sent in time may still be waiting: in a relay, in a socket, or in a frontend. This file gathers
@@ -34,9 +33,9 @@ func (c *Clock) NoteUnread(v group.View, wait time.Duration) {
 // expiryLag is how many milliseconds behind the clock leases should end. frontendWait is as Needs.RenewalWait.
 func (c *Clock) expiryLag(v group.View, frontendWait time.Duration) int64 {
 	if v.Health.MostSaturated() { // Renewals may then wait where nothing sees them, as in a new connection.
-		return store.MaxRenewalWaitMillis
+		return lease.LongestLagMillis
 	}
-	return min(max(c.renewalWait(v, frontendWait), c.timekeeper.Grace(v.Now)).Milliseconds(), store.MaxRenewalWaitMillis)
+	return min(max(c.renewalWait(v, frontendWait), c.timekeeper.Grace(v.Now)).Milliseconds(), lease.LongestLagMillis)
 }
 
 // renewalWait is how long renewals have waited at a majority of the replicas, or at any that keeps up with the log. Expiry

@@ -9,12 +9,13 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 func TestExpiryLagsWhileMostReplicasAreSaturated(t *testing.T) {
-	const lasts, lag = 3 * time.Second, store.MaxRenewalWaitMillis * time.Millisecond
+	const lasts, lag = 3 * time.Second, lease.LongestLagMillis * time.Millisecond
 	for used, want := range map[float64]time.Duration{0.5: lasts, 1: lasts + lag} {
 		s := newScript(t)
 		s.processor = health.Processor{Limit: 1, Used: used}

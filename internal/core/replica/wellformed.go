@@ -4,10 +4,8 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
-
-// maxNumber is beyond any real term or index, and leaves room to count on from it.
-const maxNumber = 1 << 62
 
 // wellFormed reports whether some replica could have sent m. Raft trusts its peers, and
 // panics on what none of them would say.
@@ -15,12 +13,12 @@ func wellFormed(m *wire.Message) bool {
 	switch r, report, p := m.Raft, m.Report, m.Piece; {
 	case r != nil:
 		// Raft would take term 0 for a local order.
-		return r.Term != 0 && max(r.Term, r.Index, r.Commit, r.RejectHint) < maxNumber && termsRise(r.LogTerm, r.Entries, r.Term) &&
+		return r.Term != 0 && max(r.Term, r.Index, r.Commit, r.RejectHint) < lineage.MaxNumber && termsRise(r.LogTerm, r.Entries, r.Term) &&
 			!slices.ContainsFunc(r.Entries, gapsStray)
 	case report != nil:
-		return max(report.Term, report.LastIndex) < maxNumber && (report.Term != 0 || !report.Leading)
+		return max(report.Term, report.LastIndex) < lineage.MaxNumber && (report.Term != 0 || !report.Leading)
 	case p != nil:
-		return p.After < maxNumber && termsRise(p.AfterTerm, p.Entries, p.Term) && !slices.ContainsFunc(p.Entries, gapsStray)
+		return p.After < lineage.MaxNumber && termsRise(p.AfterTerm, p.Entries, p.Term) && !slices.ContainsFunc(p.Entries, gapsStray)
 	}
 	return true
 }

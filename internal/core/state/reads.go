@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
@@ -30,8 +31,6 @@ const (
 	hugeReadSlices = 32
 	// expiryInterval is how often reads are checked against their deadlines.
 	expiryInterval = 50 * time.Millisecond
-
-	never = time.Duration(math.MaxInt64)
 )
 
 // A Read asks for a command that store.Check found to be one.
@@ -104,7 +103,7 @@ func (q *reader) take(reads []Read) {
 // step returns when the next is wanted.
 func (q *reader) step(now time.Duration, hugeReadsRest bool) (next time.Duration) {
 	if q.idle() {
-		return never
+		return latency.Never
 	}
 	if now >= q.expiredAt+expiryInterval {
 		q.expiredAt = now
@@ -119,7 +118,7 @@ func (q *reader) step(now time.Duration, hugeReadsRest bool) (next time.Duration
 	case sliced || canStart:
 		return now
 	case q.idle():
-		return never
+		return latency.Never
 	}
 	return q.expiredAt + expiryInterval
 }

@@ -327,7 +327,7 @@ func (s *Store) importAccess(d *codec.Decoder, format uint8) (ok bool) {
 		return true
 	}
 	state, err := auth.Decode(d.Blob())
-	if format >= sealedHistoryFormat {
+	if format >= version.FirstState {
 		state = state.InHistory(d.Uint())
 	}
 	s.auth = state

@@ -128,7 +128,7 @@ func TestTicks(t *testing.T) {
 
 func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 	s := newStore(t)
-	for range maxExpiriesPerTick + 10 {
+	for range lease.ExpiriesPerTick + 10 {
 		if id := must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{TTL: 1}).ID; id <= 0 {
 			t.Fatalf("granted ID %d", id)
 		}
@@ -140,7 +140,7 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 		millis  int64
 		leases  int
 		overdue bool
-	}{{2999, maxExpiriesPerTick + 10, false}, {1, 10, true}, {1, 0, false}} {
+	}{{2999, lease.ExpiriesPerTick + 10, false}, {1, 10, true}, {1, 0, false}} {
 		elapse(s, step.millis)
 		listed := must[*pb.LeaseLeasesResponse](t, s, &pb.LeaseLeasesRequest{}).Leases
 		if s.Leases() != step.leases || len(listed) != step.leases || s.OverdueAfter(0) != step.overdue {
@@ -159,7 +159,7 @@ func TestLateRenewalsPutOffExpiryWithinABound(t *testing.T) {
 			s.tick(&wire.Tick{ElapsedMs: 1, RenewalWaitMs: 1 << 40})
 		}
 	}
-	tickUntil(2000 + lease.SlackMillis + MaxRenewalWaitMillis - 1)
+	tickUntil(2000 + lease.SlackMillis + lease.LongestLagMillis - 1)
 	if ttl := must[*pb.LeaseKeepAliveResponse](t, s, &pb.LeaseKeepAliveRequest{ID: 1}).TTL; ttl != 2 || s.Leases() != 2 {
 		t.Errorf("a late renewal got a TTL of %d, and there are %d leases", ttl, s.Leases())
 	}
@@ -172,9 +172,9 @@ func TestLateRenewalsPutOffExpiryWithinABound(t *testing.T) {
 func TestExpiryCountsKeysToo(t *testing.T) {
 	s := newStore(t)
 	for id := range 3 {
-		lease := must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{TTL: 2}).ID
-		for i := range maxExpiriesPerTick/2 + 1 {
-			must[proto.Message](t, s, &pb.PutRequest{Key: keyName(3*i + id), Lease: lease})
+		granted := must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{TTL: 2}).ID
+		for i := range lease.ExpiriesPerTick/2 + 1 {
+			must[proto.Message](t, s, &pb.PutRequest{Key: keyName(3*i + id), Lease: granted})
 		}
 	}
 	if elapse(s, 3000); s.Leases() != 1 || !s.OverdueAfter(0) {

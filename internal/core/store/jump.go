@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
@@ -20,9 +21,6 @@ import (
 // source did after it was saved, and above every earlier move of the file. See journal/bugs/b1501-move-reuses-revisions.md.
 
 const (
-	// jumpFormat is the first format of the state that can have a jump due.
-	jumpFormat = 10
-
 	// A clock outside these limits, in microseconds, is wrong. They are the start of 2026 and of 2200.
 	earliestClock = 1_767_225_600_000_000
 	latestClock   = 7_258_118_400_000_000
@@ -122,7 +120,7 @@ func (s *Store) exportJump(b []byte) []byte { return codec.AppendNumbers(b, int6
 
 func (s *Store) importJump(d *codec.Decoder, format uint8) (ok bool) {
 	s.jump = 0
-	if format >= jumpFormat {
+	if format >= version.FirstState {
 		s.jump = jump(d.Int())
 	}
 	return s.jump >= 0 && s.jump <= MaxFoundingRevision

@@ -19,8 +19,6 @@ import (
 const (
 	minLeaseSeconds = 2
 	maxLeaseSeconds = 9_000_000_000
-	// maxExpiriesPerTick is the table's limit on leases. A tick also ends no further one once it has deleted so many keys.
-	maxExpiriesPerTick = lease.ExpiriesPerTick
 	// leaseBytes is what a lease counts as when a grant is checked against the quota.
 	leaseBytes = 32
 	// setCheckCost is the most that the check of permissions may cost for a lease in a set: about a dozen keys' worth.
@@ -256,7 +254,7 @@ func (s *Store) expireLeases(t *wire.Tick) {
 
 func (s *Store) endLeases(t *wire.Tick, expiring iter.Seq[int64]) {
 	lag := ExpiryLag(t)
-	lastSeq := s.nextSeq + maxExpiriesPerTick
+	lastSeq := s.nextSeq + lease.ExpiriesPerTick // A tick also ends no further lease once it has deleted so many keys.
 	for id := range expiring {
 		if s.callers.stoppedAt(s.rev) {
 			return

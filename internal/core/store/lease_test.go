@@ -46,13 +46,13 @@ func ticksToFreeALock(t *testing.T, crowd int, withKeys bool) (ticks int) {
 }
 
 func TestLeasesWithoutKeysDoNotDelayTheEndOfALock(t *testing.T) {
-	if ticks := ticksToFreeALock(t, 20*maxExpiriesPerTick, false); ticks > 0 {
+	if ticks := ticksToFreeALock(t, 20*lease.ExpiriesPerTick, false); ticks > 0 {
 		t.Errorf("the lock stayed for %d more ticks", ticks)
 	}
 }
 
 func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
-	if few, many := ticksToFreeALock(t, 10*maxExpiriesPerTick, true), ticksToFreeALock(t, 40*maxExpiriesPerTick, true); many > 2*few {
+	if few, many := ticksToFreeALock(t, 10*lease.ExpiriesPerTick, true), ticksToFreeALock(t, 40*lease.ExpiriesPerTick, true); many > 2*few {
 		t.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
 	}
 }
@@ -76,7 +76,7 @@ func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 			}
 			return ticks
 		}
-		if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+		if few, many := ticksAmid(10*lease.ExpiriesPerTick), ticksAmid(40*lease.ExpiriesPerTick); many > 2*few {
 			t.Errorf("%s: the lock's delay grows with the crowd, from %d ticks to %d", name, few, many)
 		}
 	}
@@ -91,7 +91,7 @@ func TestALeaseThatNobodyAsksAboutEndsInTime(t *testing.T) {
 		return ticks
 	}
 	var err error
-	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+	if few, many := ticksAmid(10*lease.ExpiriesPerTick), ticksAmid(40*lease.ExpiriesPerTick); many > 2*few {
 		err = fmt.Errorf("its delay grows with the crowd, from %d ticks to %d", few, many)
 	}
 	knownbug.Expect(t, "B56", "grows with the crowd", err)
@@ -121,7 +121,7 @@ func TestATickEndsNoWantedLeaseThatHasNotRunOut(t *testing.T) {
 
 // The crowd runs out both before the lock and after it.
 func TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock(t *testing.T) {
-	for name, c := range map[string]struct{ leases, keysEach int }{"small": {15 * maxExpiriesPerTick, 1}, "large": {40, maxExpiriesPerTick}} {
+	for name, c := range map[string]struct{ leases, keysEach int }{"small": {15 * lease.ExpiriesPerTick, 1}, "large": {40, lease.ExpiriesPerTick}} {
 		s, id, keys := newStore(t), int64(0), 0
 		s.SetAuth(twoRoots())
 		as := func(user string, request proto.Message) {

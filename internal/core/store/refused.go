@@ -3,11 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
-	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
-
-// MaxKeptResultBytes limits the results that are kept for retries, unless an entry has a lower limit.
-const MaxKeptResultBytes = session.MaxKeptBytes
 
 // Adds reports whether a command is one that an entry with NoPuts refuses. Any goroutine may call it.
 func Adds(c *api.Command) bool {

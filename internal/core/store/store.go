@@ -28,8 +28,6 @@ import (
 )
 
 const (
-	// MaxRenewalWaitMillis is the most by which late renewals can put off the expiry of a lease.
-	MaxRenewalWaitMillis = lease.LongestLagMillis
 	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
 	DefaultHistoryBytes = 256 << 20
 	DefaultQuotaBytes   = 8 << 30
@@ -300,7 +298,7 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 
 // ExpiryLag is for how many milliseconds a tick spares the leases that have run out.
 func ExpiryLag(t *wire.Tick) int64 {
-	return max(min(t.RenewalWaitMs, MaxRenewalWaitMillis), min(t.UnreadMs, lease.LongestUnreadMillis), 0)
+	return max(min(t.RenewalWaitMs, lease.LongestLagMillis), min(t.UnreadMs, lease.LongestUnreadMillis), 0)
 }
 
 func (s *Store) tick(t *wire.Tick) {

@@ -11,12 +11,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
-// From these editions of the rules and of the state, tokens are sealed with their history.
-const (
-	sealedHistoryRules  = 3
-	sealedHistoryFormat = 10
-)
-
 // A sealing is what decides, at one entry, which history's tokens count.
 type sealing struct {
 	history lineage.Lineage
@@ -40,7 +34,7 @@ func (s sealing) begin(users *auth.State, e *wire.Entry) *auth.State {
 // tokens of its time, and users from that time keep theirs until a restore or an accepted risk.
 func (s sealing) of(previous, next *auth.State) *auth.State {
 	keepsOldTokens := previous != nil && previous.History() == 0 && lineage.Epoch(s.term) == 0
-	if s.rules < sealedHistoryRules || !s.history.Named() || keepsOldTokens {
+	if s.rules < version.FirstRules || !s.history.Named() || keepsOldTokens {
 		return next
 	}
 	return next.InHistory(s.history.ID())

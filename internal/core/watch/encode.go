@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -35,20 +36,20 @@ func (h *Hub) encodeHead(r head) []byte {
 		h.block = make([]byte, 0, headBlockBytes)
 	}
 	cluster, member, term := h.header()
-	b := append(protowire.AppendTag(h.block, 1, protowire.BytesType), 0)
-	b = appendNumber(b, 1, cluster)
-	b = appendNumber(b, 2, member)
-	b = appendNumber(b, 3, uint64(r.rev))
-	b = appendNumber(b, 4, term)
+	b := append(protowire.AppendTag(h.block, etcdfield.Header, protowire.BytesType), 0)
+	b = appendNumber(b, etcdfield.HeaderCluster, cluster)
+	b = appendNumber(b, etcdfield.HeaderMember, member)
+	b = appendNumber(b, etcdfield.HeaderRevision, uint64(r.rev))
+	b = appendNumber(b, etcdfield.HeaderTerm, term)
 	b[1] = byte(len(b) - 2)
-	b = appendNumber(b, 2, uint64(r.id))
-	b = appendNumber(b, 3, protowire.EncodeBool(r.created))
-	b = appendNumber(b, 4, protowire.EncodeBool(r.canceled))
-	b = appendNumber(b, 5, uint64(r.compacted))
+	b = appendNumber(b, etcdfield.WatchID, uint64(r.id))
+	b = appendNumber(b, etcdfield.WatchCreated, protowire.EncodeBool(r.created))
+	b = appendNumber(b, etcdfield.WatchCanceled, protowire.EncodeBool(r.canceled))
+	b = appendNumber(b, etcdfield.WatchCompacted, uint64(r.compacted))
 	if r.reason != "" {
-		b = protowire.AppendString(protowire.AppendTag(b, 6, protowire.BytesType), r.reason)
+		b = protowire.AppendString(protowire.AppendTag(b, etcdfield.WatchReason, protowire.BytesType), r.reason)
 	}
-	b = appendNumber(b, 7, protowire.EncodeBool(r.fragment))
+	b = appendNumber(b, etcdfield.WatchFragment, protowire.EncodeBool(r.fragment))
 	h.block = b[len(b):]
 	return b[:len(b):len(b)]
 }

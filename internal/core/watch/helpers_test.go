@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -58,10 +59,10 @@ func (r *rig) settle() (pumps int) {
 // awaitCrowds moves the clock to when events that wait are due, and reports whether there are any.
 func (r *rig) awaitCrowds() bool {
 	due := r.DueAt()
-	if due != never {
+	if due != latency.Never {
 		r.now = due
 	}
-	return due != never
+	return due != latency.Never
 }
 
 // A client is a stream and its sink, which has room for a number of responses.

@@ -1,9 +1,10 @@
 package watch
 
 import (
-	"math"
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	largeGroupWatchers = int(time.Millisecond / restAResponse)
 	// longestRest keeps events within the 25 ms that commands are held to.
 	longestRest = 20 * time.Millisecond
-
-	never = time.Duration(math.MaxInt64)
 )
 
 // largeGroups spaces out a lane's responses to groups of many watchers.
@@ -41,7 +40,7 @@ type largeGroups struct {
 // largeGroupsDueAt returns when the large groups that wait must be served.
 func (l *lane) largeGroupsDueAt() time.Duration {
 	if len(l.largeGroups.waiting) == 0 {
-		return never
+		return latency.Never
 	}
 	if st, asked := l.awaiting.Min(); asked && st.awaited <= l.round.revision {
 		return l.hub.now

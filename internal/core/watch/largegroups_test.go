@@ -7,6 +7,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
 // large group returns a client with so many watchers of the keys that begin with "c".
@@ -62,7 +65,7 @@ func TestACrowdsChangesShareResponsesAndDelayNobodyElse(t *testing.T) {
 	}
 	r.pumpAt(due)
 	crowd.expectEvents(t, watchers, 3)
-	if r.DueAt() != never {
+	if r.DueAt() != latency.Never {
 		t.Fatal("a pump is due, though nothing waits")
 	}
 }
@@ -99,7 +102,7 @@ func TestAProgressRequestEndsACrowdsRest(t *testing.T) {
 	r.pumpAt(0)
 	crowd.expectEvents(t, largeGroupWatchers, 1)
 	got := asker.take()
-	if last := got[len(got)-1]; last.WatchId != wholeStream || last.Header.Revision != revision {
+	if last := got[len(got)-1]; last.WatchId != api.WholeStream || last.Header.Revision != revision {
 		t.Fatalf("got %v, want a notice of revision %d", last, revision)
 	}
 }

@@ -1,6 +1,10 @@
 package watch
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/latency"
+)
 
 // A watcher without fragments must get a revision's events in one response, since its client resumes from the revision
 // after. One delete can make those larger than a lane's memory. Such a response is *oversized*. Like an oversized read it
@@ -52,7 +56,7 @@ func (d *lender) repay(p *payload) {
 
 func (d *lender) dueAt() time.Duration {
 	if len(d.waiting) == 0 {
-		return never
+		return latency.Never
 	}
 	return d.retryAt
 }

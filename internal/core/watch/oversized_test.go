@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
 // oversizedRig has 6 MB under "k/", and 3 MB for a lane. Each client watches with previous values from its own key on.
@@ -56,7 +58,7 @@ func TestOversizedResponsesAreSentOneAtATime(t *testing.T) {
 		t.Errorf("the stream that keeps the loan ended with %v", stuck.ended)
 	}
 	other.expectOneResponse(t, 9)
-	if r.lender.loan != nil || r.eventBytes != 0 || r.DueAt() != never {
+	if r.lender.loan != nil || r.eventBytes != 0 || r.DueAt() != latency.Never {
 		t.Errorf("%d bytes or the loan are still held, or a retry is due", r.eventBytes)
 	}
 }

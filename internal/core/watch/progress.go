@@ -60,7 +60,7 @@ func (st *Stream) answerProgress() {
 			}
 			return
 		}
-		st.reply(head{rev: st.lane.revision, id: wholeStream})
+		st.reply(head{rev: st.lane.revision, id: api.WholeStream})
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 func TestProgressRequestsThatMustWaitCostAPumpNothing(t *testing.T) {
@@ -36,7 +38,7 @@ func TestProgressRequestsThatMustWaitCostAPumpNothing(t *testing.T) {
 	r.put("other", 1)
 	r.settle()
 	for _, c := range append(early, full...) {
-		c.expect(t, &pb.WatchResponse{WatchId: wholeStream})
+		c.expect(t, &pb.WatchResponse{WatchId: api.WholeStream})
 	}
 }
 

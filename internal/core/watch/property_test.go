@@ -104,7 +104,7 @@ func (w *world) checkNothingOwed(x *expectation, through int64) {
 
 func (w *world) check(c *client, watchers []*expectation) {
 	for _, r := range c.take() {
-		if r.WatchId == wholeStream {
+		if r.WatchId == api.WholeStream {
 			for _, x := range watchers {
 				w.checkNothingOwed(x, r.Header.Revision)
 			}

@@ -29,9 +29,6 @@ const (
 	// waitingOverhead is the memory of a response's place among them.
 	waitingOverhead = 64
 
-	// wholeStream is the watch ID of a response that concerns no one watcher.
-	wholeStream = -1
-
 	reasonEmptyRange  = "mvcc: watcher range is empty"
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 	reasonTooMany     = "steadyhand: too many watchers on one stream"
@@ -277,7 +274,7 @@ func (st *Stream) create(r request, current int64) (answered bool) {
 			return false
 		}
 		st.reportDenial(r, reason)
-		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
+		st.reply(head{rev: revision, id: api.WholeStream, created: true, canceled: true, reason: reason})
 		return true
 	}
 	if floor := api.FloorOf(r.GetCreateRequest()); floor > revision && !w.isGuard() {

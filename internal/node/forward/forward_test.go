@@ -192,7 +192,7 @@ func TestAStreamThatMovesLooksUnbroken(t *testing.T) {
 		want := r.play(rand.New(rand.NewPCG(seed, 0)))
 		got := make([]course, len(want))
 		for _, response := range r.responses {
-			if response.WatchId == watching.WholeStream {
+			if response.WatchId == api.WholeStream {
 				continue
 			}
 			c := &got[response.WatchId]

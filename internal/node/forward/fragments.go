@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
@@ -26,13 +27,12 @@ type partial struct {
 
 // dropEvents returns a part of an encoded response without its first so many events, and how many it dropped.
 func dropEvents(encoded []byte, most int) (rest []byte, dropped int) {
-	const eventsField = 11
 	for dropped < most && len(encoded) > 0 {
 		field, _, length := protowire.ConsumeField(encoded)
 		if length < 0 {
 			break
 		}
-		if field == eventsField {
+		if field == etcdfield.WatchEvents {
 			dropped++
 		} else {
 			rest = append(rest, encoded[:length]...)

@@ -140,7 +140,7 @@ func TestNoNoticeOvertakesTheWatchesThatWaitForResentFragments(t *testing.T) {
 	for _, response := range r.responses {
 		order = append(order, response.WatchId)
 	}
-	if order = slices.Compact(order); !slices.Equal(order, []int64{0, 1, watching.WholeStream}) {
+	if order = slices.Compact(order); !slices.Equal(order, []int64{0, 1, api.WholeStream}) {
 		t.Errorf("the responses are for %v", order)
 	}
 	r.setBehind(false)

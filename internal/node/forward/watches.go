@@ -147,7 +147,7 @@ func (ws *watches) take(id int64, r watching.Response) verdict {
 	if r.Created {
 		return ws.takeCreation(id, r)
 	}
-	if id == watching.WholeStream && isNotice(r) {
+	if id == api.WholeStream && isNotice(r) {
 		return ws.takeProgress(r)
 	}
 	w := ws.byID[id]
@@ -197,7 +197,7 @@ func (ws *watches) takeCreation(id int64, r watching.Response) verdict {
 }
 
 func (ws *watches) takeProgress(r watching.Response) verdict {
-	if isAmbiguous := ws.byID[watching.WholeStream] != nil; isAmbiguous { // It may be only that watch's notice.
+	if isAmbiguous := ws.byID[api.WholeStream] != nil; isAmbiguous { // It may be only that watch's notice.
 		return show
 	}
 	if !ws.probedAt.IsZero() && ws.recreating == 0 {

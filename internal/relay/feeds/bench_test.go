@@ -19,7 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
-const wholeStream = watching.WholeStream
+const wholeStream = api.WholeStream
 
 var progressRequest = watching.ProgressRequest
 

@@ -75,7 +75,7 @@ func (set *Set) newFeed(s *stream) *feed {
 
 // idAtReplica gives a watch whose client chose the ID -1 another, or its notices would pass for the whole stream's.
 func (set *Set) idAtReplica(id int64) int64 {
-	if id == watching.WholeStream {
+	if id == api.WholeStream {
 		return set.alias
 	}
 	return id

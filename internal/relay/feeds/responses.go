@@ -55,7 +55,7 @@ func (f *feed) take(encoded encodedResponse) {
 	switch t := f.topics[r.id]; {
 	case r.Created && len(f.creating) > 0:
 		f.takeCreation(queue.TakeFirst(&f.creating), &r)
-	case r.id == watching.WholeStream:
+	case r.id == api.WholeStream:
 		f.takeProgress(&r)
 	case t != nil:
 		f.takeForTopic(t, &r)

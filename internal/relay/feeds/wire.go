@@ -8,16 +8,13 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
-// The fields of etcd's messages that the relay looks at.
+// The fields of an event that the relay looks at.
 const (
-	responseHeader, responseID, responseCreated, responseCanceled       = 1, 2, 3, 4
-	responseCompacted, responseReason, responseFragment, responseEvents = 5, 6, 7, 11
-
-	headerCluster, headerMember, headerRevision, headerTerm = 1, 2, 3, 4
-
 	eventKV       = 2
 	kvModRevision = 3
 )
@@ -66,26 +63,26 @@ func (r *response) parse(encoded []byte) error {
 		}
 		end := len(encoded) - len(all.rest)
 		switch all.number {
-		case responseHeader:
+		case etcdfield.Header:
 			r.header = parseHeader(all.bytes)
 			idBegins, idEnds = end, end
-		case responseID:
+		case etcdfield.WatchID:
 			r.id = int64(all.value)
 			idEnds = end
-		case responseCreated:
+		case etcdfield.WatchCreated:
 			r.Created = all.value != 0
-		case responseCanceled:
+		case etcdfield.WatchCanceled:
 			r.Canceled = all.value != 0
-		case responseCompacted:
+		case etcdfield.WatchCompacted:
 			r.Compacted = all.value != 0
-		case responseReason:
+		case etcdfield.WatchReason:
 			r.reason = string(all.bytes)
-		case responseFragment:
+		case etcdfield.WatchFragment:
 			r.Fragment = all.value != 0
-		case responseEvents:
+		case etcdfield.WatchEvents:
 			lastEvent = all.bytes
 		}
-		if all.number < responseEvents {
+		if all.number < etcdfield.WatchEvents {
 			headEnds = end
 		}
 	}
@@ -116,7 +113,7 @@ func ParseHead(head, events []byte) (id int64, _ watching.Response) {
 
 // RevisionOf returns the revision in the header of any of etcd's responses, or zero.
 func RevisionOf(encoded []byte) int64 {
-	return parseHeader(field(encoded, responseHeader).bytes).revision
+	return parseHeader(field(encoded, etcdfield.Header).bytes).revision
 }
 
 // headFor returns the head with another watch ID. Most of a topic's watches have the same, and so share one.
@@ -127,7 +124,7 @@ func (r *response) headFor(id int64) []byte {
 	head := make([]byte, 0, len(r.beforeID)+1+protowire.SizeVarint(uint64(id))+len(r.afterID))
 	head = append(head, r.beforeID...)
 	if id != 0 {
-		head = protowire.AppendTag(head, responseID, protowire.VarintType)
+		head = protowire.AppendTag(head, etcdfield.WatchID, protowire.VarintType)
 		head = protowire.AppendVarint(head, uint64(id))
 	}
 	r.id = id
@@ -181,13 +178,13 @@ type header struct {
 func parseHeader(encoded []byte) (h header) {
 	for f := (fields{rest: encoded}); f.next(); {
 		switch f.number {
-		case headerCluster:
+		case etcdfield.HeaderCluster:
 			h.cluster = f.value
-		case headerMember:
+		case etcdfield.HeaderMember:
 			h.member = f.value
-		case headerRevision:
+		case etcdfield.HeaderRevision:
 			h.revision = int64(f.value)
-		case headerTerm:
+		case etcdfield.HeaderTerm:
 			h.term = f.value
 		}
 	}
@@ -202,7 +199,7 @@ func (h *header) update(other header) {
 }
 
 func (h header) refusal(reason string) []byte {
-	return h.encode(&pb.WatchResponse{WatchId: watching.WholeStream, Created: true, Canceled: true, CancelReason: reason})
+	return h.encode(&pb.WatchResponse{WatchId: api.WholeStream, Created: true, Canceled: true, CancelReason: reason})
 }
 
 func (h header) cancellation(id int64) []byte {

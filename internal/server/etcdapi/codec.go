@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -80,35 +81,26 @@ func header(st *service.Status, revision int64) *pb.ResponseHeader {
 }
 
 // The header is field 1 of every etcd response. The rest are its own fields.
-const (
-	headerField = 1
-
-	clusterField  = 1
-	memberField   = 2
-	revisionField = 3
-	termField     = 4
-
-	// maxHeaderBytes allows for a tag and a length, and four numbers with their tags.
-	maxHeaderBytes = 2 + 4*(1+binary.MaxVarintLen64)
-)
+// maxHeaderBytes allows for a tag and a length, and four numbers with their tags.
+const maxHeaderBytes = 2 + 4*(1+binary.MaxVarintLen64)
 
 // replaceHeader cuts the header from the front of a response that the backend has encoded, and appends to
 // the empty buffer a full one with the same revision. Head and then rest make a canonical response, and
 // rest is not copied. A second header would not do: protobuf says to merge the two, but protobuf.js keeps the last.
 func replaceHeader(buffer []byte, st *service.Status, response []byte) (head, rest []byte) {
 	revision, rest := cutHeader(response)
-	head = append(protowire.AppendTag(buffer, headerField, protowire.BytesType), 0)
-	head = appendNumber(head, clusterField, st.HeaderClusterID)
-	head = appendNumber(head, memberField, st.MemberID)
-	head = appendNumber(head, revisionField, revision)
-	head = appendNumber(head, termField, st.Term)
+	head = append(protowire.AppendTag(buffer, etcdfield.Header, protowire.BytesType), 0)
+	head = appendNumber(head, etcdfield.HeaderCluster, st.HeaderClusterID)
+	head = appendNumber(head, etcdfield.HeaderMember, st.MemberID)
+	head = appendNumber(head, etcdfield.HeaderRevision, revision)
+	head = appendNumber(head, etcdfield.HeaderTerm, st.Term)
 	head[1] = byte(len(head) - 2)
 	return head, rest
 }
 
 // cutHeader returns the revision in a canonical response's header, if it has one, and what follows that.
 func cutHeader(response []byte) (revision uint64, rest []byte) {
-	if len(response) == 0 || uint64(response[0]) != protowire.EncodeTag(headerField, protowire.BytesType) {
+	if len(response) == 0 || uint64(response[0]) != protowire.EncodeTag(etcdfield.Header, protowire.BytesType) {
 		return 0, response
 	}
 	fields, size := protowire.ConsumeBytes(response[1:])
@@ -121,7 +113,7 @@ func cutHeader(response []byte) (revision uint64, rest []byte) {
 		if n < 0 {
 			break
 		}
-		if fields[0]>>3 == revisionField {
+		if fields[0]>>3 == etcdfield.HeaderRevision {
 			revision = value
 		}
 		fields = fields[1+n:]

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -52,12 +53,11 @@ func shapeOfCall(ctx context.Context, op api.Op, body []byte) shape {
 
 // shapeOf runs on the poller, so it looks at maxFields at most.
 func shapeOf(op api.Op, body []byte) shape {
-	const putPrevKV, deletePrevKV = 4, 3
 	switch op {
 	case api.Op_OP_PUT:
-		return shape{writes: true, returnsKeys: mayHave(body, putPrevKV)}
+		return shape{writes: true, returnsKeys: mayHave(body, etcdfield.PutPrevKV)}
 	case api.Op_OP_DELETE_RANGE:
-		return shape{writes: true, returnsKeys: mayHave(body, deletePrevKV)}
+		return shape{writes: true, returnsKeys: mayHave(body, etcdfield.DeletePrevKV)}
 	case api.Op_OP_TXN:
 		return shapeOfTxn(body, new(2*maxFields), new(0))
 	}

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/etcdfield"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
@@ -32,8 +34,7 @@ func (r watchResponse) size() int { return len(r.head) + len(r.events) + respons
 
 // notice returns r decoded, or nil if it has events. It decodes none of those.
 func (r watchResponse) notice() *pb.WatchResponse {
-	const eventsField = 11
-	if len(r.events) > 0 || mayHave(r.head, eventsField) {
+	if len(r.events) > 0 || mayHave(r.head, etcdfield.WatchEvents) {
 		return nil
 	}
 	resp := new(pb.WatchResponse)
@@ -45,14 +46,12 @@ func (r watchResponse) notice() *pb.WatchResponse {
 
 // isProgress reports whether r says how far all of its stream's watches have got.
 func (r watchResponse) isProgress() bool {
-	const wholeStream = -1
 	resp := r.notice()
-	return resp.GetWatchId() == wholeStream && !resp.Created && !resp.Canceled
+	return resp.GetWatchId() == api.WholeStream && !resp.Created && !resp.Canceled
 }
 
 func (r watchResponse) refusesToken() bool {
-	const reasonField = 6
-	return mayHave(r.head, reasonField) && r.notice().GetCancelReason() == rpctypes.ErrGRPCInvalidAuthToken.Error()
+	return mayHave(r.head, etcdfield.WatchReason) && r.notice().GetCancelReason() == rpctypes.ErrGRPCInvalidAuthToken.Error()
 }
 
 // backlogs is what a server's sinks share.

@@ -44,7 +44,7 @@ func expectBounce(t *testing.T, c rawClient, stream uint32) {
 func TestABounceIsARefusalTooUnlessItGoesThroughAProxy(t *testing.T) {
 	f := start(t, testLimits, true)
 	bounce := func(s script) rawClient {
-		c := f.play(t, s.openAsEtcd(1, "/t/Hold").frame(http2.FrameData, http2.FlagDataEndStream, 1, make([]byte, messageHeadBytes)))
+		c := f.play(t, s.openAsEtcd(1, "/t/Hold").frame(http2.FrameData, http2.FlagDataEndStream, 1, make([]byte, MessageHeadBytes)))
 		(<-f.held).Redirect(errElsewhere)
 		return c
 	}

@@ -108,7 +108,7 @@ func newConn(s *Server, socket Socket) *conn {
 }
 
 // mostUnread is more than a stream is ever given credit for.
-func (l Limits) mostUnread() int { return messageHeadBytes + l.MessageBytes + defaultWindow }
+func (l Limits) mostUnread() int { return MessageHeadBytes + l.MessageBytes + defaultWindow }
 
 // reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
 // on a stream that it closed itself they are an error. Rather than remember each closed stream, the

@@ -17,8 +17,8 @@ const (
 	defaultWindow = 1<<16 - 1
 	maxWindow     = 1<<31 - 1
 	maxStreamID   = 1<<31 - 1
-	// messageHeadBytes are gRPC's: whether the message is compressed, and its length.
-	messageHeadBytes = 5
+	// MessageHeadBytes are gRPC's: whether the message is compressed, and its length.
+	MessageHeadBytes = 5
 	priorityBytes    = 5
 	// maxStatusBytes keeps the trailers within one frame, even if every byte must be escaped.
 	maxStatusBytes = 4 << 10

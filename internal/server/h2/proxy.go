@@ -62,7 +62,7 @@ func (c *conn) changeSetting(id http2.SettingID, value int) {
 }
 
 // wideWindow holds any request.
-func (l *Limits) wideWindow() int { return messageHeadBytes + l.MessageBytes }
+func (l *Limits) wideWindow() int { return MessageHeadBytes + l.MessageBytes }
 
 // mostUnread is Limits.mostUnread for this connection's windows. It needs c.mu.
 func (c *conn) mostUnread() int {

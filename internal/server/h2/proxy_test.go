@@ -15,7 +15,7 @@ func TestAProxyNeedsNoCreditWhileThereIsRoom(t *testing.T) {
 		streams uint32
 		window  int
 	}{
-		"a proxy":        {100, messageHeadBytes + testLimits.MessageBytes},
+		"a proxy":        {100, MessageHeadBytes + testLimits.MessageBytes},
 		"a gRPC library": {0, requestWindow},
 	} {
 		f := start(t, testLimits, true)

@@ -144,7 +144,7 @@ func pattern(n int) []byte {
 }
 
 func TestMessagesOfEverySizePassBothWaysAtOnce(t *testing.T) {
-	sizes := []int{0, 1, maxFrameBytes - messageHeadBytes, maxFrameBytes, defaultWindow + 1, 1 << 20, 3, 1 << 20, 1 << 20, 200}
+	sizes := []int{0, 1, maxFrameBytes - MessageHeadBytes, maxFrameBytes, defaultWindow + 1, 1 << 20, 3, 1 << 20, 1 << 20, 200}
 	for _, polled := range []bool{true, false} {
 		conn := start(t, testLimits, polled).dial(t)
 		var callers sync.WaitGroup
@@ -323,7 +323,7 @@ func TestATrialWaitsForRequestsThatAreOnTheirWay(t *testing.T) {
 		then   script
 		mobile bool
 	}{
-		"it was another call": {script{}.frame(http2.FrameData, http2.FlagDataEndStream, 3, make([]byte, messageHeadBytes)), true},
+		"it was another call": {script{}.frame(http2.FrameData, http2.FlagDataEndStream, 3, make([]byte, MessageHeadBytes)), true},
 		"it is never known":   {script{}.cancel(3), false},
 	} {
 		t.Run(name, func(t *testing.T) {

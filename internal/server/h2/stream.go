@@ -84,7 +84,7 @@ type Stream struct {
 	scheduled   bool // it is in conn.brief, conn.ready or conn.ending
 	closed      bool // nothing more is sent or received
 
-	firstHead  [messageHeadBytes]byte // these spare two allocations to a response that waits behind no other
+	firstHead  [MessageHeadBytes]byte // these spare two allocations to a response that waits behind no other
 	firstParts [4][]byte
 }
 
@@ -322,7 +322,7 @@ func (s *Stream) forgetIfDone() {
 // nextMessage returns the length, with its head, of the next request, and whether all of it is here.
 // It fails the call if that request is unacceptable.
 func (s *Stream) nextMessage() (n int, whole bool) {
-	if len(s.unread) < messageHeadBytes {
+	if len(s.unread) < MessageHeadBytes {
 		return 0, false
 	}
 	switch length, limit := binary.BigEndian.Uint32(s.unread[1:]), s.conn.server.limits.MessageBytes; {
@@ -332,7 +332,7 @@ func (s *Stream) nextMessage() (n int, whole bool) {
 		// Clients know this text from grpc-go.
 		s.end(trailersOf(status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, limit)))
 	default:
-		n = messageHeadBytes + int(length)
+		n = MessageHeadBytes + int(length)
 		return n, n <= len(s.unread)
 	}
 	return 0, false
@@ -340,7 +340,7 @@ func (s *Stream) nextMessage() (n int, whole bool) {
 
 // consume takes a message of n bytes, with its head, from the unread ones.
 func (s *Stream) consume(n int) (message []byte) {
-	message, s.unread = s.unread[messageHeadBytes:n:n], s.unread[n:]
+	message, s.unread = s.unread[MessageHeadBytes:n:n], s.unread[n:]
 	s.consumed += n
 	s.stats.Received(len(message))
 	if s.consumed+cap(s.unread) > 2*max(n, smallMessageBytes) {
@@ -419,7 +419,7 @@ func (s *Stream) grant(n int) {
 
 // sizeOf includes the message's head.
 func sizeOf(parts [][]byte) int {
-	size := messageHeadBytes
+	size := MessageHeadBytes
 	for _, p := range parts {
 		size += len(p)
 	}
@@ -428,7 +428,7 @@ func sizeOf(parts [][]byte) int {
 
 // queue adds a response for which room has been made.
 func (s *Stream) queue(parts [][]byte) {
-	length := sizeOf(parts) - messageHeadBytes
+	length := sizeOf(parts) - MessageHeadBytes
 	s.stats.Sent(length)
 	var head []byte
 	if s.unsentBytes == 0 {
@@ -437,7 +437,7 @@ func (s *Stream) queue(parts [][]byte) {
 	}
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
 	s.unsent = append(s.unsent, parts...)
-	s.unsentBytes += messageHeadBytes + length
+	s.unsentBytes += MessageHeadBytes + length
 	s.chargeKnownCaller()
 	s.settle(0)
 	s.schedule()

@@ -22,8 +22,7 @@ import (
 // last, so chunks cannot be dropped or swapped. Base is the number of the file
 // that begins this one's chain.
 const (
-	magic         = "STDYHCKP"
-	formatVersion = version.Checkpoint
+	magic = "STDYHCKP"
 
 	chunkHeaderBytes = 8
 	trailerBytes     = 56 // without the cursor
@@ -65,7 +64,7 @@ func (t trailer) encode() []byte {
 		b = le.AppendUint64(b, n)
 	}
 	b = le.AppendUint32(le.AppendUint32(b, t.lastSum), uint32(len(t.Cursor)))
-	b = le.AppendUint32(append(b, magic...), formatVersion)
+	b = le.AppendUint32(append(b, magic...), version.Checkpoint)
 	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
@@ -90,8 +89,8 @@ func readTrailer(file io.ReaderAt, size int64) (trailer, error) {
 	if le.Uint32(b[52:]) != crc32.Checksum(whole[:len(whole)-4], castagnoli) {
 		return trailer{}, corrupt
 	}
-	if found := le.Uint32(b[48:]); found != formatVersion {
-		return trailer{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
+	if found := le.Uint32(b[48:]); found != version.Checkpoint {
+		return trailer{}, &version.FormatError{What: "it", Found: int(found), Readable: version.Checkpoint}
 	}
 	t := trailer{number: le.Uint64(b), base: le.Uint64(b[8:]), lastSum: le.Uint32(b[32:])}
 	t.Meta = Meta{le.Uint64(b[16:]), le.Uint64(b[24:]), append([]byte(nil), whole[:cursorBytes]...)}

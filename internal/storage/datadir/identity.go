@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	identityName = "identity"
-	// folderFormat covers the folder as a whole: which files it has, and what they mean.
-	folderFormat     = version.Folder
+	identityName     = "identity"
 	maxIdentityBytes = 64 << 10
 )
 
@@ -127,8 +125,8 @@ func checkIdentity(folder vfs.FS, id Identity) (labelState, error) {
 		return 0, err
 	case copies == 0:
 		return labelUnreadable, nil
-	case l.Format < version.OldestFolder || l.Format > folderFormat:
-		return 0, &version.FormatError{What: "the data folder", Found: l.Format, Readable: folderFormat}
+	case l.Format < version.OldestFolder || l.Format > version.Folder:
+		return 0, &version.FormatError{What: "the data folder", Found: l.Format, Readable: version.Folder}
 	case l.ClusterID != id.ClusterID:
 		return 0, fmt.Errorf("%w: to %q of cluster %x, while this is %q of cluster %x",
 			ErrOtherCluster, l.Name, l.ClusterID, id.Name, id.ClusterID)
@@ -137,14 +135,14 @@ func checkIdentity(folder vfs.FS, id Identity) (labelState, error) {
 			l.Name, l.MemberID, id.Name, id.MemberID)
 	case copies == 1:
 		return labelWorn, nil
-	case l.Format != folderFormat:
+	case l.Format != version.Folder:
 		return labelOld, nil
 	}
 	return labelIntact, nil
 }
 
 func writeIdentity(folder vfs.FS, id Identity) error {
-	return replaceFile(folder, identityName, encodeLabel(label{folderFormat, id}))
+	return replaceFile(folder, identityName, encodeLabel(label{version.Folder, id}))
 }
 
 // replaceFile leaves either the old contents or the new ones, whenever the power fails.

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -250,7 +251,7 @@ func TestOpensAgainAndAgainOnAFullDisk(t *testing.T) {
 }
 
 func FuzzIdentity(f *testing.F) {
-	f.Add(encodeLabel(label{folderFormat, self}))
+	f.Add(encodeLabel(label{version.Folder, self}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if l, copies := decodeLabel(b); copies > 0 {
 			if again, copies := decodeLabel(encodeLabel(l)); again != l || copies != 2 {

@@ -22,8 +22,7 @@ import (
 //
 // Size is what the file is known to have had durably, which no crash takes back. In format 1 it is zero.
 const (
-	magic         = "STDYHLOG"
-	formatVersion = version.Log
+	magic = "STDYHLOG"
 
 	headerBytes      = 48
 	entryHeaderBytes = 13
@@ -66,7 +65,7 @@ type header struct {
 }
 
 func (h header) encode() []byte {
-	b := le.AppendUint32([]byte(magic), formatVersion)
+	b := le.AppendUint32([]byte(magic), version.Log)
 	b = le.AppendUint32(le.AppendUint32(b, uint32(h.number)), uint32(min(h.size, math.MaxUint32)))
 	b = appendNumbers(b, h.salt, h.owner.ClusterID, h.owner.MemberID)
 	return le.AppendUint32(b, checksum(b))
@@ -79,8 +78,8 @@ func decodeHeader(b []byte) (header, error) {
 		return header{}, errMalformed
 	}
 	found := le.Uint32(b[8:])
-	if found < version.OldestLog || found > formatVersion {
-		return header{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
+	if found < version.OldestLog || found > version.Log {
+		return header{}, &version.FormatError{What: "it", Found: int(found), Readable: version.Log}
 	}
 	return header{
 		number: uint64(le.Uint32(b[12:])), size: int64(le.Uint32(b[16:])), format: found,

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
-	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // A voter is what a voter last said of its disk.
@@ -158,7 +158,7 @@ func (d disks) historyWithin(spare int64) int64 { return min(max(spare-d.LogNeed
 
 // keptLimit gives results a quarter of the room that is left, which the newest may pass by half. They cannot be refused as growth is.
 func (d disks) keptLimit(left int64) int64 {
-	if kept := max(left/4, d.LeastHistory/2, 1); kept < store.MaxKeptResultBytes {
+	if kept := max(left/4, d.LeastHistory/2, 1); kept < session.MaxKeptBytes {
 		return kept
 	}
 	return 0

@@ -22,8 +22,8 @@ const (
 	termsAnEpoch = 1 << 40
 	// termsAFounding is the size of the blocks of the first epoch, in one of which a restored cluster begins.
 	termsAFounding = 1 << 20
-	// maxTerm is the limit on the terms that replicas take from each other.
-	maxTerm = 1 << 62
+	// MaxNumber limits the terms and indexes that replicas take from each other. It is beyond any real one, and leaves room to count on.
+	MaxNumber = 1 << 62
 	// A new epoch uses up at most this fraction of those that are left.
 	epochShare = 1024
 	// maxAncestors is how many restores back a client may have last heard of its cluster, and still follow it.
@@ -36,7 +36,7 @@ func Epoch(term uint64) uint64 { return term - term%termsAnEpoch }
 // NextEpoch returns a term in a later epoch. It is drawn from about 2^51, because members that are absent may
 // have begun epochs of their own, and no term may have two leaders. Half of the epoch is left for later terms.
 func NextEpoch(term uint64, random *rand.Rand) uint64 {
-	epochsLeft := (maxTerm - min(term, maxTerm)) / termsAnEpoch
+	epochsLeft := (MaxNumber - min(term, MaxNumber)) / termsAnEpoch
 	skipped := random.Uint64N(epochsLeft/epochShare + 1)
 	return Epoch(term) + (1+skipped)*termsAnEpoch + random.Uint64N(termsAnEpoch/2)
 }

@@ -57,7 +57,7 @@ func TestErasRiseAndLeaveRoom(t *testing.T) {
 	random, term := rand.New(rand.NewPCG(1, 2)), uint64(3)
 	for range 10_000 {
 		next := NextEpoch(term, random)
-		if Epoch(next) <= term || Epoch(next+era/2-1) != Epoch(next) || next >= maxTerm {
+		if Epoch(next) <= term || Epoch(next+era/2-1) != Epoch(next) || next >= MaxNumber {
 			t.Fatalf("term %d was followed by %d", term, next)
 		}
 		term = next

@@ -3,6 +3,7 @@ package lineage
 import (
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -50,9 +51,8 @@ func (l Lineage) WithPool(ids []uint64) Lineage {
 }
 
 func digest(ids []uint64) (sum uint64) {
-	const spread = 0x9e3779b97f4a7c15
 	for _, id := range ids {
-		sum = (sum + id) * spread
+		sum = (sum + id) * splitmix.Gamma
 	}
 	return sum
 }

@@ -6,9 +6,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
-// Never is the time of a step that a call has not taken.
-const Never = unknown
-
 // Stamps are the times of a call's steps in the frontend. One that is earlier than the step before counts as simultaneous.
 type Stamps struct {
 	// Age is how long the call had taken before all these. Members are named only for a large part of the whole.

@@ -1,6 +1,7 @@
 package lessor
 
 import (
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -14,8 +15,6 @@ const (
 	displacedBit = 60 // the record is only a stamp
 	reprievedBit = 61 // the number of reprieves follows the record
 	stallBit     = 62 // the record is only a lease.Stall
-	// stampsFormat is the first format of the state that has each lease's latest renewal.
-	stampsFormat = 10
 )
 
 // Records is how many records Stage encodes.
@@ -67,7 +66,7 @@ func (l *Lessor) Import(d *codec.Decoder, format uint8, clock int64, hasKeys fun
 			Owner:  uint32(packed>>ttlBits) & session.OwnerMask,
 			Scaled: packed>>scaledBit&1 != 0, Chosen: packed>>chosenBit&1 != 0,
 		}
-		if format >= stampsFormat {
+		if format >= version.FirstState {
 			each.Renewal = lease.Stamp{Sender: d.Uint(), Sequence: d.Uint()}
 		}
 		if packed>>reprievedBit&1 != 0 {

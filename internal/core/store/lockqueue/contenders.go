@@ -15,12 +15,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
-const (
-	// withdrawableFormat is the first format of the state that has the set.
-	withdrawableFormat = 10
-	// PrefixBytes is as much of a key as the set copies.
-	PrefixBytes = 256
-)
+// PrefixBytes is as much of a key as the set copies.
+const PrefixBytes = 256
 
 // A withdrawableSet holds the keys for which api.Withdrawable holds. It is replicated state, but
 // changes with no revision or event, so that a client's mutex that finds its key still only reads.
@@ -119,7 +115,7 @@ func (w *withdrawableSet) stage(withTickets bool) func([]byte, int) ([]byte, boo
 
 func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 	w := newWithdrawableSet()
-	if format < withdrawableFormat {
+	if format < version.FirstState {
 		return w
 	}
 	for create := d.Int(); create != 0 && !d.Short(); create = d.Int() {

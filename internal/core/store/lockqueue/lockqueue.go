@@ -49,12 +49,9 @@ type Rules struct {
 	Entry, Cluster uint32
 }
 
-func (r Rules) marksKeys() bool          { return r.Entry >= withdrawableRules }
+func (r Rules) marksKeys() bool          { return r.Entry >= version.FirstRules }
 func (r Rules) hasTickets() bool         { return r.Cluster >= version.Third }
 func (r Rules) recordsWithdrawals() bool { return r.Cluster >= version.Fourth }
-
-// withdrawableRules is the first edition of the rules that has withdrawable keys.
-const withdrawableRules = 3
 
 // Queues is what one store knows of all its locks' lines. It belongs to the store's goroutine.
 type Queues struct {

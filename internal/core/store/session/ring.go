@@ -53,9 +53,7 @@ func (r *ring) prefetch() {
 // These limits are part of the state machine. A result that they keep out of a ring spills, and is
 // charged to its sender. So a crowded ring costs time, and never a result.
 const (
-	// ringRules is the first edition of the rules in which a ring may outgrow freeResults, or hold
-	// results of over earlyResultBytes.
-	ringRules        = 3
+	// Before version.FirstRules, a ring could neither outgrow freeResults nor hold results of over earlyResultBytes.
 	earlyResultBytes = 24
 
 	freeResults     = 4       // for each session, and so bounded by MaxSessions
@@ -70,7 +68,7 @@ const maxIdleCells = 1 << 18
 
 // ringSpace makes every change to the sessions' rings, and counts what they hold.
 type ringSpace struct {
-	mayGrow bool // the latest entry has ringRules
+	mayGrow bool // the latest entry has version.FirstRules
 	extra   int  // results beyond each ring's freeResults
 	idle    int  // empty cells, which may differ between replicas
 }

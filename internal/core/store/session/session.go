@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
@@ -166,7 +167,7 @@ func (ss *Cache) BeginEntry(e *wire.Entry, sparesNewest bool) {
 	ss.sparesNewest = sparesNewest
 	ss.undivided = !e.GetDivideSessions()
 	ss.loweredLimit = int(e.GetKeptResultBytes())
-	ss.rings.mayGrow = e.GetRules() >= ringRules
+	ss.rings.mayGrow = e.GetRules() >= version.FirstRules
 }
 
 // Divided reports whether the latest entry divides the limits among tenants.

@@ -20,11 +20,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
-const (
-	messageHeadBytes = 5
-	// costOfMessageByte is for a request and what is decoded from it.
-	costOfMessageByte = 4
-)
+// costOfMessageByte is for a request and what is decoded from it.
+const costOfMessageByte = 4
 
 // WithGRPC serves gRPC on the connections of net/http, and leaves other requests to next. Those are a proxy's, which
 // speaks HTTP/1.1 with trailers, or offered both versions and may mix gRPC with JSON.
@@ -116,7 +113,7 @@ func (c *grpcCall) readBy(deadline time.Time) {
 }
 
 func (c *grpcCall) Recv() ([]byte, error) {
-	var head [messageHeadBytes]byte
+	var head [h2.MessageHeadBytes]byte
 	c.readBy(time.Time{})
 	if _, err := io.ReadFull(c.body, head[:]); err != nil {
 		return nil, err
@@ -132,7 +129,7 @@ func (c *grpcCall) Recv() ([]byte, error) {
 		return nil, err
 	}
 	if c.bothWays || length > unpacedCost/costOfByte {
-		if err := c.meter.Pace(c.ctx, messageHeadBytes+length); err != nil {
+		if err := c.meter.Pace(c.ctx, h2.MessageHeadBytes+length); err != nil {
 			return nil, err
 		}
 	}

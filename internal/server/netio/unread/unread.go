@@ -21,8 +21,6 @@ const (
 	sampleSockets = 16
 	// crowd is how many of a sample's sockets must be unread. Fewer may be held back for their own clients' excess.
 	crowd = 3
-	// forgetAfter is the longest wait that can matter.
-	forgetAfter = lease.LongestUnreadMillis * time.Millisecond
 )
 
 // A Gauge times one replica's input. The zero value is ready. Add is safe for concurrent
@@ -91,7 +89,7 @@ func (g *Gauge) socketWait(now time.Duration) time.Duration {
 	for len(g.samples) > 0 {
 		oldest := &g.samples[0]
 		oldest.marks = slices.DeleteFunc(oldest.marks, mark.passed)
-		if age := now - oldest.at; len(oldest.marks) >= crowd && age <= forgetAfter {
+		if age := now - oldest.at; len(oldest.marks) >= crowd && age <= lease.LongestUnread {
 			return age
 		}
 		g.samples = slices.Delete(g.samples, 0, 1)
