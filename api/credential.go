@@ -190,3 +190,7 @@ func LapseOfReceipt(receipt []byte) int64 {
 	}
 	return int64(binary.BigEndian.Uint64(rest))
 }
+
+// RenewReceiptEvery is how often a client or a relay asks for a later Receipt. That is also how the voters know that a
+// simple token is in use.
+const RenewReceiptEvery = ReceiptLife / 6

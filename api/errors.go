@@ -3,6 +3,7 @@ package api
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -80,3 +81,6 @@ func Inconclusive(err error) bool {
 func Unsettled(err error) bool {
 	return errors.Is(err, ErrForgotten) || errors.Is(err, ErrNotOwner)
 }
+
+// RetryAfter is how long a client that is refused for overload is asked to stay away.
+const RetryAfter = 100 * time.Millisecond

@@ -331,3 +331,6 @@ func (f *Failure) Err() error {
 	}
 	return status.Error(code, strings.Clone(f.Message))
 }
+
+// MaxKeptResultBytes is the most of a write's result that the cluster keeps for a retry. It is part of the state machine.
+const MaxKeptResultBytes = 2 << 20

@@ -85,3 +85,11 @@ func (r Rival) Replaces(own History) bool {
 	}
 	return 2*r.Serving > r.Configured || r.Serving > 0 && r.Leaderless >= StrandedAfter
 }
+
+// LeaderlessGrace is how long a leader must be missing before calls that require one fail. A routine change of leader
+// is over in milliseconds.
+const LeaderlessGrace = time.Second
+
+// StreamGrace is the same for watches, renewals and logins, which etcd ends only after three election timeouts. Clients give up
+// their watches on hearing it. It outlasts the 3 s that a replica may need to find another way to its peers.
+const StreamGrace = 4 * time.Second

@@ -44,3 +44,9 @@ func MarkLaterPage(r *pb.RangeRequest) { mark(r, LaterPageField) }
 func mark(r *pb.RangeRequest, field protowire.Number) {
 	r.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.VarintType), 1))
 }
+
+// FirstChunkKeys is how many keys the first chunk of a RangeStream has.
+const FirstChunkKeys = 10
+
+// ChunkBytes is the size that later chunks aim for, judging by the keys in the one before. It is half of the default limit on a request.
+const ChunkBytes = 768 << 10

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -66,14 +65,11 @@ func (a address) withTLS(config *tls.Config) address {
 	return a
 }
 
-// connectTimeout ends an attempt on one address before the kernel's own retries grow far apart.
-const connectTimeout = 2500 * time.Millisecond
-
 type dialFunc func(ctx context.Context, network, target string) (net.Conn, error)
 
 // dialSocket leaves TCP keep-alives off, since notices show that a connection is alive.
 func dialSocket(ctx context.Context, network, target string) (net.Conn, error) {
-	d := &net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
+	d := &net.Dialer{KeepAlive: -1, Timeout: dial.Timeout}
 	if network == "tcp" {
 		return dial.TCP(ctx, d, target)
 	}

@@ -170,7 +170,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	if len(c.command.Credential) > 0 && len(c.command.Body) > api.SmallFrameBytes/2 {
 		l.hold(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.command.Credential})
 	}
-	if l.hold(api.Kind_KIND_REQUEST, &r.request); len(c.command.Body) > largeBytes {
+	if l.hold(api.Kind_KIND_REQUEST, &r.request); len(c.command.Body) > routing.LargeBytes {
 		c.upload = upload{l, routing.NewUpload(l.queued)}
 	}
 	r.retries.leave(c)

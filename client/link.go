@@ -120,7 +120,7 @@ func (l *link) readFrames() error {
 			return err
 		}
 		spare := frameBuffers.get()
-		if size > largeBytes {
+		if size > routing.LargeBytes {
 			l.router.arrives(l, frames.NextAnswerID(), size)
 		} else {
 			spare.bytes = slices.Grow(spare.bytes, size)
@@ -205,9 +205,9 @@ func (l *link) flush(out *buffer) {
 func (l *link) drain(out *buffer, from int) {
 	for ; out != nil; out, from = l.nextBatch(out), 0 {
 		l.seal(out)
-		for ; from < len(out.bytes); from += largeBytes {
+		for ; from < len(out.bytes); from += routing.LargeBytes {
 			l.written.Store(int64(from))
-			if _, err := l.socket.Write(out.bytes[from:min(from+largeBytes, len(out.bytes))]); err != nil {
+			if _, err := l.socket.Write(out.bytes[from:min(from+routing.LargeBytes, len(out.bytes))]); err != nil {
 				l.router.broken(l, err)
 				return
 			}

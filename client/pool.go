@@ -63,8 +63,8 @@ type pool struct {
 
 	ledAt      time.Time // when a connected replica last knew a leader
 	leaderLost time.Time // since when no connected replica has known a leader
-	noLeader   bool      // and that is noLeaderAfter ago
-	streamsEnd bool      // or even streamsEndAfter
+	noLeader   bool      // and that is api.LeaderlessGrace ago
+	streamsEnd bool      // or even api.StreamGrace
 
 	changed bool // calls and watches should look again
 }
@@ -109,8 +109,8 @@ func (p *pool) trackLeader(now time.Time) (next time.Time) {
 			*over, p.changed = true, true
 		}
 	}
-	setAfter(noLeaderAfter, &p.noLeader)
-	setAfter(streamsEndAfter, &p.streamsEnd)
+	setAfter(api.LeaderlessGrace, &p.noLeader)
+	setAfter(api.StreamGrace, &p.streamsEnd)
 	return next
 }
 

@@ -17,15 +17,9 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-const (
-	firstChunkKeys = 10
-	// chunkBytes is the size that chunks aim for, judging by the keys in the one before.
-	chunkBytes = 768 << 10
-)
-
 // RangeStream reads a range in chunks, all at one revision. As over gRPC, only the last has the header, the count and "more".
 func (s kvStub) RangeStream(ctx context.Context, in *pb.RangeRequest, _ ...grpc.CallOption) (pb.KV_RangeStreamClient, error) {
-	return &rangeStream{streamBase: streamBase{ctx: ctx}, kv: s, next: proto.CloneOf(in), limit: in.Limit, chunkKeys: firstChunkKeys}, nil
+	return &rangeStream{streamBase: streamBase{ctx: ctx}, kv: s, next: proto.CloneOf(in), limit: in.Limit, chunkKeys: api.FirstChunkKeys}, nil
 }
 
 type rangeStream struct {
@@ -48,7 +42,7 @@ func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
 		return nil, io.EOF
 	}
 	chunk := new(pb.RangeResponse)
-	for bytes := 0; s.next != nil && bytes < chunkBytes/2; {
+	for bytes := 0; s.next != nil && bytes < api.ChunkBytes/2; {
 		part, err := s.readPart()
 		if s.next == nil && s.end != nil {
 			s.end()
@@ -95,7 +89,7 @@ func (s *rangeStream) readPart() (*pb.RangeResponse, error) {
 	}
 	req.Serializable, req.Key = true, slices.Concat(page.Kvs[n-1].Key, []byte{0})
 	api.MarkLaterPage(req)
-	s.next, s.chunkKeys = req, max(1, min(8*n, n*chunkBytes/int64(proto.Size(page))))
+	s.next, s.chunkKeys = req, max(1, min(8*n, n*api.ChunkBytes/int64(proto.Size(page))))
 	return chunk, nil
 }
 

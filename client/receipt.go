@@ -16,9 +16,6 @@ import (
 // Over gRPC, a stream outlives its token. Here renewals and pages are commands, and watches move. So a client that cannot log in
 // again shows a receipt for its token; see api.Receipt. A relay gives none, but remembers the connections that keep asking.
 
-// receiptRest is how often each connection is asked for later receipts.
-const receiptRest = api.ReceiptLife / 6
-
 // A purpose is what a receipt is for.
 type purpose struct {
 	token string
@@ -130,7 +127,7 @@ func (r *router) outlast(given string, scope api.Scope) (_ purpose, release func
 // askReceipt is called for each notice.
 func (a *account) askReceipt(l *link, now time.Time) {
 	if a.receipts != nil && l.notice.GetServing() && !now.Before(l.receiptDue) {
-		l.receiptDue = now.Add(receiptRest)
+		l.receiptDue = now.Add(api.RenewReceiptEvery)
 		for _, p := range a.receipts.purposes() {
 			a.receipts.ask(l, p, now)
 		}
@@ -178,7 +175,7 @@ func (a *account) gotReceipt(receipt []byte) {
 // shuns reports whether renewals keep off l. A relay believes an expired token only on a connection that showed it in time,
 // so one link's refusal is final only if no other that is as good is left to try.
 func (p *pool) shuns(l *link, now time.Time) bool {
-	refused := func(l *link) bool { return now.Sub(l.refusedAt) < receiptRest }
+	refused := func(l *link) bool { return now.Sub(l.refusedAt) < api.RenewReceiptEvery }
 	return refused(l) && slices.ContainsFunc(p.links, func(other *link) bool {
 		return other.ready() && !refused(other) && other.endpoint.route.State() <= p.policy.Best()
 	})

@@ -5,13 +5,7 @@ import (
 	"time"
 )
 
-const (
-	defaultDialTimeout = 2 * time.Second
-	// noLeaderAfter is how long all replicas must lack a leader before WithRequireLeader takes effect.
-	noLeaderAfter = time.Second
-	// streamsEndAfter is the same for watches, renewals and logins. It outlasts the 3 s that a replica may need to find another way to its peers.
-	streamsEndAfter = 4 * time.Second
-)
+const defaultDialTimeout = 2 * time.Second
 
 var errSilent = errors.New("no notice came from the replica")
 

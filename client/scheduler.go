@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/routing"
 )
-
-// checkSpacing is the least time between two rounds of checks, so that what they send shares packets.
-const checkSpacing = time.Millisecond
 
 // While input waits to be read, deadlines are put off by restFactor times as long as it has, up to maxRest.
 const (
@@ -97,7 +95,7 @@ func (r *router) checkRescheduled(now time.Time) {
 	}
 	clear(due)
 	m.spare = due[:0]
-	m.setTimer(now.Add(checkSpacing), now)
+	m.setTimer(now.Add(routing.CheckSpacing), now)
 	r.schedulePlan(now)
 }
 
@@ -114,7 +112,7 @@ func (m *scheduler) restIfBehind(links []*link, clock time.Duration, now time.Ti
 			continue
 		}
 		if waited, unread := l.unreadFor(clock); unread {
-			m.restUntil = now.Add(min(max(restFactor*waited, 2*checkSpacing), maxRest))
+			m.restUntil = now.Add(min(max(restFactor*waited, 2*routing.CheckSpacing), maxRest))
 			return
 		}
 	}

@@ -15,10 +15,6 @@ import (
 // would only slow the first.
 
 const (
-	// largeBytes is the least request or answer whose transfer is followed.
-	largeBytes = 64 << 10
-	// keptResultBytes is the most of a write's result that the cluster keeps.
-	keptResultBytes = api.DefaultBodyBytes
 	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
 	stalledAfter = 100 * time.Millisecond
 	// An answer that is still arriving is checked every reviewEvery. One that is not needed is
@@ -71,7 +67,7 @@ func (r *router) arrives(l *link, answerID uint64, bytes int) {
 	if l.closed {
 		return
 	}
-	if bytes > keptResultBytes && r.calls.owesWrite(l) {
+	if bytes > api.MaxKeptResultBytes && r.calls.owesWrite(l) {
 		r.policy.Keep(l.endpoint.route, true)
 	}
 	if answerID != 0 {

@@ -440,3 +440,9 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 		r.startRaces(c, answered, now)
 	}
 }
+
+// LargeBytes is the least request or answer whose transfer a Router's owner follows.
+const LargeBytes = 64 << 10
+
+// CheckSpacing is the least time between two of an owner's passes over its unanswered calls, so that what they send shares packets.
+const CheckSpacing = time.Millisecond

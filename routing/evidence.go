@@ -17,10 +17,10 @@ const (
 	verdictUnits    = 4 // the least penalty while a verdict stands
 	penaltyHalfLife = 2 * time.Second
 
-	// A replica sends a notice every second. After silentAfter it is avoided, and after deadAfter its connection
+	// A replica sends a notice every second. After SilentAfter it is avoided, and after deadAfter its connection
 	// is closed even if there is no other, once the client can pay for a dial.
-	silentAfter = 2500 * time.Millisecond
-	deadAfter   = 2 * silentAfter
+	SilentAfter = 2500 * time.Millisecond
+	deadAfter   = 2 * SilentAfter
 	// electionGrace is how long after any replica gains or loses its leader the others have to follow.
 	electionGrace = 500 * time.Millisecond
 )
@@ -177,7 +177,7 @@ func (r *Router[T]) stateOf(e *Endpoint[T], now time.Duration) State {
 	switch {
 	case !e.notice.Serving:
 		return NotServing
-	case !r.pending(e.heardAt+silentAfter, now):
+	case !r.pending(e.heardAt+SilentAfter, now):
 		return Silent
 	case !e.notice.HasLeader && !r.pending(r.electionEnds, now):
 		return Leaderless
@@ -198,7 +198,7 @@ func (r *Router[T]) reputation(e *Endpoint[T], now time.Duration) State {
 func (r *Router[T]) collectVerdicts(now time.Duration) {
 	witnesses := make([]*Endpoint[T], 0, 8)
 	for _, e := range r.endpoints {
-		if e.phase == connected && len(e.notice.Slow) > 0 && now < e.heardAt+silentAfter {
+		if e.phase == connected && len(e.notice.Slow) > 0 && now < e.heardAt+SilentAfter {
 			witnesses = append(witnesses, e)
 		}
 	}

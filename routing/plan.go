@@ -117,7 +117,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.trim(&plan, want, now)
 
 	// Closing a connection asks for a plan, and this is it.
-	r.due = now + silentAfter
+	r.due = now + SilentAfter
 	r.judge(now)
 	r.replenish(&plan, min(r.needed(), want), now)
 	r.rebalance(&plan, want, now)

@@ -45,7 +45,7 @@ type Config struct {
 	// DialTimeout is how long a dial has to bring its first notice, unless the last did not.
 	DialTimeout time.Duration
 	// AsksByPing lets a call that cannot pay for a hedge have one after an unanswered ping, though there is no overload. An owner with one
-	// call at a time has no other evidence, and otherwise waits for silentAfter. It is on for relays. For the Go client it shifts the
+	// call at a time has no other evidence, and otherwise waits for SilentAfter. It is on for relays. For the Go client it shifts the
 	// simulator's overloads, which have yet to be judged with it; see journal/sidecars.md.
 	AsksByPing bool
 	// Zone, unless empty, is the one whose endpoints are preferred.

@@ -130,7 +130,7 @@ func (r *Router[T]) mightServe(e *Endpoint[T], now time.Duration) bool {
 	case slices.Contains(r.verdicts, e.member):
 		return false
 	case e.phase == connected:
-		return e.notice.Serving && e.notice.HasLeader && now < e.heardAt+silentAfter
+		return e.notice.Serving && e.notice.HasLeader && now < e.heardAt+SilentAfter
 	}
 	return e.failures == 0
 }

@@ -113,3 +113,6 @@ func first(ctx context.Context, hosts []string, dial func(context.Context, strin
 	}
 	return nil, failure
 }
+
+// Timeout ends an attempt on one address before the kernel's own retries grow far apart.
+const Timeout = 2500 * time.Millisecond

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -142,7 +143,7 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte, exactB
 			result <- n.replica.AcceptRisk(credential, exactBump, now)
 		}
 	}
-	if !n.inbox.Offer(event{do: accept}, eventOverhead) {
+	if !n.inbox.Offer(event{do: accept}, queue.ItemOverhead) {
 		return api.ErrNotServing
 	}
 	select {
@@ -182,7 +183,7 @@ func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share
 // stateTask returns a task that waits its turn with clients' calls, and is then passed on to the state loop.
 func (n *node) stateTask(do state.Task, bytes int) task {
 	return task{do: func(time.Duration) {
-		n.replica.OnStateLoop(do, bytes+eventOverhead)
+		n.replica.OnStateLoop(do, bytes+queue.ItemOverhead)
 		n.stateLoopFull = !n.replica.HasRoomForTasks()
 	}}
 }

@@ -80,7 +80,7 @@ func (b *clientQueue) offer(h share.Holder, t task, bytes int) bool {
 	if t.call != nil && service.IsRenewal(t.call.Command) {
 		t.room = b.renewals
 	}
-	return b.add(h, t, bytes+eventOverhead)
+	return b.add(h, t, bytes+queue.ItemOverhead)
 }
 
 // force adds a task whatever its holder has, for a caller that keeps a limit of its own.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
@@ -139,7 +140,7 @@ func (n *node) endorsedRosters(h *wire.Hello, clusterID, version uint64, peerURL
 func (n *node) hearOut(conn net.Conn, peerURLs []string) {
 	if h, err := n.transport.Overhear(conn); err == nil {
 		for _, roster := range n.endorsedRosters(h, n.cluster.id, n.transport.Roster().GetVersion(), peerURLs) {
-			n.inbox.Offer(event{message: &wire.Message{Roster: roster}}, roster.SizeVT()+eventOverhead)
+			n.inbox.Offer(event{message: &wire.Message{Roster: roster}}, roster.SizeVT()+queue.ItemOverhead)
 		}
 	}
 }

@@ -107,13 +107,13 @@ func (l *loader) Import(data []byte) error {
 	}
 	chunk.data = append(chunk.data[:0], data...)
 	go func() { chunk.parsed <- chunk.Parse(chunk.data) }() // loadAheadBytes bounds them
-	l.steps.Put(loadStep{chunk: chunk}, len(data)+eventOverhead)
+	l.steps.Put(loadStep{chunk: chunk}, len(data)+queue.ItemOverhead)
 	l.loaded(len(data))
 	return nil
 }
 
 func (l *loader) ApplyEntry(e *raftpb.Entry) {
-	l.steps.Put(loadStep{entry: e, decoded: replica.DecodeEntry(e)}, len(e.GetData())+eventOverhead)
+	l.steps.Put(loadStep{entry: e, decoded: replica.DecodeEntry(e)}, len(e.GetData())+queue.ItemOverhead)
 	l.loaded(len(e.GetData()))
 }
 

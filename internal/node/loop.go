@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 const (
-	eventOverhead = 256
 	// handOverTime is the longest that a stopping replica stays to finish calls and hand over.
 	handOverTime = time.Second
 	// clientSlice is how long one step may go on taking clients' tasks.
@@ -144,9 +144,9 @@ func (n *node) wantedEvents() <-chan struct{} {
 func (n *node) queueMessage(from uint64, m *wire.Message, bytes int) {
 	e := event{from: from, message: m}
 	if m.Forward != nil || m.Copy != nil {
-		n.inbox.PutLazily(e, bytes+eventOverhead)
+		n.inbox.PutLazily(e, bytes+queue.ItemOverhead)
 	} else {
-		n.inbox.Put(e, bytes+eventOverhead)
+		n.inbox.Put(e, bytes+queue.ItemOverhead)
 	}
 }
 

@@ -68,9 +68,8 @@ func populateEach(regions <-chan []byte, loading *atomic.Bool, populate func([]b
 // if there will be none. Every replica's store grows at the same entry, and a piece can take 5 ms in a virtual
 // machine, so a burst of them on all replicas at once shows in p99 (journal/sweep.md).
 func populateGently(region []byte, over time.Duration, regions <-chan []byte, populate func([]byte)) []byte {
-	const pieceBytes = 2 << 20
-	longestPause := 2 * over / time.Duration(max(len(region)/pieceBytes, 1))
-	for piece := range slices.Chunk(region, pieceBytes) {
+	longestPause := 2 * over / time.Duration(max(len(region)/populatedPieceBytes, 1))
+	for piece := range slices.Chunk(region, populatedPieceBytes) {
 		populate(piece)
 		region = region[len(piece):]
 		select {
@@ -96,7 +95,6 @@ func populateTogether(region []byte, populate func([]byte)) {
 // supplyResponses does the same for the large responses of long reads. The store limits the bytes
 // on order, and so the goroutines. They take turns, so that together they use one core.
 func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
-	const pieceBytes = 2 << 20
 	turn := make(chan struct{}, 1)
 	st.OrderBuffers(func(order *store.Order) {
 		running.Go(func() {
@@ -105,7 +103,7 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 				return
 			}
 			buffer := wire.Uncleared(order.Bytes)
-			for piece := range slices.Chunk(buffer, pieceBytes) {
+			for piece := range slices.Chunk(buffer, populatedPieceBytes) {
 				turn <- struct{}{}
 				store.Populate(piece) // a system call, during which other goroutines get the processor
 				<-turn
@@ -153,3 +151,6 @@ func awaitHeap(neededBytes, heapBytes int) bool {
 	const timeout = 2 * time.Second
 	return heap.AwaitBelow(heapBytes/8*7-neededBytes, timeout)
 }
+
+// populatedPieceBytes is how much memory is faulted in at a time while clients are being served.
+const populatedPieceBytes = 2 << 20

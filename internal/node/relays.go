@@ -1,11 +1,15 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+)
 
 // HeardRelay implements service.RelayFollower.
 func (n *node) HeardRelay(renewer uint64) {
 	if n.looping.Load() {
-		n.inbox.Offer(event{do: func(now time.Duration) { n.replica.Relays().Heard(renewer, now) }}, eventOverhead)
+		n.inbox.Offer(event{do: func(now time.Duration) { n.replica.Relays().Heard(renewer, now) }}, queue.ItemOverhead)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api/checksum"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/server/netio/egress"
@@ -116,8 +117,7 @@ func (t *Transport) weigh(m *wire.Message) int {
 }
 
 func queuedBytes(m *wire.Message) int {
-	const overhead = 256
-	return m.SizeVT() + overhead
+	return m.SizeVT() + queue.ItemOverhead
 }
 
 // Queues measures every lane.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -31,8 +32,6 @@ const (
 const (
 	againRest = 20 * time.Millisecond
 	againFor  = 30 * time.Second
-	// A write stops waiting for room for its result in the last of so many parts of that time.
-	latePart = 8
 )
 
 // A frontend holds the unanswered calls. A voter answers each that has been sent within its timeout, or
@@ -90,7 +89,7 @@ type call struct {
 	doubtful *service.Answer // that brought Inconclusive
 }
 
-func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
+func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + queue.ItemOverhead) }
 
 func (r *Relay) roomFor(c *service.Call) *share.Limit {
 	if service.IsRenewal(c.Command) {
@@ -227,7 +226,7 @@ func (r *Relay) routeCalls(by time.Duration) {
 			r.lookAt = min(r.lookAt, c.lookAt)
 		}
 	}
-	r.lookAt = max(r.lookAt, r.clock()+lookSpacing)
+	r.lookAt = max(r.lookAt, r.clock()+routing.CheckSpacing)
 }
 
 // forward sends a copy of c if one is due. It refuses a call that has no copy out and can get none,
@@ -302,7 +301,7 @@ func (r *Relay) forward(c *call) {
 // nor once its client has left, who may be waiting for room elsewhere.
 func (r *Relay) reserveResult(c *call) bool {
 	timeout := cmp.Or(c.Timeout, againFor)
-	late, first := r.now.Sub(c.takenAt) >= timeout-timeout/latePart || c.Room.Abandoned(), c.resultBytes == 0
+	late, first := r.now.Sub(c.takenAt) >= timeout-timeout/service.LatePart || c.Room.Abandoned(), c.resultBytes == 0
 	if !late && c.Room.Reserve(c.wantedBytes) {
 		c.resultBytes = c.wantedBytes
 		return true
@@ -355,7 +354,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
 	}
-	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(r.request.Command.Body) > largeBytes {
+	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(r.request.Command.Body) > routing.LargeBytes {
 		c.upload, c.uploadOn = routing.NewUpload(out.queued), out
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A passage is one write on its way through a relay with two voters. The test is the loop, and the clock.
@@ -230,7 +231,7 @@ type narrowLink struct {
 }
 
 func (c narrowLink) Write(p []byte) (int, error) {
-	for range slices.Chunk(p, largeBytes) {
+	for range slices.Chunk(p, routing.LargeBytes) {
 		<-c.turn
 	}
 	return len(p), nil

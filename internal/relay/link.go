@@ -169,7 +169,7 @@ func (r *Relay) connect(ctx context.Context, v *voter, address string) *link {
 
 // converse connects, and reads until the connection ends.
 func (r *Relay) converse(ctx context.Context, l *link, address string) error {
-	socket, err := dial.TCP(ctx, &net.Dialer{Control: peer.TuneSocket, Timeout: dialTimeout}, address)
+	socket, err := dial.TCP(ctx, &net.Dialer{Control: peer.TuneSocket, Timeout: dial.Timeout}, address)
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		var arriving uint64
 		var began time.Time
 		size, _ := frames.NextSize() // Next reports any error.
-		if size > largeBytes {
+		if size > routing.LargeBytes {
 			arriving, began = frames.NextAnswerID(), time.Now()
 		}
 		l.arriving.Store(arriving)
@@ -214,7 +214,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		if arriving != 0 {
 			l.meter.carried(size, time.Since(began))
 		}
-		if !r.inbox.Put(event{link: l, kind: kind, message: message}, len(message)+overheadBytes) {
+		if !r.inbox.Put(event{link: l, kind: kind, message: message}, len(message)+queue.ItemOverhead) {
 			return nil
 		}
 	}
@@ -263,7 +263,7 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		}
 		clear(writing)
 		for _, batch := range batches {
-			if cap(batch) <= 2*largeBytes && len(l.spent) < cap(l.spent) {
+			if cap(batch) <= 2*routing.LargeBytes && len(l.spent) < cap(l.spent) {
 				l.spent <- batch[:0]
 			}
 		}
@@ -272,13 +272,13 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 
 // writeBatches writes a large batch in pieces, so that it is seen to move.
 func (l *link) writeBatches(conn net.Conn, batches net.Buffers) error {
-	if len(batches) > 1 && !slices.ContainsFunc(batches, func(batch []byte) bool { return len(batch) > largeBytes }) {
+	if len(batches) > 1 && !slices.ContainsFunc(batches, func(batch []byte) bool { return len(batch) > routing.LargeBytes }) {
 		n, err := batches.WriteTo(conn)
 		l.written.Add(n)
 		return err
 	}
 	for _, batch := range batches {
-		for piece := range slices.Chunk(batch, largeBytes) {
+		for piece := range slices.Chunk(batch, routing.LargeBytes) {
 			if _, err := conn.Write(piece); err != nil {
 				return err
 			}

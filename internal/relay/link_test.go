@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 func TestASideLinkThatABalancerLedToAMemberInTroubleIsLeft(t *testing.T) {
@@ -82,7 +83,7 @@ func TestASideLinkThatFailsTakesItsMainLinkOnlyIfBothLedToOneMember(t *testing.T
 			l.out = nil
 
 			if silent {
-				side.heard.Store(int64(r.clock() - 2*sideSilentAfter))
+				side.heard.Store(int64(r.clock() - 2*routing.SilentAfter))
 				r.tendSideLinks()
 			} else {
 				r.fail(side, io.EOF)

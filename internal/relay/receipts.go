@@ -15,10 +15,7 @@ const (
 	// A stream or a wait asks for one up to receiptTries times, or for a JWT without end. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
 	receiptRest  = 200 * time.Millisecond
-	// A receipt is renewed this often, until a voter gives a new one. That is how the voters know that a simple token is in use.
-	// A JWT's can wait until receiptMargin before its expiry.
-	renewAfter = api.ReceiptLife / 6
-	renewRest  = 2 * time.Second
+	renewRest    = 2 * time.Second
 )
 
 // A stream, or a wait for a lock, outlives its token. At a relay it is made of many streams and calls to the voters,
@@ -133,7 +130,7 @@ func (r *Relay) askReceipt(p purpose, kept *receipt) {
 		}
 	}
 	if token, _ := api.ParseToken([]byte(p.token)); token.IsJWT() && kept.tries == receiptTries-1 {
-		kept.askAt = r.now.Add(renewAfter)
+		kept.askAt = r.now.Add(api.RenewReceiptEvery)
 	} else {
 		kept.tries, kept.askAt = kept.tries+1, r.now.Add(receiptRest<<kept.tries)
 	}
@@ -155,7 +152,7 @@ func (r *Relay) gotReceipt(encoded []byte) {
 	if kept == nil {
 		return
 	}
-	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(renewAfter)
+	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(api.RenewReceiptEvery)
 	if parsed, _ := api.ParseToken(api.TokenOfReceipt(encoded)); parsed.IsJWT() && parsed.Expiry().Sub(kept.askAt) > receiptMargin {
 		kept.askAt = parsed.Expiry().Add(-receiptMargin)
 	}

@@ -27,6 +27,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/secure"
@@ -41,14 +42,9 @@ const (
 	// inboxBytes limits what waits for the loop. Then voters are not read. Clients' calls and watch
 	// requests count against their shares of other limits instead.
 	inboxBytes = 64 << 20
-	// overheadBytes is about what an event or a call costs in memory beyond its body.
-	overheadBytes = 256
-	tickEvery     = 100 * time.Millisecond
+	tickEvery  = 100 * time.Millisecond
 	// pausedAfter is how late a tick must be to show that the process was not running.
 	pausedAfter = 500 * time.Millisecond
-	// lookSpacing is the least time between two passes over the unanswered calls.
-	lookSpacing = time.Millisecond
-	refusalRest = 100 * time.Millisecond
 )
 
 // Config says where the voters are.
@@ -143,7 +139,7 @@ func New(cfg Config) (*Relay, error) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	r.policy = routing.New[*voter](routing.Config{
 		Connections: r.connections(false), Spare: cfg.Sidecar && cfg.TLS != nil, AsksByPing: cfg.Greet == nil,
-		DialTimeout: dialTimeout, Zone: cfg.Zone,
+		DialTimeout: dial.Timeout, Zone: cfg.Zone,
 	}, random)
 	for _, url := range cfg.Endpoints {
 		if err := r.addVoter(url, r.policy.Add); err != nil {
@@ -265,7 +261,7 @@ func (r *Relay) handle(events []event) []event {
 	return events
 }
 
-var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: refusalRest, Full: true}
+var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: api.RetryAfter, Full: true}
 
 // Status implements service.Backend. It names no members and no verdicts: the relay's clients
 // should neither leave it for the voters, nor all be told of a fault that it hides from them.

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	dialTimeout = 2500 * time.Millisecond
-	// A voter sends a notice every second, so a side link that has been quiet for this long is dead.
-	sideSilentAfter = 2500 * time.Millisecond
 	// A dial takes an exchange each for TCP, for TLS and for the first notice.
 	dialExchanges = 3
 	// sideRest is how long a link does without a side link, after one has led to a member in trouble.
@@ -67,7 +64,7 @@ func (r *Relay) tendSideLinks() {
 		if l == nil || l.side == nil {
 			continue
 		}
-		timeout := sideSilentAfter
+		timeout := routing.SilentAfter // A side link that has been quiet for so long is dead.
 		if isAwaited := l.side.notice == nil && l.sideAt == 0; isAwaited {
 			timeout = min(timeout, dialExchanges*l.meter.timeout())
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/idle"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -35,7 +36,7 @@ func (r *Relay) hasNoUpstream() bool { return r.policy.Best() >= routing.Silent 
 // The refusal comes before the deadline, so that the client learns that nothing was applied.
 func (r *Relay) mayAwaitLink(c *call) bool {
 	timeout := min(cmp.Or(c.Timeout, againFor), againFor)
-	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < timeout-timeout/latePart
+	return r.cfg.Sidecar && r.ctx.Err() == nil && r.now.Sub(c.takenAt) < timeout-timeout/service.LatePart
 }
 
 // keepLinks has the policy close no spare link that is in the middle of a response in fragments, since no other could finish it.

@@ -15,9 +15,6 @@ import (
 // would only slow the first. So none is sent while bytes move. A call may have been hedged before its answer is known
 // to be large, so a voter only offers an answer that would keep its link busy, and the relay takes one at a time.
 
-// largeBytes is the least request or answer whose transfer is followed.
-const largeBytes = 64 << 10
-
 // A meter is a link's estimate. Its reader measures the rate, by large frames, and the loop the round trip.
 type meter struct {
 	mu       sync.Mutex
@@ -30,7 +27,7 @@ func (m *meter) carried(bytes int, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.estimate.Resume(0)
-	pieces := bytes / largeBytes
+	pieces := bytes / routing.LargeBytes
 	for i := 1; i <= pieces; i++ {
 		m.estimate.Carried(bytes/pieces, took*time.Duration(i)/time.Duration(pieces))
 	}
@@ -55,7 +52,7 @@ func (m *meter) promptBytes() uint32 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	bytes := m.estimate.Rate() * m.estimate.Timeout().Seconds()
-	return uint32(min(max(bytes, largeBytes), api.MaxBodyBytes))
+	return uint32(min(max(bytes, routing.LargeBytes), api.MaxBodyBytes))
 }
 
 // delivered returns about how much of all that was queued on l has reached the voter.

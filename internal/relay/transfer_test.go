@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 func (l *link) count(wanted api.Kind) (frames int) {
@@ -33,7 +34,7 @@ func hedgeAndOffer(t *testing.T, p *passage) (first, second *link) {
 			_, message, rest, _ = api.CutFrame(rest)
 			request.UnmarshalVTUnsafe(message)
 		}
-		if request.OfferBytes != largeBytes {
+		if request.OfferBytes != routing.LargeBytes {
 			t.Fatalf("a link that has not been measured was sent %v", &request)
 		}
 		p.answered(v.link, &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_OFFERED})

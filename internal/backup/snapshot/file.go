@@ -81,9 +81,8 @@ func Save(ctx context.Context, path string, origin Origin, st *store.Store) (Sum
 
 // Export gives write every chunk of a store that nothing else is using, while another core makes the next.
 func Export(ctx context.Context, st *store.Store, write func(chunk []byte) error) (end store.Cursor, err error) {
-	const chunkBytes = 1 << 20
 	export := func(data *[]byte) (last bool, err error) {
-		chunk, err := st.Export(end, slices.Grow((*data)[:0], chunkBytes)[:0:chunkBytes])
+		chunk, err := st.Export(end, slices.Grow((*data)[:0], store.DefaultChunkBytes)[:0:store.DefaultChunkBytes])
 		*data, end = chunk.Data, chunk.Next
 		return chunk.Final, errors.Join(err, ctx.Err())
 	}

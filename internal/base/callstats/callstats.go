@@ -16,8 +16,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
-// stripes keeps the server's shards off each other's cache lines. It is a multiple of every count of shards.
-const stripes = 12
+// Stripes keeps the server's shards off each other's cache lines and locks. It is a multiple of every count of shards.
+const Stripes = 12
 
 // An Outcome is one of gRPC's codes, or Trial.
 type Outcome codes.Code
@@ -60,7 +60,7 @@ func (t *Table) Method(name Name, timed bool) *Method {
 }
 
 // A Method counts the calls of one kind. A nil one counts nothing.
-type Method [stripes]stripe
+type Method [Stripes]stripe
 
 type stripe struct {
 	begun, receivedBytes atomic.Uint64
@@ -87,7 +87,7 @@ func (m *Method) Begin(connection uint) Call {
 	if m == nil {
 		return Call{}
 	}
-	call := Call{counts: &m[connection%stripes]}
+	call := Call{counts: &m[connection%Stripes]}
 	call.counts.begun.Add(1)
 	if call.counts.buckets != nil {
 		call.began = time.Since(epoch)

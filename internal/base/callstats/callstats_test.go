@@ -9,7 +9,7 @@ import (
 )
 
 func TestEachCallEndsOnceOnWhicheverConnection(t *testing.T) {
-	const connections = 3 * stripes
+	const connections = 3 * Stripes
 	var table Table
 	var callers sync.WaitGroup
 	for connection := range uint(connections) {

@@ -114,3 +114,6 @@ func (q *Queue[T]) Close() {
 	q.closed = true
 	q.room.Broadcast()
 }
+
+// ItemOverhead is about what a queued event, call or frame costs in memory beyond its body.
+const ItemOverhead = 256

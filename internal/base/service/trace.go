@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// keyBytes and nameBytes are the lengths at which a key and a user's name are cut off, to be shown to people.
-	keyBytes  = 128
-	nameBytes = 96
+	// ShownKeyBytes and nameBytes are the lengths at which a key and a user's name are cut off, to be shown to people.
+	ShownKeyBytes = 128
+	nameBytes     = 96
 
 	// TraceParentKey is the W3C's name for the header with a caller's span.
 	TraceParentKey = "traceparent"
@@ -35,7 +35,7 @@ type Subject struct {
 
 	ranged    bool
 	keyLength int // before the cut
-	key       [keyBytes]byte
+	key       [ShownKeyBytes]byte
 }
 
 // Set describes a call, given its operation, its body's size, the first key that it names and whether that begins a range.
@@ -50,7 +50,7 @@ func (s *Subject) Describe(user []byte) *api.SampledCall {
 	client, relay := s.From.Addresses()
 	c := &api.SampledCall{
 		Client: net.TCPAddrFromAddrPort(client).String(), User: user[:min(len(user), nameBytes)],
-		Op: s.Op, Key: slices.Clone(s.key[:min(s.keyLength, keyBytes)]), KeyCut: s.keyLength > keyBytes, Ranged: s.ranged,
+		Op: s.Op, Key: slices.Clone(s.key[:min(s.keyLength, ShownKeyBytes)]), KeyCut: s.keyLength > ShownKeyBytes, Ranged: s.ranged,
 		RequestBytes: uint64(s.RequestBytes), Calls: 1,
 	}
 	if relay.IsValid() {

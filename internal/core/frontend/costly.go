@@ -17,13 +17,9 @@ import (
 // allowance, and the store defers one that needs more, at little cost and with no effect. That one
 // waits in the frontend's paced queue, and runs again with no limit but the one for any command.
 
-const (
-	// While little has been spent, an ordinary batch or read has one part in allowancePart of the
-	// limit for one command.
-	allowancePart = store.DefaultMaxCost / store.OrdinaryAllowance
-	// A write whose result needs room gets no turn in the last of so many parts of its time.
-	latePart = 8
-)
+// While little has been spent, an ordinary batch or read has one part in allowancePart of the
+// limit for one command.
+const allowancePart = store.DefaultMaxCost / store.OrdinaryAllowance
 
 // ordinaryAllowance is the excess cost allowed to commands that have not waited for a turn.
 func (f *Frontend) ordinaryAllowance() int64 {
@@ -151,7 +147,7 @@ func (f *Frontend) expireIfFutile(c *call) {
 		return
 	}
 	for t := c; t != nil; t = t.duplicate {
-		if t.Room != nil && (t.deadline-f.view.Now < (t.deadline-t.takenAt)/latePart || t.Room.Abandoned()) {
+		if t.Room != nil && (t.deadline-f.view.Now < (t.deadline-t.takenAt)/service.LatePart || t.Room.Abandoned()) {
 			t.deadline = f.view.Now
 		}
 	}

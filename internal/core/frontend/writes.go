@@ -14,10 +14,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// releasedAWrite is how many kept results one write with a lent identity lets the store free. A
-// write that waits seconds for its turn holds back all later results, too many to free at once.
-const releasedAWrite = 256
-
 func (f *Frontend) takeWrite(c *call) {
 	f.noteDeadlines(c)
 	command := c.Command
@@ -45,7 +41,7 @@ func (f *Frontend) lend(c *call, session, born uint64) {
 	f.lent = append(f.lent, c)
 	f.lentSequence++
 	c.Command.Session, c.Command.Sequence, c.Command.Born = session, f.lentSequence, born
-	f.lentLowest = min(f.lent[0].Command.Sequence, f.lentLowest+releasedAWrite)
+	f.lentLowest = min(f.lent[0].Command.Sequence, f.lentLowest+service.ReleasedAWrite)
 	c.Command.LowestUnanswered = f.lentLowest
 }
 

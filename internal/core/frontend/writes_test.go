@@ -34,14 +34,14 @@ func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
 		return c
 	}
 	slow := write()
-	for range 100 * releasedAWrite {
+	for range 100 * service.ReleasedAWrite {
 		write().Call = nil
 	}
 	slow.Call = nil
 	lowest := uint64(1)
 	for range 102 {
 		c := write()
-		if next := c.Command.LowestUnanswered; next > lowest+releasedAWrite {
+		if next := c.Command.LowestUnanswered; next > lowest+service.ReleasedAWrite {
 			t.Fatalf("one write released %d results", next-lowest)
 		}
 		lowest, c.Call = c.Command.LowestUnanswered, nil

@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 const (
@@ -11,7 +13,7 @@ const (
 	// silentAfter is less than any lease has left when a renewal is due.
 	silentAfter = 3 * RelayPingInterval
 	// So many relays are followed, and so many of those can be waited for at once.
-	maxRelays, maxSilentRelays = 1024, 64
+	maxSilentRelays = 64
 )
 
 // Relays knows which relays are connected but silent, as a frozen one is. Renewals may be waiting in those.
@@ -36,7 +38,7 @@ func (rs *Relays) Heard(session uint64, now time.Duration) {
 	if i := rs.find(session); i >= 0 {
 		rs.list[i].heardAt = now
 		rs.list[i].gone = false
-	} else if len(rs.list) < maxRelays {
+	} else if len(rs.list) < service.MaxRelays {
 		rs.list = append(rs.list, relay{session: session, heardAt: now})
 	}
 }

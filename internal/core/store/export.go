@@ -42,7 +42,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 			return Chunk{}, fmt.Errorf("%w: malformed cursor", ErrCorrupt)
 		}
 	}
-	room := cmp.Or(cap(buf), defaultChunkBytes) - crc32.Size
+	room := cmp.Or(cap(buf), DefaultChunkBytes) - crc32.Size
 	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
 	if small := x.takeSmall(at, detail.small, lean); small != nil {
 		return x.towards(small, b, room), nil

@@ -57,7 +57,7 @@ func TestAPromptRetryGetsItsResultWhateverOthersHaveLeftBehind(t *testing.T) {
 				t.Errorf("%s: the retry got %v, and ran: %v", name, result.Err, ran)
 			}
 		}
-		if kept := s.sessions.KeptBytes(); s.Hash() != twin.Hash() || kept > session.MaxKeptBytes+session.MaxResultBytes+session.ResultOverhead {
+		if kept := s.sessions.KeptBytes(); s.Hash() != twin.Hash() || kept > session.MaxKeptBytes+api.MaxKeptResultBytes+session.ResultOverhead {
 			t.Errorf("%s: an importer diverged, or %d bytes are too many", name, kept)
 		}
 	}

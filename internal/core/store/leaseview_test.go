@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
@@ -29,7 +30,7 @@ func TestTheLastExpiriesAreRememberedButNoRevocation(t *testing.T) {
 	if len(expired) != lessor.MaxExpiries || s.LeaseView().ExpiredInAll() != leases-1 {
 		t.Fatalf("%d of %d are remembered", len(expired), s.LeaseView().ExpiredInAll())
 	}
-	if l := expired[0]; l.Id != renewed || string(l.Client) != addressOf(renewed).String() || len(l.Key) != lessor.ExpiredKeyBytes || !l.KeyCut ||
+	if l := expired[0]; l.Id != renewed || string(l.Client) != addressOf(renewed).String() || len(l.Key) != service.ShownKeyBytes || !l.KeyCut ||
 		time.Duration(l.RenewedAgo) != 20*time.Second || time.Duration(l.ExpiredAgo) != 14*time.Second {
 		t.Errorf("the last is %v", l)
 	}

@@ -132,7 +132,8 @@ func (h *chunkHeader) cursorAfter(detail cursorDetail) Cursor {
 }
 
 const (
-	defaultChunkBytes = 1 << 20
+	// DefaultChunkBytes is the size of an exported chunk, unless the caller brings a buffer.
+	DefaultChunkBytes = 1 << 20
 	usualRecordPrefix = 24
 	maxRecordPrefix   = 9 * binary.MaxVarintLen64
 )

@@ -111,7 +111,7 @@ func (s *bodySlab) clone(body []byte) []byte {
 // replica that has a client waiting for it.
 func (w *writer) fits(n int) bool {
 	size := len(w.out) + n
-	if size > maxWriteResponseBytes || size > session.MaxResultBytes && !w.mustAnswer() {
+	if size > maxWriteResponseBytes || size > api.MaxKeptResultBytes && !w.mustAnswer() {
 		w.overflow = true
 	}
 	if !w.overflow && size > cap(w.out) {

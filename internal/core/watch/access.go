@@ -144,8 +144,7 @@ func (st *Stream) dropDoubted(n int) {
 }
 
 func doubtedBytes(r request) int64 {
-	const decodedOverhead = 256
-	return int64(service.WatchRequestBytes(r.WatchRequest) + len(r.credential) + decodedOverhead)
+	return int64(service.WatchRequestBytes(r.WatchRequest) + len(r.credential) + service.DecodedWatchOverhead)
 }
 
 // reviewAccess goes through the streams, a slice at a time, after users or roles have changed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -100,7 +101,7 @@ func TestUnreadEventsStayWithinTheLimit(t *testing.T) {
 			t.Errorf("%d keys: another party got %d events", keys, len(got))
 		}
 		before := greedy.responses
-		r.now += unreadTimeout
+		r.now += service.UnreadTimeout
 		r.run(func() {})
 		if len(greedy.ended) == 0 || greedy.ended[0] != errUnread || greedy.responses == before {
 			t.Errorf("%d keys: the streams that waited did not get the memory: %v", keys, greedy.ended)
@@ -279,7 +280,7 @@ func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
 	r.delete("other/", "other0")
 	r.run(func() {})
 	for range 20 {
-		r.now += unreadTimeout / 16
+		r.now += service.UnreadTimeout / 16
 		r.run(func() {})
 	}
 	if got, _ := summarise(other.take()); len(got) != 8 {
@@ -300,7 +301,7 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 		r.run(func() {})
 	}
 	for range 24 {
-		r.now += unreadTimeout / 16
+		r.now += service.UnreadTimeout / 16
 		r.run(func() {})
 	}
 	var late error

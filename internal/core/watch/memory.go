@@ -2,11 +2,11 @@ package watch
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -15,8 +15,6 @@ const (
 	smallBytes = 2 << 10
 	// watcherOverhead is the memory of a watcher beside its keys, with its group and its lag.
 	watcherOverhead = 448
-	// unreadTimeout is how long a stream may leave a response unread while others wait for memory.
-	unreadTimeout = 10 * time.Second
 )
 
 // errUnread has the code on which etcd's client opens another stream and resumes.
@@ -139,7 +137,7 @@ func (h *Hub) endUnread() (ended bool) {
 			}
 		}
 		oldest := holder.unread.Front()
-		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= unreadTimeout {
+		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= service.UnreadTimeout {
 			oldest.Value.(*Stream).end(errUnread)
 			return true
 		}

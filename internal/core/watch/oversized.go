@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // A watcher without fragments must get a revision's events in one response, since its client resumes from the revision
@@ -12,7 +13,7 @@ import (
 // aside, so the lane's other watchers do not wait behind them.
 
 // borrowRetry is how often the heap is asked again. It is asked at once when an oversized response has been sent.
-const borrowRetry = unreadTimeout / 40
+const borrowRetry = service.UnreadTimeout / 40
 
 // A lender decides when an oversized response may be built.
 type lender struct {
@@ -78,7 +79,7 @@ func (h *Hub) retryBorrowers() {
 	for _, l := range h.lanes {
 		for at := l.unread.Front(); at != nil && wanted; {
 			st := at.Value.(*Stream)
-			if at = at.Next(); st.unread == d.loan && h.now-st.unreadSince >= unreadTimeout {
+			if at = at.Next(); st.unread == d.loan && h.now-st.unreadSince >= service.UnreadTimeout {
 				st.end(errUnread)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // oversizedRig has 6 MB under "k/", and 3 MB for a lane. Each client watches with previous values from its own key on.
@@ -47,13 +48,13 @@ func TestOversizedResponsesAreSentOneAtATime(t *testing.T) {
 	stuck, alike, other, small := c[0], c[1], c[2], c[3]
 	stuck.room = 1
 	r.delete("k/", "k0")
-	r.pumpFor(unreadTimeout / 2)
+	r.pumpFor(service.UnreadTimeout / 2)
 	stuck.expectOneResponse(t, 10)
 	alike.expectOneResponse(t, 10)
 	small.expectOneResponse(t, 1)
 	other.expect(t)
 
-	r.pumpFor(unreadTimeout)
+	r.pumpFor(service.UnreadTimeout)
 	if stuck.ended != errUnread {
 		t.Errorf("the stream that keeps the loan ended with %v", stuck.ended)
 	}
@@ -67,7 +68,7 @@ func TestAnOversizedResponseWaitsForTheHeap(t *testing.T) {
 	hasRoom := false
 	r, c := oversizedRig(t, func(int) bool { return hasRoom }, "k/0", "k/1")
 	r.delete("k/", "k0")
-	r.pumpFor(2 * unreadTimeout)
+	r.pumpFor(2 * service.UnreadTimeout)
 	c[0].expect(t)
 	c[1].Close()
 	hasRoom = true

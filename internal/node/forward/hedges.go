@@ -23,12 +23,8 @@ import (
 //   - A write is submitted again without its identity only if each of its copies is known not to have run.
 //   - Once there are two copies, an error is believed only if it came from running the write, or both end with it. Otherwise the outcome is unknown.
 
-const (
-	// A larger write is not worth sending twice.
-	maxHedgedBytes = 64 << 10
-	// releasedAWrite is how many kept results one write lets the store free, since a slow write holds back any number.
-	releasedAWrite = 256
-)
+// A larger write is not worth sending twice.
+const maxHedgedBytes = 64 << 10
 
 // A lender gives out identities. Its sessions share one sequence.
 type lender struct {
@@ -47,7 +43,7 @@ func (l *lender) lend(to *service.Call, born uint64) identity {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	sequence := l.numbers.Begin()
-	l.released = min(l.numbers.Lowest(), l.released+releasedAWrite)
+	l.released = min(l.numbers.Lowest(), l.released+service.ReleasedAWrite)
 	return identity{session: l.sessionOf(to), sequence: sequence, lowest: l.released, born: born}
 }
 

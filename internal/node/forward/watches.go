@@ -96,8 +96,7 @@ func (ws *watches) takeUnanswered() *pb.WatchRequest {
 }
 
 func requestBytes(r *pb.WatchRequest) int64 {
-	const decodedOverhead = 256
-	return int64(service.WatchRequestBytes(r) + decodedOverhead)
+	return int64(service.WatchRequestBytes(r) + service.DecodedWatchOverhead)
 }
 
 func (ws *watches) number(r *pb.WatchRequest) *pb.WatchRequest {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/observe/spans"
 )
@@ -30,8 +31,6 @@ const (
 	DefaultWarnAfter = 300 * time.Millisecond
 	// slowTime is how long a call must take to be kept for `steadyhand top`, unless quicker ones are logged.
 	slowTime = 100 * time.Millisecond
-	// stripes keeps the servers' shards off each other's locks. It is a multiple of every count of shards.
-	stripes = 12
 )
 
 // Config is fixed for an observer's life. Only Log and Members are required. The functions run on the observer's
@@ -56,7 +55,7 @@ type Observer struct {
 	own       service.Stage // that has the time which no other claims
 	slowAfter atomic.Int64  // as in service.Tracing
 	traces    sync.Pool
-	stripes   [stripes]stripe
+	stripes   [callstats.Stripes]stripe
 
 	mu      sync.Mutex // is taken before a stripe's
 	totals  service.StageFigures
@@ -137,7 +136,7 @@ func (o *Observer) End(t *service.Trace) {
 	if !service.Matters(t.AnsweredAt-t.Began, now-t.Began) {
 		t.Awaited = 0 // The answer was ready long before.
 	}
-	if s := &o.stripes[t.Holder.Client%stripes]; t.Weight > 0 {
+	if s := &o.stripes[t.Holder.Client%callstats.Stripes]; t.Weight > 0 {
 		s.mu.Lock()
 		s.add(t, now-t.Began, o.cfg.WarnAfter)
 		s.mu.Unlock()

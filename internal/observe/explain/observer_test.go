@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
 )
@@ -79,7 +80,7 @@ func TestOneClientsSlowCallsHideNoOthers(t *testing.T) {
 	o, _ := newObserver(false)
 	o.serve(putFrom(1, "victim"), slowTime)
 	for i := range 100 {
-		o.serve(putFrom(1+stripes, "hog"), time.Duration(i)*time.Second)
+		o.serve(putFrom(1+callstats.Stripes, "hog"), time.Duration(i)*time.Second)
 	}
 	o.endSecond(arrival.Now())
 	if slow := o.slowCalls(0).Slow; len(slow) != 2 || slow[1].Client != "192.0.2.1:1" || slow[0].Took < int64(99*time.Second) {

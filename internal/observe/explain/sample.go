@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
+	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
 )
@@ -34,7 +35,7 @@ func (o *Observer) Begin(c *service.Call, arrivedAt time.Duration) *service.Trac
 	t, now := &c.Tracing, arrival.Now()
 	arrivedAt = min(cmp.Or(arrivedAt, now), now)
 	t.Began, t.Socket, t.SlowAfter = arrivedAt-t.Client, now-arrivedAt, time.Duration(o.slowAfter.Load())
-	t.Weight, t.Exported = o.stripes[c.Client%stripes].sample(), o.cfg.Spans.Samples(t.Parent)
+	t.Weight, t.Exported = o.stripes[c.Client%callstats.Stripes].sample(), o.cfg.Spans.Samples(t.Parent)
 	if t.Outstanding(t.Age(), 0) {
 		t.Weight = 1
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
@@ -237,7 +238,7 @@ func (f *feed) countTraffic(t *topic, bytes int) {
 	if period := now.Truncate(trafficPeriod); t.traffic.period != period {
 		t.traffic = traffic{period: period}
 	}
-	t.traffic.bytes += bytes + overheadBytes
+	t.traffic.bytes += bytes + queue.ItemOverhead
 	switch {
 	case t.traffic.bytes <= quietBytes:
 	case now < f.busy.until && f.busy.topic.spec == t.spec:

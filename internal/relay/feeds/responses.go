@@ -27,7 +27,7 @@ func (f *feed) receive(encoded encodedResponse) {
 	}
 }
 
-func heldBytes(encoded encodedResponse) int64 { return int64(encoded.size() + overheadBytes) }
+func heldBytes(encoded encodedResponse) int64 { return int64(encoded.size() + queue.ItemOverhead) }
 
 func (f *feed) takeHeld() encodedResponse {
 	encoded := queue.TakeFirst(&f.held)

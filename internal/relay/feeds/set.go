@@ -42,8 +42,6 @@ const (
 	sliceWork = 512
 	// maxPendingBytes limits the frames that wait for a later slice. Beyond it they are passed on at once.
 	maxPendingBytes = 16 << 20
-	// overheadBytes is about what a frame or a request costs in memory beyond its body.
-	overheadBytes = 256
 	// There may be feedsAReplica feeds for each endpoint, counting at least leastReplicas.
 	feedsAReplica = 1 << 14
 	leastReplicas = 3
@@ -197,7 +195,7 @@ func (set *Set) Receive(from Link, data *api.WatchData) {
 		return
 	}
 	set.pending = append(set.pending, next)
-	set.pendingBytes += next.response.size() + overheadBytes
+	set.pendingBytes += next.response.size() + queue.ItemOverhead
 	for set.pendingBytes > maxPendingBytes {
 		set.passPending()
 	}
@@ -219,7 +217,7 @@ func (l *link) complete(data *api.WatchData) (encodedResponse, error) {
 
 func (set *Set) passPending() {
 	next := queue.TakeFirst(&set.pending)
-	set.pendingBytes -= next.response.size() + overheadBytes
+	set.pendingBytes -= next.response.size() + queue.ItemOverhead
 	set.pass(next)
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
@@ -24,7 +25,7 @@ const (
 	keyWeight          = 4
 	// MovingBytes is the most that the requests for all watches take on a link.
 	MovingBytes = watchBytes / keyWeight
-	// requestBytes limits the other requests that wait, at overheadBytes each. Beyond its share a stream ends.
+	// requestBytes limits the other requests that wait, at queue.ItemOverhead each. Beyond its share a stream ends.
 	requestBytes = 32 << 20
 	// maxOwed is the most progress requests of one stream that are remembered.
 	maxOwed = 16
@@ -97,7 +98,7 @@ func (s *stream) Request(from *pb.WatchRequest) {
 			q = request{refusal: api.ReasonOverShare}
 		}
 	}
-	if q.create == nil && !set.requestRoom.Take(holder, overheadBytes) {
+	if q.create == nil && !set.requestRoom.Take(holder, queue.ItemOverhead) {
 		s.refuse(api.ErrNotServing)
 		return
 	}
@@ -125,7 +126,7 @@ func (s *stream) request(q request, charged share.Holder) {
 			t.cursor.Resumed = true
 		}
 	} else {
-		s.takeOver(charged, 0, overheadBytes)
+		s.takeOver(charged, 0, queue.ItemOverhead)
 	}
 	switch {
 	case s.closed:
@@ -159,7 +160,7 @@ func (s *stream) mayActAtOnce(q request) bool {
 // act carries out any request but a creation.
 func (s *stream) act(q request) {
 	f := s.feed
-	s.release(0, overheadBytes)
+	s.release(0, queue.ItemOverhead)
 	switch w := s.watches[q.id]; {
 	case q.refusal != "":
 		s.deliver(f.header.refusal(q.refusal), nil)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
@@ -16,8 +17,6 @@ const (
 	unreadBytes = 128 << 20
 	// Events of up to smallEventBytes are part of what a stream costs.
 	smallEventBytes = 16 << 10
-	// unreadTimeout is how long a stream may leave larger ones unread while others wait for room.
-	unreadTimeout = 10 * time.Second
 )
 
 // errUnread has the code on which clients open another stream and resume.
@@ -89,7 +88,7 @@ func (u *unreadEvents) release(s *stream) {
 
 // mustGiveWay reports whether s has long held more than its part of room that another waits for.
 func (u *unreadEvents) mustGiveWay(s *stream, now time.Duration) bool {
-	return s.debt != nil && now-s.debt.since >= unreadTimeout && u.room.OverShare(*s.holder.Load(), u.bytes/2)
+	return s.debt != nil && now-s.debt.since >= service.UnreadTimeout && u.room.OverShare(*s.holder.Load(), u.bytes/2)
 }
 
 func (u *unreadEvents) isWanted(now time.Duration) bool { return now < u.wantedUntil }

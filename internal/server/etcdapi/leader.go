@@ -8,18 +8,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
-
-// leaderlessGrace is how long a replica must lack a leader before it tells clients that
-// require one. They give up their watches on hearing it, and a routine change of leader is
-// over in milliseconds.
-const leaderlessGrace = time.Second
-
-// streamGrace is the same for watches and renewals, which etcd ends only after three election timeouts. It outlasts the 3 s that
-// a replica may need to find another way to its peers. etcd's Go client reopens its streams meanwhile, so new ones have it too,
-// and so do the logins that come before them.
-const streamGrace = 4 * time.Second
 
 // A leaderMonitor knows whether the replica has lacked a leader for its grace.
 type leaderMonitor struct {
@@ -30,7 +21,7 @@ type leaderMonitor struct {
 }
 
 func newLeaderMonitor() *leaderMonitor {
-	m := &leaderMonitor{grace: leaderlessGrace, onLost: func() {}}
+	m := &leaderMonitor{grace: api.LeaderlessGrace, onLost: func() {}}
 	m.lost.Store(new(make(chan struct{})))
 	return m
 }

@@ -10,13 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/service"
-)
-
-const (
-	firstChunkKeys = 10
-	// chunkBytes is the size that chunks aim for, judging by the keys in the one before.
-	chunkBytes = service.DefaultRequestBytes / 2
 )
 
 // rangeStream reads a range in chunks, all at one revision, so that neither side need hold
@@ -35,7 +28,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	api.MarkFirstPage(req)
 	var first *pb.RangeResponse
 	ctx, limit, sent := stream.Context(), req.Limit, int64(0)
-	for chunkKeys := int64(firstChunkKeys); ; {
+	for chunkKeys := int64(api.FirstChunkKeys); ; {
 		req.Limit = chunkKeys
 		if limit > 0 {
 			req.Limit = min(chunkKeys, limit-sent)
@@ -75,7 +68,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 		req.Serializable = true // This replica has the revision now.
 		api.MarkLaterPage(req)
 		req.Key = append(page.Kvs[n-1].Key, 0)
-		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
+		chunkKeys = max(1, min(8*n, n*api.ChunkBytes/size))
 	}
 }
 

@@ -91,7 +91,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 		MessageBytes: api.DefaultBodyBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.streamLeader = newLeaderMonitor()
-	s.streamLeader.grace = streamGrace
+	s.streamLeader.grace = api.StreamGrace // etcd's Go client reopens its streams meanwhile, so new ones have it too.
 	s.streamLeader.onLost = s.wakeStreams
 	s.limits.Unauthenticated, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)

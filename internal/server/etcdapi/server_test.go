@@ -304,7 +304,7 @@ func TestBriefLackOfALeaderIsNotReported(t *testing.T) {
 			lost   bool
 		}{{0, false}, {1, false}, {0, false}, {0, true}, {0, true}, {0, true}, {2, false}, {0, false}, {0, true}} {
 			b.update(func(s *service.Status) { s.Leader = step.leader })
-			time.Sleep(leaderlessGrace * 3 / 4)
+			time.Sleep(api.LeaderlessGrace * 3 / 4)
 			if m.isLost() != step.lost {
 				t.Errorf("step %d: lost = %t", i, !step.lost)
 			}

@@ -97,12 +97,12 @@ func newConn(s *Server, socket Socket) *conn {
 	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface
 	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable
-	c.decoder.SetMaxStringLength(maxHeaderBytes)
+	c.decoder.SetMaxStringLength(MaxHeaderBytes)
 	c.unacknowledged = 1
 	c.control = appendSettings(nil,
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: requestWindow},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: MaxHeaderBytes})
 	c.control = appendWords(c.control, http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
 	return c
 }

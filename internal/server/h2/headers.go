@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// maxHeaderBytes bounds a call's headers, both as sent and decoded. Beyond it the connection fails.
-const maxHeaderBytes = 16 << 10
+// MaxHeaderBytes bounds a call's headers, both as sent and decoded. Beyond it the connection fails.
+const MaxHeaderBytes = 16 << 10
 
 // A pseudoHeaders is a set of the fields whose names begin with a colon.
 type pseudoHeaders uint8
@@ -46,7 +46,7 @@ type request struct {
 func (r *request) add(f hpack.HeaderField) {
 	r.decoded += int(f.Size())
 	switch {
-	case r.decoded > maxHeaderBytes || r.malformed:
+	case r.decoded > MaxHeaderBytes || r.malformed:
 	case !validValue(f.Value):
 		r.malformed = true
 	case f.IsPseudo():

@@ -35,7 +35,7 @@ func (c *conn) decodeHeaders(f frame) http2.ErrCode {
 	switch {
 	case err != nil:
 		return http2.ErrCodeCompression
-	case max(r.sentBytes, r.decoded) > maxHeaderBytes:
+	case max(r.sentBytes, r.decoded) > MaxHeaderBytes:
 		return http2.ErrCodeEnhanceYourCalm
 	}
 	return http2.ErrCodeNo

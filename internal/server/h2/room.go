@@ -27,9 +27,6 @@ const (
 	wantedAfter, wantedFor = 250 * time.Millisecond, 2 * time.Second
 )
 
-// UnreadTimeout is how long a response that its client can ask for again may go unread, while its room is wanted.
-const UnreadTimeout = 10 * time.Second
-
 // A Room is a limit on messages, and the line of those who wait for some of it. Its methods are safe
 // for concurrent use, and do not block.
 //

@@ -519,7 +519,7 @@ func TestAClientThatStopsReadingIsDropped(t *testing.T) {
 
 func violations() map[string]script {
 	flood := opening().frame(http2.FrameHeaders, 0, 1, nil)
-	for range maxHeaderBytes/frameHeadBytes + 1 {
+	for range MaxHeaderBytes/frameHeadBytes + 1 {
 		flood = flood.frame(http2.FrameContinuation, 0, 1, nil)
 	}
 	indexed := append(appendLiteral(appendLiteral([]byte{0x40}, "x"), strings.Repeat("y", 3000)), bytes.Repeat([]byte{0x80 | 62}, 100)...)

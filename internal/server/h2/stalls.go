@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // unsettled has the connections on which a call may stall, so that those at rest are never visited.
@@ -85,14 +87,14 @@ func (s *Server) visit(f func(*Stream)) {
 	}
 }
 
-// giveWay drops a response that has gone unread for UnreadTimeout, unless it is a write's. One that only waits for its
+// giveWay drops a response that has gone unread for service.UnreadTimeout, unless it is a write's. One that only waits for its
 // turn on a connection that is being read is not unread. It needs the connection's mutex.
 func (s *Stream) giveWay() {
 	takenAt := s.takenAt
 	if s.window > 0 {
 		takenAt = max(takenAt, s.conn.takenAt)
 	}
-	unread := s.unsentBytes > 0 && time.Duration(s.conn.server.seconds.Load()-takenAt)*time.Second > UnreadTimeout
+	unread := s.unsentBytes > 0 && time.Duration(s.conn.server.seconds.Load()-takenAt)*time.Second > service.UnreadTimeout
 	if unread && s.charged > 0 && (s.method.Streaming || s.held) && !s.method.Few && s.conn.server.limits.Room.Wanted(s.holder) {
 		s.drop()
 	}

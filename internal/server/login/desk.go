@@ -32,7 +32,6 @@ const (
 	callTimeout = 10 * time.Second
 	// catchUpWait is how long a quorum has to confirm that the local state is current.
 	catchUpWait = time.Second
-	refusalRest = 100 * time.Millisecond
 )
 
 var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
@@ -174,7 +173,7 @@ func fail(call *service.Call, err error, current bool) {
 	case err == context.DeadlineExceeded:
 		a.Err = rpctypes.ErrGRPCTimeout
 	case err == rpctypes.ErrGRPCRequestTooManyRequests:
-		a.RetryAfter = refusalRest
+		a.RetryAfter = api.RetryAfter
 	case current && err != api.ErrNotServing:
 		a.Outcome = service.Final
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -19,8 +20,6 @@ const (
 	lostRelayKept = 5 * time.Minute
 	// sheddingPause is how long no relay sheds after one has left, which may have been the other endpoint of those it keeps out.
 	sheddingPause = 2 * time.Second
-	// maxRelays are listed. Further ones are served all the same.
-	maxRelays = 1024
 )
 
 // A relayList has the latest report of each relay. Its methods are safe for concurrent use.
@@ -71,7 +70,7 @@ func (l *relayList) heard(connection uint64, report *api.RelayReport, now time.T
 			return old.report.Name == report.Name && old.verdict(now) == api.RelaySilent
 		})
 	}
-	if known || len(l.relays) < maxRelays {
+	if known || len(l.relays) < service.MaxRelays {
 		l.relays[connection] = listedRelay{report: report, heardAt: now}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
 	"github.com/quarrystone/steadyhand/internal/server/native"
 	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 	"github.com/quarrystone/steadyhand/internal/server/netio/unread"
@@ -95,7 +96,7 @@ func hangUp(conn net.Conn) {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite()
 	}
-	_, _ = io.CopyN(io.Discard, conn, maxHTTPHeaderBytes)
+	_, _ = io.CopyN(io.Discard, conn, h2.MaxHeaderBytes)
 }
 
 // answersAsHTTP1 reports whether a greeting is HTTP/1, or so unlike it that an HTTP error is the most helpful

@@ -13,25 +13,23 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
 	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
 const (
-	// maxHTTPHeaderBytes bounds the headers of an HTTP/1 request.
-	maxHTTPHeaderBytes = 16 << 10
 	// maxHTTPHeaderLines bounds their number, since each becomes an entry of a map however short it is.
 	maxHTTPHeaderLines = 100
-	// httpStall is how long a client may take to send a request, and to take each writeBytes of a response.
-	httpStall  = time.Minute
-	writeBytes = 64 << 10
+	writeBytes         = 64 << 10
 )
 
 // NewHTTPServer returns a server for ServeHTTP, on which no request can hold much for long.
 func NewHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
-		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall,
+		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: h2.MaxHeaderBytes,
+		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: service.HTTPStall,
 		IdleTimeout: -1, // To close an idle connection races with its next request, which clients do not repeat.
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
@@ -116,7 +114,7 @@ func (c *impatientConn) Written() int64 { return c.written.Load() }
 
 func (c *impatientConn) Write(p []byte) (written int, err error) {
 	for piece := range slices.Chunk(p, writeBytes) {
-		_ = c.SetWriteDeadline(time.Now().Add(httpStall))
+		_ = c.SetWriteDeadline(time.Now().Add(service.HTTPStall))
 		n, err := c.Conn.Write(piece)
 		written += n
 		c.written.Add(int64(n))

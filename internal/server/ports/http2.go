@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 // A TLS client that offers both versions of HTTP may be curl, a scraper, or a proxy with gRPC and JSON to pass on. It is
@@ -25,7 +27,7 @@ func AllowHTTP2(server *http.Server) *http.Server {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true) // The TLS is beneath what net/http sees.
 	server.HTTP2 = &http.HTTP2Config{
-		MaxConcurrentStreams: http2Streams, MaxReadFrameSize: maxHTTPHeaderBytes,
+		MaxConcurrentStreams: http2Streams, MaxReadFrameSize: h2.MaxHeaderBytes,
 		// A few streams that are not being read leave room for the others.
 		MaxReceiveBufferPerStream: gateway.StreamWindow, MaxReceiveBufferPerConnection: 4 * gateway.StreamWindow,
 	}
@@ -90,7 +92,7 @@ func (s *impatientStream) SetWriteDeadline(t time.Time) error {
 
 // limitStall covers one write. In HTTP/2 a deadline that passes resets the stream, even while it rests.
 func (s *impatientStream) limitStall() (stop func() bool) {
-	return time.AfterFunc(httpStall, func() { _ = s.SetWriteDeadline(time.Now()) }).Stop
+	return time.AfterFunc(service.HTTPStall, func() { _ = s.SetWriteDeadline(time.Now()) }).Stop
 }
 
 func (s *impatientStream) setDeadline(set func(*http.ResponseController, time.Time) error, t time.Time) error {
@@ -106,6 +108,6 @@ func (s *impatientStream) setDeadline(set func(*http.ResponseController, time.Ti
 func (s *impatientStream) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = s.control.SetWriteDeadline(time.Now().Add(httpStall))
+	_ = s.control.SetWriteDeadline(time.Now().Add(service.HTTPStall))
 	s.control = nil
 }

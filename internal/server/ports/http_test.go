@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 func TestARequestOfEndlessHeadersIsNotParsed(t *testing.T) {
@@ -59,7 +61,7 @@ func TestNamesOnOneLineAreNotKeptEither(t *testing.T) {
 		client, conn := net.Pipe()
 		ServeHTTP(server, closeWriter{conn})
 		go func() { _, _ = io.WriteString(client, request) }()
-		_ = client.SetDeadline(time.Now().Add(httpStall / 2))
+		_ = client.SetDeadline(time.Now().Add(service.HTTPStall / 2))
 		answers := bufio.NewReader(client)
 		resp, err := http.ReadResponse(answers, nil)
 		if err == nil && want != http.StatusOK {

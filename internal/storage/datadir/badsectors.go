@@ -12,8 +12,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-const pageBytes = 4 << 10
-
 // A forgivingFS reads zeros where the disk cannot be read, so that recovery treats a bad sector as any other
 // damage. Zeros could pass for a torn write, so it also remembers the files.
 type forgivingFS struct {
@@ -78,7 +76,7 @@ func (f forgivingFile) ReadAt(p []byte, offset int64) (read int, err error) {
 	size, err := f.Size()
 	for read = 0; read < len(p) && err == nil; {
 		at := offset + int64(read)
-		page := p[read:min(read+int(pageBytes-at%pageBytes), len(p))]
+		page := p[read:min(read+int(vfs.PageBytes-at%vfs.PageBytes), len(p))]
 		var n int
 		if n, err = f.File.ReadAt(page, at); errors.Is(err, syscall.EIO) && at < size {
 			f.fs.mu.Lock()

@@ -105,3 +105,9 @@ func Shrink(fs FS, name string) (left int64, err error) {
 	file.Close()
 	return 0, fs.Remove(name)
 }
+
+// SectorBytes is the unit that a disk writes wholly or not at all. The log's format depends on it.
+const SectorBytes = 512
+
+// PageBytes is a file system's block, and on most machines the kernel's page. Files are written, and fail to be read, in such units.
+const PageBytes = 4 << 10

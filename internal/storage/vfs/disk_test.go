@@ -73,8 +73,8 @@ func TestFolderIsLockedUntilClosed(t *testing.T) {
 
 func TestCrashKeepsAnySubsetOfUnsyncedWork(t *testing.T) {
 	mem := NewMem()
-	f := create(t, mem, "a", string(bytes.Repeat([]byte("o"), 2*sectorBytes)))
-	f.WriteAt(bytes.Repeat([]byte("n"), 2*sectorBytes), 0)
+	f := create(t, mem, "a", string(bytes.Repeat([]byte("o"), 2*SectorBytes)))
+	f.WriteAt(bytes.Repeat([]byte("n"), 2*SectorBytes), 0)
 	must(t, mem.Rename("a", "b"))
 	outcomes := map[string]bool{}
 	for seed := range uint64(300) {

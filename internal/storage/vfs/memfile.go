@@ -7,8 +7,6 @@ import (
 	"slices"
 )
 
-const sectorBytes = 512
-
 // An inode holds a file as reads see it, and enough to undo what is unsynced.
 type inode struct {
 	data        []byte
@@ -19,12 +17,12 @@ type inode struct {
 // A history is the earlier contents of an unsynced sector, any of which a crash
 // may leave behind. The first is the one known to be on the disk.
 type history struct {
-	versions [][sectorBytes]byte
+	versions [][SectorBytes]byte
 	failed   bool // a sync failed, so the present contents will never be written
 }
 
 func (n *inode) sector(i int) []byte {
-	return n.data[min(i*sectorBytes, len(n.data)):min((i+1)*sectorBytes, len(n.data))]
+	return n.data[min(i*SectorBytes, len(n.data)):min((i+1)*SectorBytes, len(n.data))]
 }
 
 // remember must precede any change to data[from:to].
@@ -32,8 +30,8 @@ func (n *inode) remember(from, to int) {
 	if n.unsynced == nil {
 		n.unsynced = map[int]history{}
 	}
-	for i := from / sectorBytes; i*sectorBytes < to; i++ {
-		var old [sectorBytes]byte
+	for i := from / SectorBytes; i*SectorBytes < to; i++ {
+		var old [SectorBytes]byte
 		copy(old[:], n.sector(i))
 		n.unsynced[i] = history{versions: append(n.unsynced[i].versions, old)}
 	}
@@ -55,9 +53,9 @@ func (n *inode) crash(rng *rand.Rand, keepOdds float64) {
 
 func (n *inode) flip(offset int, bit byte) {
 	n.data[offset] ^= bit
-	versions := n.unsynced[offset/sectorBytes].versions
+	versions := n.unsynced[offset/SectorBytes].versions
 	for i := range versions {
-		versions[i][offset%sectorBytes] ^= bit
+		versions[i][offset%SectorBytes] ^= bit
 	}
 }
 

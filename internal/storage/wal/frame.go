@@ -3,6 +3,8 @@ package wal
 import (
 	"io"
 	"math/bits"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // A frame is a header and a body. Numbers are little-endian, and sums CRC-32C.
@@ -21,7 +23,6 @@ import (
 // salt or stamp in every sector was not torn.
 const (
 	frameHeaderBytes = 32
-	sectorBytes      = 512
 	stampBytes       = 8
 	// stampSlackBits may differ in a stamp that still counts as present. Stale
 	// bytes come that close about once in 10^13 sectors.
@@ -43,9 +44,9 @@ type layout struct {
 
 // layoutOf returns the layout of a frame that starts at offset at.
 func layoutOf(at, payloadBytes int64) layout {
-	const perSector = sectorBytes - stampBytes
+	const perSector = vfs.SectorBytes - stampBytes
 	at += frameHeaderBytes
-	toBoundary := func(offset int64) int64 { return -offset & (sectorBytes - 1) }
+	toBoundary := func(offset int64) int64 { return -offset & (vfs.SectorBytes - 1) }
 	l := layout{first: min(toBoundary(at), payloadBytes)}
 	l.stamps = (payloadBytes - l.first + perSector - 1) / perSector
 	l.bytes = payloadBytes + l.stamps*stampBytes
@@ -56,11 +57,11 @@ func layoutOf(at, payloadBytes int64) layout {
 }
 
 // stamp returns the offset in the body of the ith stamp.
-func (l layout) stamp(i int64) int64 { return l.first + i*sectorBytes }
+func (l layout) stamp(i int64) int64 { return l.first + i*vfs.SectorBytes }
 
 // maxFrameBytes returns the most space that a payload can take, wherever it lies.
 func maxFrameBytes(payloadBytes int64) int64 {
-	return 2*frameHeaderBytes + payloadBytes + (payloadBytes/(sectorBytes-stampBytes)+1)*stampBytes
+	return 2*frameHeaderBytes + payloadBytes + (payloadBytes/(vfs.SectorBytes-stampBytes)+1)*stampBytes
 }
 
 // appendFrame appends to b the frame for offset at, whose payload is the parts one after another.
@@ -76,7 +77,7 @@ func appendFrame(b []byte, salt uint64, synced, at int64, parts ...[]byte) []byt
 	for _, rest := range parts {
 		for len(rest) > room {
 			b = le.AppendUint64(append(b, rest[:room]...), ^salt)
-			rest, room = rest[room:], sectorBytes-stampBytes
+			rest, room = rest[room:], vfs.SectorBytes-stampBytes
 		}
 		b = append(b, rest...)
 		room -= len(rest)

@@ -86,7 +86,7 @@ func overwrite(t *testing.T, fs vfs.FS, number uint64, at int64, change func([]b
 }
 
 func loseSector(t *testing.T, fs vfs.FS, number uint64, sector int64) {
-	overwrite(t, fs, number, sector*sectorBytes, func(b []byte) { clear(b) }, sectorBytes)
+	overwrite(t, fs, number, sector*vfs.SectorBytes, func(b []byte) { clear(b) }, vfs.SectorBytes)
 }
 
 func TestGroupCommitCostsOneSyncEvenAcrossSegments(t *testing.T) {
@@ -380,7 +380,7 @@ func (c copyOnWrite) Open(name string) (vfs.File, error) {
 
 func (f copyOnWriteFile) WriteAt(p []byte, at int64) (int, error) {
 	if *f.room == 0 {
-		n, _ := f.File.WriteAt(p[:len(p)/2/sectorBytes*sectorBytes], at)
+		n, _ := f.File.WriteAt(p[:len(p)/2/vfs.SectorBytes*vfs.SectorBytes], at)
 		return n, vfs.ErrFull
 	}
 	*f.room--

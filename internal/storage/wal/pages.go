@@ -3,10 +3,9 @@ package wal
 import (
 	"os"
 	"slices"
-)
 
-// pageBytes is the unit in which the log is written: a file system's block, and on most machines the kernel's page.
-const pageBytes = 4 << 10
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
 
 // kernelPageBytes is the unit in which the kernel caches files. Where that is larger, a commit must find its page cached.
 // Writing such pages whole would fill a disk of 125 MB a second with 2,000 small commits.
@@ -46,9 +45,9 @@ func (p *pages) writeFrames(t *tip) (err error) {
 	}
 	t.end += p.unwritten()
 	if start == 0 {
-		p.first = append(p.first[:0], p.buffer[:min(t.end, pageBytes)]...)
+		p.first = append(p.first[:0], p.buffer[:min(t.end, vfs.PageBytes)]...)
 	}
-	p.written = int(t.end % pageBytes)
+	p.written = int(t.end % vfs.PageBytes)
 	lastPage := p.buffer[len(p.buffer)-p.written:]
 	if cap(p.buffer) > maxKeptBufferBytes {
 		p.buffer = nil
@@ -70,7 +69,7 @@ func (p *pages) writeMark(t *tip) error {
 func (p *pages) recordSize(t *tip, owner Owner) error {
 	header := t.header(owner, t.size)
 	copy(p.first, header)
-	if t.end < pageBytes {
+	if t.end < vfs.PageBytes {
 		copy(p.buffer, header)
 	}
 	if _, err := t.writePages(p.first, 0); err != nil {
@@ -84,7 +83,7 @@ func (p *pages) recordSize(t *tip, owner Owner) error {
 // It returns b, which it may have moved to make room for them.
 func (t *tip) writePages(b []byte, start int64) ([]byte, error) {
 	end := start + int64(len(b))
-	zeros := int(max(min(-end&(pageBytes-1), t.size-end), 0))
+	zeros := int(max(min(-end&(vfs.PageBytes-1), t.size-end), 0))
 	padded := slices.Grow(b, zeros)[:len(b)+zeros]
 	clear(padded[len(b):])
 	_, err := t.file.WriteAt(padded, start)

@@ -30,7 +30,7 @@ func (u uncachedFS) Open(name string) (vfs.File, error) {
 
 func (u uncachedFile) WriteAt(p []byte, at int64) (int, error) {
 	size, _ := u.Size()
-	if end := at + int64(len(p)); at%pageBytes != 0 || (end%pageBytes != 0 && end < size) {
+	if end := at + int64(len(p)); at%vfs.PageBytes != 0 || (end%vfs.PageBytes != 0 && end < size) {
 		*u.reads++
 	}
 	return u.File.WriteAt(p, at)

@@ -264,7 +264,7 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
 	err = t.format(l.owner, size, urgent)
 	grown := span{segmentName(t.number), s.size, t.size}
-	if kernelPageBytes > pageBytes {
+	if kernelPageBytes > vfs.PageBytes {
 		grown.from = 0
 	}
 	s.size = t.size

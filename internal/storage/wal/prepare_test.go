@@ -33,7 +33,7 @@ func TestOnlyNewSpaceIsCachedAheadOfTheWriter(t *testing.T) {
 	}
 	must(t, w.Release(w.index))
 	defer func(usual int64) { kernelPageBytes = usual }(kernelPageBytes)
-	for _, c := range []struct{ kernelPage, want int64 }{{pageBytes, 0}, {64 << 10, segmentBytes}} { // B1536
+	for _, c := range []struct{ kernelPage, want int64 }{{vfs.PageBytes, 0}, {64 << 10, segmentBytes}} { // B1536
 		kernelPageBytes = c.kernelPage
 		if got := cachedOfNext(); got != c.want {
 			t.Errorf("with pages of %d bytes, %d bytes of a recycled segment were cached", c.kernelPage, got)

@@ -15,6 +15,7 @@ package admission
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -28,8 +29,6 @@ const (
 	// are not quite equal, so one's queue may gain less than that while a common backlog drains.
 	growthPart = 4
 
-	// RetryAfter is how long a refused client is asked to stay away.
-	RetryAfter = 100 * time.Millisecond
 	// swampedLasts is that time instead while the cluster is swamped, when refusals are much of its load.
 	// It is also how long that state outlasts its last sign.
 	swampedLasts = 3 * time.Second
@@ -197,7 +196,7 @@ func (c *Controller) StayAway(class Class, now time.Duration) time.Duration {
 	if class == Ordinary && c.CPUOverloaded(now) {
 		return swampedLasts
 	}
-	return RetryAfter
+	return api.RetryAfter
 }
 
 // advance judges the interval that has ended, if one has.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -325,7 +326,7 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 	if calls, renewals := admitted(Ordinary, 0), admitted(Renewal, 0); calls == 0 || calls > 5 || renewals != 100 {
 		t.Errorf("it took %d calls and %d renewals, of a hundred each", calls, renewals)
 	}
-	if c.StayAway(Ordinary, 0) != swampedLasts || c.StayAway(Renewal, 0) != RetryAfter {
+	if c.StayAway(Ordinary, 0) != swampedLasts || c.StayAway(Renewal, 0) != api.RetryAfter {
 		t.Error("the wrong clients are to stay away")
 	}
 	if calls := admitted(Ordinary, swampedLasts); calls != 100 {

@@ -9,11 +9,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
-	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
@@ -173,7 +173,7 @@ func (g *Governor) Ration(v group.View, cannotLead bool, call *service.Call) (re
 		// A sender with a session backs off by itself. If told to stay away, it would hold back its reads and deletes too.
 		refusal.RetryAfter = 0
 		if c.Session == 0 {
-			refusal.RetryAfter = admission.RetryAfter // Package etcdapi then lets a large put wait.
+			refusal.RetryAfter = api.RetryAfter // Package etcdapi then lets a large put wait.
 		}
 		return refusal, true
 	}

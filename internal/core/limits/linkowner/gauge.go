@@ -46,7 +46,7 @@ func (g *gauge) look(t Traffic, connections []*Connection, now time.Duration) (q
 	}
 	g.writtenBefore = float64(t.Written)
 	// A gap between looks may be a pause of this machine, in which the link stood idle.
-	if !queued || now-g.lookedAt > fullWindow {
+	if !queued || now-g.lookedAt > FullWindow {
 		g.fullFrom, g.suspect = point{}, 0
 	}
 	g.lookedAt = now
@@ -76,7 +76,7 @@ func (g *gauge) noteFull(p point) (measured bool) {
 	if g.fullFrom == (point{}) {
 		g.fullFrom = p
 	}
-	window := fullWindow
+	window := FullWindow
 	switch {
 	case g.suspect == 0:
 	case g.capacity > 0 && p.at-g.measuredAt < lapseAfter:

@@ -15,9 +15,9 @@ const (
 
 	// LookEvery is how often a link that is in use should be looked at. A look costs a few system calls for each peer.
 	LookEvery = 4 * time.Millisecond
-	// fullWindow is how long the link must be busy without a break to be measured. Looks are 4 ms apart, so a measure
+	// FullWindow is how long the link must be busy without a break to be measured. Looks are 4 ms apart, so a measure
 	// may be a fifth out. A longer window would be more exact, but the queue grows until the first one has ended.
-	fullWindow = 20 * time.Millisecond
+	FullWindow = 20 * time.Millisecond
 	// On a slow link the window lasts for fullBytes, so that one packet more or less for each of four peers is no greater an error.
 	fullBytes = 20 * packetBytes
 	// A rate counts as carried over two of carriedWindow. Packets that a busy host holds up for 20 ms, and

@@ -105,7 +105,7 @@ func (o *Owner) Ask(class Class, since, now time.Duration) time.Duration {
 	if h := &o.holds[class]; readyAt > now && (since <= h.since || h.until <= now) {
 		*h = hold{since, readyAt}
 	}
-	return min(readyAt, now+fullWindow) // The rate may have risen by then.
+	return min(readyAt, now+FullWindow) // The rate may have risen by then.
 }
 
 // Piece is the most to send for one Ask, of work that can be divided.
@@ -121,7 +121,7 @@ func (o *Owner) Spend(class Class, bytes int, now time.Duration) {
 func (o *Owner) Look(traffic Traffic, connections []*Connection, now time.Duration) Load {
 	g, s := &o.gauge, o.scheduler
 	before := g.lookedAt
-	elapsed := min(now-before, fullWindow)
+	elapsed := min(now-before, FullWindow)
 	queued, measured := g.look(traffic, connections, now)
 	held := func(class Class) bool { return o.holds[class].until > before }
 	holdsWrites := s.Backlog(now) > ownIntakeWait-LookEvery
@@ -138,7 +138,7 @@ func (o *Owner) Look(traffic Traffic, connections []*Connection, now time.Durati
 		s.AtLeast(g.queue(), now)
 	case g.capacity == 0 || now-o.neededAt >= lapseAfter:
 		o.setRate(0, now)
-	case now-o.queuedSince > fullWindow/2: // One large piece makes a shorter queue, at any rate.
+	case now-o.queuedSince > FullWindow/2: // One large piece makes a shorter queue, at any rate.
 		o.setRate(min(s.Rate(), underShare*max(g.capacity, g.lately)), now)
 	case forClients:
 		o.setRate(s.Rate()*(1+growth*elapsed.Seconds()), now)

@@ -377,7 +377,7 @@ func TestLimitsAgree(t *testing.T) {
 	if len(floors()) != int(classes) || sum+leastIntake >= 1 || sum-floors()[CatchUp]+mostCatchUp >= 1 {
 		t.Error("the floors add up to more than the link")
 	}
-	if fullWindow < 5*LookEvery || leaderIntakeWait >= mostBacklog {
+	if FullWindow < 5*LookEvery || leaderIntakeWait >= mostBacklog {
 		t.Error("a window is too short for what it must span")
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/replication/fanout"
+	"github.com/quarrystone/steadyhand/internal/core/replication/memlog"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -31,8 +32,6 @@ const (
 	renewalPart = 8
 	// One write of longWriteBytes fills a modest link by itself, however light the load.
 	longWriteBytes = 64 << 10
-	// batchOverhead is about what a batch costs in memory beyond its data, if it is an entry's only one.
-	batchOverhead = 128
 )
 
 // Config is fixed for a proposer's life. The limits are those of replica.Limits.
@@ -106,13 +105,13 @@ func (p *Proposer) Take(f Forwarded, next uint64, unappliedBytes int) (changes [
 	}
 	rest := f.Batch.Without(omitted)
 	if full {
-		p.beyondBytes += len(rest) + batchOverhead
+		p.beyondBytes += len(rest) + memlog.EntryOverhead
 	} else {
 		p.beyondBytes = 0
 	}
 	p.cfg.BatchStripper.Note(id, len(rest), omitted, f.Holders)
 	p.batches = append(p.batches, rest) // Even an empty batch shows its frontend what was lost.
-	p.bytes += len(rest) + batchOverhead
+	p.bytes += len(rest) + memlog.EntryOverhead
 	p.longWrite = p.longWrite || hasLongWrite
 	return changes
 }
@@ -147,7 +146,7 @@ func (p *Proposer) Pop(now time.Duration) []wire.EncodedBatch {
 	}
 	oldest := slices.Clone(p.batches[:n])
 	p.batches = slices.Delete(p.batches, 0, n)
-	p.bytes -= size + n*batchOverhead
+	p.bytes -= size + n*memlog.EntryOverhead
 	p.overflowed = p.Waiting()
 	p.longWrite = p.longWrite && p.Waiting()
 	p.dueAt = now + p.cfg.Spacing

@@ -13,13 +13,11 @@ import (
 )
 
 const (
-	// fullWindow is how long data must have waited without a break before the link counts as full.
-	fullWindow = 20 * time.Millisecond
 	// rateWindow is long enough that a burst of acknowledgements does not pass for capacity.
 	rateWindow = 100 * time.Millisecond
 	// rateWindows is how many of those count as recent. They must outlast what a full link was accused of.
 	rateWindows = 10
-	// Below SlowRate, in bytes a second, a few acknowledgements more or less would halve or double what fullWindow measures.
+	// Below SlowRate, in bytes a second, a few acknowledgements more or less would halve or double what linkowner.FullWindow measures.
 	SlowRate = 8e6
 )
 
@@ -76,7 +74,7 @@ func (m *Meter) Observe(s Sample) {
 		m.rates[m.next] = 0
 		m.rateFrom = s
 	}
-	window := fullWindow
+	window := linkowner.FullWindow
 	if f.Recent < SlowRate && rate(m.fullFrom, s) < SlowRate {
 		window = rateWindow
 	}

@@ -5,14 +5,11 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
-const (
-	// MaxExpiries is how many expired leases are remembered.
-	MaxExpiries = 1024
-	// ExpiredKeyBytes is the length at which an expired lease's key is cut off.
-	ExpiredKeyBytes = 128
-)
+// MaxExpiries is how many expired leases are remembered.
+const MaxExpiries = 1024
 
 // expiries is a ring of the leases that have expired last.
 type expiries struct {
@@ -27,7 +24,7 @@ type expiry struct {
 	holder             string // encoded
 	keys               int64
 	keyBytes           int // before the cut
-	key                [ExpiredKeyBytes]byte
+	key                [service.ShownKeyBytes]byte
 }
 
 // NoteExpiry is told of a lease that the entry at an index is about to end for want of a renewal.
@@ -61,7 +58,7 @@ func (l *Lessor) Expired() []*api.LeaseReport {
 		reports[i] = &api.LeaseReport{
 			Id: e.id, Ttl: e.ttl, User: []byte(holder.User), Client: []byte(holder.Client),
 			RenewedAgo: l.since(e.renewedAt), ExpiredAgo: l.since(e.endedAt), ExpiredIndex: e.index,
-			Keys: e.keys, Key: bytes.Clone(e.key[:min(e.keyBytes, ExpiredKeyBytes)]), KeyCut: e.keyBytes > ExpiredKeyBytes,
+			Keys: e.keys, Key: bytes.Clone(e.key[:min(e.keyBytes, service.ShownKeyBytes)]), KeyCut: e.keyBytes > service.ShownKeyBytes,
 		}
 	}
 	return reports

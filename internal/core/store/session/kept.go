@@ -1,5 +1,7 @@
 package session
 
+import "github.com/quarrystone/steadyhand/api"
+
 // This file decides which kept results become stubs. The newer a result, the likelier its retry, so the oldest go first.
 // But no flood may take those of a tenant that holds little.
 
@@ -8,7 +10,7 @@ func (ss *Cache) newestBytes() int {
 	if !ss.sparesNewest {
 		return 0
 	}
-	return min(ResultOverhead+MaxResultBytes, ss.keptLimit()/2)
+	return min(ResultOverhead+api.MaxKeptResultBytes, ss.keptLimit()/2)
 }
 
 // limitKept goes back to the limit only once newestBytes are used up too, so that dropOldest seldom has to search.

@@ -30,7 +30,6 @@ const (
 	// A result that is not in its session's ring is said to spill. Past MaxKeptBytes some
 	// spilled results become stubs, which say only that the command ran; see limitKept.
 	MaxKeptBytes   = 64 << 20
-	MaxResultBytes = 2 << 20
 	ResultOverhead = 128
 	// Past these, a session's lowest unanswered number is raised for it, so copies of the
 	// commands concerned get api.ErrForgotten.
@@ -235,7 +234,7 @@ func (ss *Cache) Keep(s *Session, sequence uint64, payer uint32, result Result) 
 	ss.releaseSmall(s)
 	switch {
 	case result.Err == nil && ss.addSmall(s, sequence, result.Body):
-	case len(result.Body) > MaxResultBytes || result.Unbuilt:
+	case len(result.Body) > api.MaxKeptResultBytes || result.Unbuilt:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
 	default:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api/tunnel"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -133,7 +134,7 @@ func (c *grpcCall) Recv() ([]byte, error) {
 			return nil, err
 		}
 	}
-	c.readBy(time.Now().Add(messageStall))
+	c.readBy(time.Now().Add(service.HTTPStall))
 	message := make([]byte, length)
 	if _, err := io.ReadFull(c.body, message); err != nil {
 		return nil, status.Error(codes.Internal, "steadyhand: the last request is cut short")

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
 const (
@@ -26,8 +26,6 @@ const (
 	unpacedCost = 16 << 10
 	// A connection may make freeRequests in a row as a stranger. Each further one is like requestBytes of body.
 	freeRequests, requestBytes = 4, 2 << 10
-	// messageStall is how long a stream's message may take to arrive. The server limits other requests.
-	messageStall = time.Minute
 	// StreamWindow is how much of a body may arrive over HTTP/2 before it is read. A client may assume as much from the start.
 	StreamWindow = 64 << 10
 )
@@ -210,7 +208,7 @@ func (b *meteredBody) setDeadline() {
 	switch {
 	case b.stream == nil || b.timed:
 	case b.gauge.depth > 0:
-		_ = b.stream.SetReadDeadline(time.Now().Add(messageStall))
+		_ = b.stream.SetReadDeadline(time.Now().Add(service.HTTPStall))
 		b.timed = true
 	default:
 		_ = b.stream.SetReadDeadline(time.Time{})
@@ -267,7 +265,7 @@ func (w meteredWriter) watch() (stop func()) {
 			}
 			if n := w.written(); n != written {
 				written, since = n, time.Now()
-			} else if time.Since(since) >= h2.UnreadTimeout && w.meter.RoomIsWanted() {
+			} else if time.Since(since) >= service.UnreadTimeout && w.meter.RoomIsWanted() {
 				_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
 				return
 			}

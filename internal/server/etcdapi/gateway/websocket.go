@@ -12,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
@@ -59,7 +60,7 @@ func acceptWebSocket(w http.ResponseWriter, r *http.Request, meter *etcdapi.Mete
 	conn.SetReadLimit(-1) // The decoder limits each request, and nothing here holds one.
 	body, requests := io.Pipe()
 	s := &webSocket{PipeReader: body, conn: conn, header: http.Header{}}
-	s.stall = time.AfterFunc(messageStall, func() { s.end(websocket.StatusPolicyViolation, "steadyhand: a request took too long to arrive") })
+	s.stall = time.AfterFunc(service.HTTPStall, func() { s.end(websocket.StatusPolicyViolation, "steadyhand: a request took too long to arrive") })
 	if !unary {
 		s.stall.Stop()
 	}
