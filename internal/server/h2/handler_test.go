@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A parrot is a Handler that sends each request back.
@@ -99,7 +100,7 @@ func TestAnAnswerOvertakesItsConnectionsEventsButDoesNotStarveThem(t *testing.T)
 	if order := dataOrder(t, 50, 1); order[0] != 101 {
 		t.Errorf("the answer came in place %d", slices.Index(order, 101))
 	}
-	if place := slices.Index(dataOrder(t, 1, 500), 1); place > writeBytes/1000 {
+	if place := slices.Index(dataOrder(t, 1, 500), 1); place > poll.WriteBytes/1000 {
 		t.Errorf("the event came in place %d", place)
 	}
 }

@@ -10,10 +10,6 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// writeBytes is about the most that one system call is given, and so also the progress that a
-// client must make to count as reading.
-const writeBytes = 64 << 10
-
 // A batch is a writer's scratch space, so that connections hold none.
 type batch struct{ frames, sealed []byte }
 
@@ -63,7 +59,7 @@ func (c *conn) flush(b *batch, u poll.Urgency) {
 	data := c.fill(b)
 	rest := data[c.raw.TryWrite(data):]
 	c.flusher.Wrote(u, len(data)-len(rest))
-	if len(rest) > 0 || len(data) >= writeBytes {
+	if len(rest) > 0 || len(data) >= poll.WriteBytes {
 		kept := bytes.Clone(rest)
 		c.server.running.Go(func() { c.drain(kept) })
 	} else if c.wrote() {
@@ -147,7 +143,7 @@ func (c *conn) fill(b *batch) []byte {
 	c.dischargeControl()
 	frames = giveTurns(frames, &c.ending, func() bool { return true })
 	// Answers leave a quarter of the write and of the window, so that they cannot starve the others.
-	reserved := c.window - min(c.window, writeBytes-len(frames))*3/4
+	reserved := c.window - min(c.window, poll.WriteBytes-len(frames))*3/4
 	frames = giveTurns(frames, &c.brief, func() bool { return c.window > reserved })
 	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
 	frames = giveTurns(frames, &c.brief, func() bool { return c.window > 0 })
@@ -162,7 +158,7 @@ func (c *conn) fill(b *batch) []byte {
 // giveTurns lets the streams in a queue append their frames, while it may and there is room. A stream
 // with more to send joins the queue again. It needs the connection's mutex.
 func giveTurns(frames []byte, queue *streamQueue, may func() bool) []byte {
-	for !queue.empty() && len(frames) < writeBytes && may() {
+	for !queue.empty() && len(frames) < poll.WriteBytes && may() {
 		s := queue.pop(writeLink)
 		frames = s.takeTurn(frames)
 		s.scheduled = false

@@ -1,11 +1,12 @@
 package native
 
-import "sync"
+import (
+	"sync"
 
-// bulkBytes is as much as the poller takes from a socket at once.
-const bulkBytes = 64 << 10
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
+)
 
-var bulkBuffers = sync.Pool{New: func() any { return new([bulkBytes]byte) }}
+var bulkBuffers = sync.Pool{New: func() any { return new([poll.ReadBytes]byte) }}
 
 // An input is what a connection's own goroutine reads: the bytes that the poller had taken, and then the socket.
 //
@@ -14,13 +15,13 @@ var bulkBuffers = sync.Pool{New: func() any { return new([bulkBytes]byte) }}
 type input struct {
 	conn    *conn
 	taken   []byte
-	buffer  *[bulkBytes]byte // in which taken lies, or nil
-	backlog bool             // the last read got all that it asked for
+	buffer  *[poll.ReadBytes]byte // in which taken lies, or nil
+	backlog bool                  // the last read got all that it asked for
 }
 
 func (in *input) Read(p []byte) (n int, err error) {
-	if len(in.taken) == 0 && in.backlog && in.conn.secure == nil && len(p) < bulkBytes {
-		in.buffer = bulkBuffers.Get().(*[bulkBytes]byte)
+	if len(in.taken) == 0 && in.backlog && in.conn.secure == nil && len(p) < poll.ReadBytes {
+		in.buffer = bulkBuffers.Get().(*[poll.ReadBytes]byte)
 		in.taken = in.buffer[:in.conn.raw.TryRead(in.buffer[:])]
 	}
 	n = copy(p, in.taken)

@@ -19,9 +19,6 @@ import (
 const (
 	// overheadBytes is charged for each queued frame, on top of its body.
 	overheadBytes = 160
-	// writeBytes is the most that one system call is given, and so also the progress that a
-	// client must make to count as reading.
-	writeBytes = 64 << 10
 	// keptFrames is the largest queue whose memory an idle connection keeps.
 	keptFrames = 16
 )
@@ -84,7 +81,7 @@ func (c *conn) enqueue(o outgoing) {
 func (c *conn) wakeWriter(u poll.Urgency) {
 	switch {
 	case c.closed || c.writing:
-	case c.raw == nil || c.unsentBytes > writeBytes:
+	case c.raw == nil || c.unsentBytes > poll.WriteBytes:
 		c.writing = true
 		c.server.running.Go(func() { c.drain(nil, nil) })
 	default:
@@ -144,7 +141,7 @@ func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 	if !ok {
 		return
 	}
-	if cap(socket.sealed) > 4*writeBytes {
+	if cap(socket.sealed) > 4*poll.WriteBytes {
 		socket.sealed = nil
 	}
 	*socket = eagerWriter{socket: c.raw, secure: c.secure, sealed: socket.sealed}
@@ -243,7 +240,7 @@ type encoder struct {
 	scratch [256]byte
 }
 
-var encoders = sync.Pool{New: func() any { return &encoder{out: bufio.NewWriterSize(nil, writeBytes)} }}
+var encoders = sync.Pool{New: func() any { return &encoder{out: bufio.NewWriterSize(nil, poll.WriteBytes)} }}
 
 var wireOutcomes = [...]api.Outcome{
 	service.Final:   api.Outcome_OUTCOME_FINAL,
@@ -316,7 +313,7 @@ type impatientWriter struct {
 
 func (w *impatientWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		piece := w.flusher.AwaitLink(w.urgency, min(len(p)-written, writeBytes))
+		piece := w.flusher.AwaitLink(w.urgency, min(len(p)-written, poll.WriteBytes))
 		if time.Until(w.deadline) < w.stall {
 			w.deadline = time.Now().Add(w.stall + w.stall/2)
 			_ = w.conn.SetWriteDeadline(w.deadline) // It fails only if the write will too.

@@ -16,14 +16,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 	"github.com/quarrystone/steadyhand/internal/server/netio/rawtcp"
 )
 
-const (
-	// maxHTTPHeaderLines bounds their number, since each becomes an entry of a map however short it is.
-	maxHTTPHeaderLines = 100
-	writeBytes         = 64 << 10
-)
+// maxHTTPHeaderLines bounds the number of a request's headers, since each becomes an entry of a map however short it is.
+const maxHTTPHeaderLines = 100
 
 // NewHTTPServer returns a server for ServeHTTP, on which no request can hold much for long.
 func NewHTTPServer(handler http.Handler) *http.Server {
@@ -113,7 +111,7 @@ type impatientConn struct {
 func (c *impatientConn) Written() int64 { return c.written.Load() }
 
 func (c *impatientConn) Write(p []byte) (written int, err error) {
-	for piece := range slices.Chunk(p, writeBytes) {
+	for piece := range slices.Chunk(p, poll.WriteBytes) {
 		_ = c.SetWriteDeadline(time.Now().Add(service.HTTPStall))
 		n, err := c.Conn.Write(piece)
 		written += n

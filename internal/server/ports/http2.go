@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
+	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
 // A TLS client that offers both versions of HTTP may be curl, a scraper, or a proxy with gRPC and JSON to pass on. It is
@@ -61,7 +62,7 @@ type impatientStream struct {
 func (s *impatientStream) Written() int64 { return s.written.Load() }
 
 func (s *impatientStream) Write(p []byte) (written int, err error) {
-	for piece := range slices.Chunk(p, writeBytes) {
+	for piece := range slices.Chunk(p, poll.WriteBytes) {
 		stop := s.limitStall()
 		n, err := s.ResponseWriter.Write(piece)
 		stop()

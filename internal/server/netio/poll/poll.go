@@ -94,3 +94,9 @@ type Input struct {
 	// Scratch is for the receiver's use, so that connections need no buffer of their own to decrypt into.
 	Scratch *[]byte
 }
+
+// ReadBytes is how much is taken from one socket before turning to the next.
+const ReadBytes = 64 << 10
+
+// WriteBytes is about the most that one system call is given, and so also the progress that a client must make to count as reading.
+const WriteBytes = 64 << 10

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// readBytes is how much is taken from one socket before turning to the next.
-	readBytes = 64 << 10
 	// A poller that takes slowRound over one system call's sockets may read less, down to leastReadBytes.
 	slowRound      = 200 * time.Millisecond
 	leastReadBytes = 1 << 10
@@ -163,7 +161,7 @@ func (p *Poller[C]) Run() {
 		if p.elastic.Load() {
 			r.resize(time.Since(began))
 		} else {
-			r.buffer = r.buffer[:readBytes]
+			r.buffer = r.buffer[:ReadBytes]
 		}
 		p.behind.Store(len(events)+len(p.deferred) >= swampedSockets)
 		more = r.filled || len(p.deferred) > 0
@@ -295,7 +293,7 @@ type reader struct {
 }
 
 func newReader() *reader {
-	r := &reader{buffer: make([]byte, readBytes)}
+	r := &reader{buffer: make([]byte, ReadBytes)}
 	r.attempt = func(fd uintptr) { r.n, r.errno = dial.Transfer(unix.SYS_RECVFROM, fd, r.offered, 0) }
 	return r
 }
@@ -305,7 +303,7 @@ func (r *reader) resize(took time.Duration) {
 	if took >= slowRound {
 		r.buffer = r.buffer[:max(len(r.buffer)/int(2*took/slowRound), leastReadBytes)]
 	} else if took < slowRound/8 {
-		r.buffer = r.buffer[:min(2*len(r.buffer), readBytes)]
+		r.buffer = r.buffer[:min(2*len(r.buffer), ReadBytes)]
 	}
 }
 
@@ -362,15 +360,12 @@ func (s *Socket) queued(which uint) int {
 	return int(n)
 }
 
-// tcpMaxRetransmitTimeout is a socket option of Linux 6.15, in milliseconds.
-const tcpMaxRetransmitTimeout = 44
-
-// CapBackoff has lost packets sent again at least once a second, if the kernel can. The connection then fails after about 15 s with no acknowledgement.
+// CapBackoff has lost packets sent again at least once a second, from Linux 6.15. The connection then fails after about 15 s with no acknowledgement.
 func (s *Socket) CapBackoff() {
 	const leastAllowed = 1000
 	if s != nil {
 		_ = s.control.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpMaxRetransmitTimeout, leastAllowed)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, leastAllowed)
 		})
 	}
 }

@@ -91,7 +91,7 @@ func readAfterASlowRound(t *testing.T, less bool) int {
 	done := make(chan struct{})
 	p = New(func(s *Socket, in Input) {
 		if sizes = append(sizes, len(in.Data)); len(sizes) == 1 {
-			_, _ = near.Write(make([]byte, readBytes))
+			_, _ = near.Write(make([]byte, ReadBytes))
 			time.Sleep(2 * slowRound)
 		} else {
 			p.Remove(s)
@@ -110,10 +110,10 @@ func readAfterASlowRound(t *testing.T, less bool) int {
 }
 
 func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
-	if n := readAfterASlowRound(t, true); n > readBytes/4 {
+	if n := readAfterASlowRound(t, true); n > ReadBytes/4 {
 		t.Errorf("it read %d bytes at once", n)
 	}
-	if n := readAfterASlowRound(t, false); n <= readBytes/4 {
+	if n := readAfterASlowRound(t, false); n <= ReadBytes/4 {
 		t.Errorf("without being told to, it read only %d bytes", n)
 	}
 
@@ -124,7 +124,7 @@ func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
 	for range 6 {
 		r.resize(time.Millisecond)
 	}
-	if len(r.buffer) != readBytes {
+	if len(r.buffer) != ReadBytes {
 		t.Errorf("once it is quick again it reads %d bytes", len(r.buffer))
 	}
 }
@@ -186,7 +186,7 @@ func TestNewSocketsAreReadToTheirEnds(t *testing.T) {
 		bytes                    int
 		endsAtOnce, endsDeferred bool
 	}{
-		"more than one read": {bytes: readBytes + 1},
+		"more than one read": {bytes: ReadBytes + 1},
 		"ends at once":       {bytes: 1, endsAtOnce: true},
 		"ends when deferred": {bytes: 1, endsDeferred: true},
 	} {
@@ -212,7 +212,7 @@ func TestNewSocketsAreReadToTheirEnds(t *testing.T) {
 			})
 			for range crowd {
 				near, far := connect(t)
-				_ = far.Conn.(*net.TCPConn).SetReadBuffer(4 * readBytes)
+				_ = far.Conn.(*net.TCPConn).SetReadBuffer(4 * ReadBytes)
 				near.Write(make([]byte, client.bytes))
 				clients = append(clients, near)
 				p.Add(far, far)
