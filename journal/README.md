@@ -234,7 +234,8 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
-- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names to change.
+- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names that changed.
+- [constants](constants.md): 68 copies of constants removed with no value changed, and why the goal of under 1,462 was missed.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.

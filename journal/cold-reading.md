@@ -32,7 +32,7 @@ The package comments of `replica`, `rejoin`, `election` and `replacement` were t
 
 ## Identifiers to rename
 
-None was renamed, since this change touches only comments and documents.
+[The last section](#the-renames) says what became of them.
 
 | Now | Better | Why |
 |---|---|---|
@@ -94,7 +94,7 @@ None of these is used in that sense in `docs/internals/` now, except as a file's
 
 ### Identifiers and comments to rename
 
-None has been renamed, and neither have those of [the first list](#identifiers-to-rename). Counts are lines of product code that match the word, without tests or generated files. They include any ordinary use of it.
+[The last section](#the-renames) says what became of these too. Counts are lines of product code that match the word, without tests or generated files. They include any ordinary use of it.
 
 | Now | Mostly in | Lines | Better | Why |
 |---|---|--:|---|---|
@@ -129,3 +129,30 @@ None has been renamed, and neither have those of [the first list](#identifiers-t
 
 The comments on `replica.TestScripts` and `election.TestLimitsAgree` say that `raft.md` lists every script. It now links to [that list](scripted-tests.md#every-departure-and-guard).
 The failure message of `TestImportsPointDown` asks for a row in `packages.md`, which now groups small packages by folder.
+
+## The renames
+
+Both lists were then carried out in one commit, with the comments, 23 file names and the planted patches. Identifiers were matched by their declarations and not by their spelling.
+Afterwards every identifier still resolved to the same declaration, so none had been captured, and the simulator's digests of 90 seeds were the same. Nobody has read the result cold.
+
+The names are those proposed above, with these exceptions.
+
+| Proposed for | Became | Why |
+|---|---|---|
+| `RoomBesideBase` | `FreeBytesBesideBase` | It is not all of the free bytes. |
+| `DoubtCalls`, `DoubtElection` | `MarkMayHaveRun`, `DistrustElection` | They are verbs. |
+| `Proven`, `proven`, `relieved` | `RulesOutPause`, `outlastsPause`, `wasWellAtFirst` | The list had no proposal. |
+| `Convicts`, `testimony`, the type `probation` | `SlowMembers`, `report`, `verdictState` | Users see "probation" in the status, so the time keeps that name. |
+| patience in `health` and `detour` | tolerance | It is a total of late time there. |
+| glimpse, lobby | opening, `OpenBriefly`; parked | |
+
+These are as they were.
+
+| Word | Why |
+|---|---|
+| `wire.Message.Boot` and `ToBoot`, `api.Command.Born`, `api.StrandedAfter` | Programs outside the repository use the first three, and `api` is public. Other uses of boot became incarnation. The client still says born, since a second name for one field would be worse. |
+| room | Only the three names of the first list changed. It still means memory, disk space, and in `routing` a queue. |
+| gap, task | No better word was proposed. |
+| crowd, backlog, doubt, stand aside, and lesser uses of spell and rest | They changed where the lists name them, and remain elsewhere. |
+| "run" in four log messages | Operators may match them. The scripts' names now say process. |
+| The names and helpers of tests, the simulator's labels, and `model/twins.pml` and `doubts.pml` | Documents and bugs' files cite them. |
