@@ -25,6 +25,9 @@ func TestFlushingNeverBlocksAndKeepsTheOrder(t *testing.T) {
 	for want := uint64(1); want <= count; {
 		select {
 		case m := <-r.delivered:
+			if m.Arriving { // A message that takes 2 ms to come brings a notice, with the Boot of the last.
+				continue
+			}
 			if m.Boot == want {
 				want++
 			} else if m.Boot != 0 {

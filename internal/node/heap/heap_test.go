@@ -41,6 +41,7 @@ func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.SetDefaultGOMAXPROCS()
 	const garbageBytes, rounds, pieceBytes = 128 << 20, 10, 1 << 20
+	runtime.SetDefaultGOMAXPROCS() // whatever the variable said when the process began
 	cores := runtime.GOMAXPROCS(0)
 	for pointers, growth := range map[int]int{0: garbageBytes / leastGrowthShare, 2 << 20: garbageBytes} {
 		synctest.Test(t, func(t *testing.T) {
