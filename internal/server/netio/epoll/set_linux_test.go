@@ -84,13 +84,13 @@ func TestARestingSetIsWokenByItsTimerAndThenBySockets(t *testing.T) {
 		return <-rested
 	}
 	began := time.Now()
-	if send("r") {
+	if send("r-") { // A round reads one byte, so the other waits for the rest to end, however late the next is sent.
 		t.Error("the first round followed a rest")
 	}
 	if followed := send("-"); !followed || time.Since(began) < rest {
 		t.Errorf("a rest of %v ended after %v, and Rested was %v", rest, time.Since(began), followed)
 	}
-	if send("r") {
+	if <-rested || send("r") {
 		t.Error("it rested unasked")
 	}
 	time.Sleep(2 * rest) // This rest ends with nothing to read.
