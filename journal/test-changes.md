@@ -710,3 +710,14 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 | The cases of B1915 and B1916 | Stricter, by reading; they were not run again. The first 5 s of goodput count again, and recovery is held to 2 s. |
 | `client.TestOverloadIsKeptAtTheClient` | The old check was wrong, since a slow last call passed it and a prompt one failed it. The new limit of 1 s proves little, as each call of the load gives up by then, but the old one passed in just that way. The added call is a real check, so it is stricter in all. It passed 30 runs of 30. |
 | Not listed: renamed constants and helpers, rigs that leave out twins, moved pages, and `wholenode`'s `-sidecar` | As strict. No figure changed, and that flag is off by default. The table of layers gains the new packages, and lets `native` import `prefetch`. |
+
+## Tests that could fail by chance in the stages unit and race
+
+[chance-failures](chance-failures.md) has the runs.
+
+| Test | Change | Why |
+|---|---|---|
+| `peer.TestFlushingNeverBlocksAndKeepsTheOrder` | It passes over notices that a message is still arriving. Every message must still come once, and in order. | It took a notice, which bears the last message's `Boot`, for a repeat of that message. |
+| `epoll.TestARestingSetIsWokenByItsTimerAndThenBySockets` | A second byte is written with the first, and a third during the rest. The extra round must not follow a rest. | Its second write had to come within 30 ms of the first round. |
+| `heap.TestTheHeapGrowsByMoreWhenMarkingCostsMore` | It counts the cores by the runtime's default. | It counted them by the variable `GOMAXPROCS`, and so failed if that was set high, and proved less if it was set low. |
+| The tests of `relay` that run one in their process | The relay's port stays reserved. No check changed. | The port was free for a moment, in which a parallel test could be given it. |

@@ -62,10 +62,10 @@ func startRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 
 // launchRelayTo does not wait for the relay to serve.
 func launchRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := local.ReserveAddress()
 	must(t, err)
-	url = "http://" + l.Addr().String()
-	l.Close()
+	t.Cleanup(release)
+	url = "http://" + address
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() {

@@ -333,6 +333,12 @@ type reservation struct {
 
 func (r reservation) address() string { return fmt.Sprintf("127.0.0.1:%d", r.port) }
 
+// ReserveAddress returns a loopback address on which a server can listen. On Linux no other socket is given its port until release.
+func ReserveAddress() (address string, release func(), err error) {
+	r, err := reserve(0)
+	return r.address(), r.release, err
+}
+
 // reservePorts finds n free ports: the first from first on, or any if first is zero. On failure
 // it returns those that it has reserved.
 func reservePorts(n, first int) (ports []reservation, err error) {
