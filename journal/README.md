@@ -237,6 +237,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names that changed.
 - [constants](constants.md): 68 copies of constants removed with no value changed, and why the goal of under 1,462 was missed.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
+- [chance-failures](chance-failures.md): how the stages unit and race were searched for tests that fail by chance, and what was found.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [discard-excused-damage](discard-excused-damage.md): the simulator excused too much damage.
