@@ -2,7 +2,7 @@
 // a power cut; forks.pml, one of disks that go back across changes of membership; doubts.pml, one of the evidence
 // against such disks; twins.pml, one of two live runs of a member; missed.pml, one of records across an accepted risk; direct.pml, one of
 // commits and reads that bypass the leader while members change; swaps.pml, one of standbys taking votes, and of empty replicas
-// after a power cut; and the tests
+// after a power cut; promotions.pml, one of late reports from a learner that has been promoted; and the tests
 // that check them with spin. They need spin and a C compiler.
 //
 //	go test ./model                          the searches that fit in a minute or two

@@ -17,7 +17,8 @@ Two voters, whose every election takes both, would then have no leader.
 and their logs are no better than the candidate's ([B1940](b1940-newcomer-unaware-of-its-vote.md)). A learner that never starts is never promoted, so nobody waits for it. A campaign at risk names nobody.
 
 **Why it holds.** A committed promotion is on some intact disk, so the candidate has it, since every voter finds its log good enough. A report counts only if it names the process that takes it.
-So the voter that lost its disk last has word from after that loss, and by then the learner had whatever the lost disks helped to commit. No clock is in this. It is an argument, and no model has it.
+So the voter that lost its disk last has word from after that loss, and by then the learner had whatever the lost disks helped to commit. No clock is in this. `model/promotions.pml` checks this among two voters and among four (98,172 states), and loses the write if only the holders of the promotion ask.
+It has one promotion, one write and one leader, and takes the rules of `rejoin.pml` as given.
 
 **It also closes a gap in B1890's fix,** which was read and not reproduced. The candidate checks the voters' rosters when it decides to stand, but its requests leave a sync later, to whichever processes
 it then knows. One that had just started with a roster from before the swap would ask nobody. Now the request names the standby.
