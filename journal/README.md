@@ -193,6 +193,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [where-the-time-goes](where-the-time-goes.md): the main job on separate machines, stage by stage and beside the hardware's limit, and what breaks first under more load.
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
+- [fresh-seeds](fresh-seeds.md): how often a run of fresh seeds fails, and what the failures were.
 - [whole-nodes](whole-nodes.md): real replicas, relays and clients run under faults in virtual time, and catch what the simulator cannot reach.
 - [assertions-in-servers](assertions-in-servers.md): servers check their invariants, and only those of one replica's own state stop it.
 - [simulated-load](simulated-load.md): with processors and links of limited capacity, the simulator shows a fault at peak and a noisy machine.

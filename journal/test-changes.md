@@ -688,6 +688,12 @@ The restorations and new tests of earlier readings, which say that they had no s
 | `routing.TestAClientBehindOneBalancerLeavesAFrozenReplicaInTime` | It adds twins, as the client does, and must pass. The limit is still 5 s, now until a call is sent, with none to four dials lost where it had one. | B1360 is fixed. |
 | `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | Its last step must pass, with the same limit. | B1100 is fixed. |
 
+## Fresh seeds
+
+| Test | Change | Why |
+|---|---|---|
+| `wholenode.TestSeeds`, in mild seeds | An abandoned lease of Steadyhand's client had 2 s of grace. It now also has the longest lag in the leader's ticks during its life, but at most 5 s, and at most as long as faults lasted in the preceding 10 s. A tick whose lag exceeds twice that time by 1 s now fails the run. Seeds, load, faults and the other leases' limits are unchanged. | The old check was wrong: promise 6 lets every lease end late by as long as any renewal has waited in a relay or at a healthy replica. Planted: a clock that loses a third, and relays' waits that are overstated by 3 s. Both are caught. See [fresh-seeds.md](fresh-seeds.md). |
+
 ## The backlog's pace
 
 These changed with [the pace](backlog-pace.md).

@@ -85,5 +85,5 @@ A seed of three replicas took 4 s of one core on a quieter machine, and the aver
 
 Seed 180378708540 failed once: two abandoned leases of 2 s still had their keys after 4.2 s, while the former leader's input was stalled and another replica's disk was full. Six more runs of that seed passed.
 In those, with the lag traced, renewals had waited 1.5 s at a replica that had no verdict, and promise 6 lets expiry lag by that. In the failed run, calls waited 2.3 s at the former leader.
-So the product probably kept its promise, and the test, which allows Steadyhand's client no lag in mild seeds, probably asks too much. That is not proved, since the failed run had no trace, and the test is unchanged.
-The right bound is the lag that the ticks really carried, checked against the waits that the clients saw. It would also be stricter than today's flat 5 s for etcd's client.
+So the product probably kept its promise, and the test, which allows Steadyhand's client no lag in mild seeds, probably asks too much. That is not proved, since the failed run had no trace, and the test was left as it was.
+It has since been [replaced](fresh-seeds.md#the-late-expiry) by one that follows the lag that the ticks really carried.

@@ -187,6 +187,9 @@ func (r *Replica) nextTick() *wire.Tick {
 	if tick == nil {
 		return nil
 	}
+	if lag := time.Duration(store.ExpiryLag(tick)) * time.Millisecond; lag > leaseclock.TickEvery {
+		r.log.Debug("leases end late, since renewals may be waiting", "expiry_lag", lag)
+	}
 	tick.HistoryBytes, tick.QuotaBytes, tick.TrimTo = r.disks.HistoryLimit(), r.limits.QuotaBytes, r.readers.trimTo(v)
 	if !r.summary.Lineage.Named() {
 		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.reconfig.LeastNextVersion(r.view()) >= version.Fourth

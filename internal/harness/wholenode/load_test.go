@@ -24,9 +24,6 @@ const (
 	// a third of the TTL old: 5 s for Steadyhand's, and for etcd's the 12 s of its keep-alive.
 	nativeTTL, stockTTL = 10 * time.Second, 30 * time.Second
 	abandonedTTL        = 2 * time.Second
-	// Promise 6 lets expiry lag by longestExpiryLag after slow commits, and for etcd's client if the relay that renewed
-	// the lease falls silent. A replica that forwards counts as a relay.
-	longestExpiryLag = 5 * time.Second
 	// keptRevisions is what a compaction leaves. It is several seconds of writes.
 	keptRevisions = 600
 	locks         = 2
@@ -137,8 +134,10 @@ func (u *user) abandonLeases(ctx context.Context) {
 			continue
 		}
 		if lease := u.grant(abandonedTTL); lease != 0 {
-			if !u.native || !u.mild {
-				u.allowExpiryLag(int64(lease), longestExpiryLag)
+			if u.native && u.mild {
+				u.expiry.allowAsTicked(u.index, int64(lease))
+			} else {
+				u.expiry.allowLongest(int64(lease))
 			}
 			_, _ = u.put(key, lease)
 			for n := rand.N(4); n > 0 && sleep(ctx, abandonedTTL/2); n-- {

@@ -22,12 +22,12 @@ type report struct {
 	began      time.Time
 	story      io.Writer
 	wantStacks atomic.Bool
+	expiry     *expiryLags
 
-	mu        sync.Mutex
-	ops       []checker.Op
-	expiryLag map[int64]time.Duration
-	failures  int
-	counts    map[string]int
+	mu       sync.Mutex
+	ops      []checker.Op
+	failures int
+	counts   map[string]int
 }
 
 // These begin the lines of the story that the parent process picks out.
@@ -76,15 +76,9 @@ func (r *report) record(o checker.Op) {
 	r.ops = append(r.ops, o)
 }
 
-func (r *report) allowExpiryLag(lease int64, lag time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.expiryLag[lease] = lag
-}
-
 // judge has the checker read the history. It is called once the run is over. If that has failed, the story ends with that history.
 func (r *report) judge() {
-	verdict := checker.Check(checker.History{Ops: slices.Values(r.ops), ExpiryLag: r.expiryLag})
+	verdict := checker.Check(checker.History{Ops: slices.Values(r.ops), ExpiryLag: r.expiry.allowed})
 	for _, v := range verdict.Examples {
 		fmt.Fprintf(r.story, "%schecker: %s: %s\n", failureMark, v.Promise, v.Detail)
 	}
@@ -105,15 +99,20 @@ func (r *report) judge() {
 	}
 }
 
-// logger returns a server's log, which falls silent once the server is killed.
+// logger returns a server's log, which falls silent once the server is killed. It is also how a leader tells of its ticks' lag.
 func (r *report) logger(name string, killed *atomic.Bool) *slog.Logger {
-	dropTime := func(_ []string, a slog.Attr) slog.Attr {
+	read := func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey {
 			return slog.Attr{}
 		}
+		if a.Key == "expiry_lag" && !killed.Load() {
+			if err := r.expiry.ticked(a.Value.Duration(), r.now()); err != nil {
+				r.failf("%s: %v", name, err)
+			}
+		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(serverLog{r, name, killed}, &slog.HandlerOptions{ReplaceAttr: dropTime}))
+	return slog.New(slog.NewTextHandler(serverLog{r, name, killed}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: read}))
 }
 
 type serverLog struct {

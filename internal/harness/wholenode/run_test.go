@@ -38,9 +38,11 @@ func run(r *report, seed uint64, scratch string) {
 	l := startLoad(c)
 	time.Sleep(time.Second)
 	for _, round := range drawRounds(random, s) {
+		r.expiry.troubleBegins(r.now())
 		if c.play(round); r.failed() || s.Mild && !c.awaitServing() {
 			break
 		}
+		r.expiry.troubleEnds(r.now())
 		time.Sleep(round.rest)
 	}
 	r.notef("all is mended")

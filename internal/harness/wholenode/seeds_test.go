@@ -146,7 +146,7 @@ func summarize(story []byte, exit error) string {
 // runHere runs one seed, and exits. The bubble never ends, since a failed run may leave goroutines in it.
 func runHere(t *testing.T) {
 	var ticks atomic.Int64
-	r := &report{story: os.Stdout, counts: map[string]int{}, expiryLag: map[int64]time.Duration{}}
+	r := &report{story: os.Stdout, counts: map[string]int{}, expiry: newExpiryLags()}
 	realNow, over := time.Now(), make(chan struct{})
 	go synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Until(realNow) + time.Hour) // Some packages count from when the process began.
