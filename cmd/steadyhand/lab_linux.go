@@ -9,13 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrystone/steadyhand/internal/harness/lab"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/network"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/supervise"
 )
 
 func init() {
 	labCommand.AddCommand(labRunCommand(), labSweepCommand(), labReplicaCommand(),
 		&cobra.Command{Use: lab.ConductCommand, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return lab.Conduct(cmd.Context()) }},
-		&cobra.Command{Use: lab.SuperviseCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return supervise.Main() }})
+		&cobra.Command{Use: lab.SuperviseCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return supervise.Main() }},
+		&cobra.Command{Use: lab.DelayCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return network.DelayMain() }})
 }
 
 // labFlags adds the flags that run and sweep share, and returns the function that reads them.

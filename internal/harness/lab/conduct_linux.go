@@ -76,7 +76,8 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	config := cluster.Config{Scenario: c.Scenario, Name: c.Name, Server: c.Server, Helper: []string{c.Self, "lab", SuperviseCommand},
-		Data: c.Data, Logs: c.Logs, Cores: c.ReplicaCores, BaseSync: c.BaseSync, Secure: c.Secure, Note: c.note}
+		Delayer: []string{c.Self, "lab", DelayCommand}, Data: c.Data, Logs: c.Logs, Cores: c.ReplicaCores, BaseSync: c.BaseSync,
+		Secure: c.Secure, Note: c.note}
 	if c.NotIsolated != "" {
 		config.NotIsolated = errors.New(c.NotIsolated)
 	}
@@ -95,7 +96,7 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 		return err
 	}
 	defer g.Close()
-	if _, err := c.prepare(ctx, g); err != nil {
+	if _, err := c.prepare(ctx, g, func() { c.awaitStandbys(ctx) }); err != nil {
 		return err
 	}
 	stopArchive, err := c.startArchive(ctx)
@@ -114,6 +115,20 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 	stopArchive()
 	c.audit(ctx, g)
 	return nil
+}
+
+// awaitStandbys does what an operator would before relying on them. No write waits for a standby, so storing
+// the keys can leave one far behind. A linearizable read is answered only once it has caught up.
+func (c *conductor) awaitStandbys(ctx context.Context) {
+	if c.Scenario.Standbys == 0 {
+		return
+	}
+	c.line("waiting for the standbys to catch up")
+	ctx, cancel := context.WithTimeout(ctx, comeBackLimit)
+	defer cancel()
+	if _, stuck := c.cluster.Await(ctx); len(stuck) > 0 {
+		c.result.Unfinished = fmt.Sprintf("%v did not catch up before the load", stuck)
+	}
 }
 
 // faults plans the run, and says which kinds this machine cannot inject.
@@ -207,6 +222,9 @@ func (c *conductor) measureSwaps(latencies *meter.Meter) {
 		}
 		swap.P99 = meter.Millis(latencies.Between(at-time.Second, at+time.Second).P99)
 		c.result.Swaps = append(c.result.Swaps, swap)
+	}
+	for _, o := range c.cluster.Obstacles() {
+		c.result.SwapObstacles = append(c.result.SwapObstacles, SwapObstacle{At: o.At.Sub(c.start).Seconds(), Why: o.Why})
 	}
 }
 

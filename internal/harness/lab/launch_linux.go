@@ -22,10 +22,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
 )
 
-// The lab's executable must pass these subcommands of "lab" to Conduct and supervise.Main.
+// The lab's executable must pass these subcommands of "lab" to Conduct, supervise.Main and network.DelayMain.
 const (
 	ConductCommand   = "conduct"
 	SuperviseCommand = "supervise"
+	DelayCommand     = "delay"
 )
 
 const (

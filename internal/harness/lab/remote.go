@@ -45,7 +45,7 @@ func Load(ctx context.Context, config load.Config, path string, out io.Writer) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p := &progress{out: out}
-	start, err := p.prepare(ctx, g)
+	start, err := p.prepare(ctx, g, func() {})
 	if err != nil {
 		return nil, err
 	}
@@ -91,13 +91,14 @@ func (p *progress) line(format string, args ...any) {
 
 // prepare also keeps the generator's own pauses out of the figures, until ctx ends. Collections are
 // rare, and the heap that will be used between them is touched now,
-// because fresh pages are slow in a virtual machine.
-func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
+// because fresh pages are slow in a virtual machine. It calls stored once the keys are, before any lease is running.
+func (p *progress) prepare(ctx context.Context, g *load.Generator, stored func()) (start time.Time, err error) {
 	const least = 64 << 20
 	garbageBytes := max(generatorHeapBytes(g.Scenario), least)
 	heap.ManageWarm(ctx, garbageBytes)
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
 	return g.Prepare(ctx, func() {
+		stored()
 		// After an early collection the runtime gives back the memory that was touched. So only a
 		// heap that is meant to last the whole run is emptied first.
 		if garbageBytes > mostCycledBytes {

@@ -47,6 +47,8 @@ type Result struct {
 	Stuck         []string      `json:"stuck,omitempty"`      // replicas that did not come back by themselves
 	Unfinished    string        `json:"unfinished,omitempty"` // why a step, the read-back or the comparison could not be done
 
+	SwapObstacles []SwapObstacle `json:"swap_obstacles,omitempty"`
+
 	Reach *Reach `json:"watch_reach,omitempty"`
 	Creep *Creep `json:"creep,omitempty"`
 	Size  *Size  `json:"size,omitempty"`
@@ -98,6 +100,12 @@ type Swap struct {
 	At      float64 `json:"at_s"`
 	After   float64 `json:"after_s"` // the start of its fault
 	P99     float64 `json:"p99"`     // from a second before to a second after
+}
+
+// A SwapObstacle is why a slow voter kept its vote, in the words of the leader's status.
+type SwapObstacle struct {
+	At  float64 `json:"at_s"` // when it was first seen
+	Why string  `json:"why"`
 }
 
 // ReplicaUsage is what one replica took.
@@ -276,6 +284,9 @@ func (r *Result) printFigures(w io.Writer) {
 	}
 	for _, s := range r.Swaps {
 		fmt.Fprintf(w, "%7.1f %s became a standby, %.1f s into its fault, with a p99 of %s ms\n", s.At, s.Replica, s.After, millis(s.P99))
+	}
+	for _, o := range r.SwapObstacles {
+		fmt.Fprintf(w, "%7.1f %s\n", o.At, o.Why)
 	}
 	printWindows(w, r.Windows)
 	if r.ServeWithin > 0 {

@@ -37,6 +37,7 @@ type Config struct {
 	Name     string   // unique on this machine; it begins the names of the control groups
 	Server   []string // the command that runs a replica, before etcd's flags
 	Helper   []string // a command that calls supervise.Main
+	Delayer  []string // a command that calls network.DelayMain
 	Data     string   // an empty folder
 	Logs     string
 	Cores    []string // for each replica, a list for taskset; or empty
@@ -71,6 +72,7 @@ type Cluster struct {
 	claims  int
 
 	demotions []Demotion // guarded by mu too
+	obstacles []Obstacle // likewise
 
 	replacing sync.Mutex
 	replaced  int // guarded by replacing
@@ -142,8 +144,12 @@ func (c *Cluster) build() (err error) {
 	for i := range c.Scenario.Machines() {
 		r := &replica{cluster: c, name: fmt.Sprint("r", i+1), addr: fmt.Sprint(loopback, i+1), member: i < c.Scenario.Replicas}
 		c.replicas = append(c.replicas, r)
+		if i < len(c.Cores) {
+			r.cores = c.Cores[i]
+		}
 		if c.net != nil {
 			r.host, r.addr = c.net.Hosts[i], c.net.Hosts[i].Addr
+			r.host.DelayHelper = r.pinned(c.Delayer) // netem too would run on the sender's cores
 			r.group, err = cgroup.Create(cgroup.Root, c.Name+"-"+r.name)
 			if err == nil {
 				err = r.group.Limit(c.Scenario.CPULimit, 0)
@@ -151,9 +157,6 @@ func (c *Cluster) build() (err error) {
 			c.lacks(err, scenario.CPU)
 		}
 		r.clientURL, r.peerURL = c.scheme()+r.addr+":12379", c.scheme()+r.addr+":12380"
-		if i < len(c.Cores) {
-			r.cores = c.Cores[i]
-		}
 		if c.Unavailable[scenario.Full] == nil && (c.Scenario.OwnDisks || c.mayNeed(scenario.Power, scenario.Full)) {
 			r.volume, err = volume.NewFileSystem(filepath.Join(c.Data, r.name+"-ext4"), c.Scenario.DiskMiB<<20)
 			c.lacks(err, scenario.Power, scenario.Full)

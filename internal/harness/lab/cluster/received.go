@@ -24,6 +24,7 @@ func (r *replica) count() {
 			}
 			c.received.Add(status.Received - last)
 			last = status.Received
+			c.noteObstacle(status)
 		}
 		select {
 		case <-c.ctx.Done():

@@ -72,6 +72,14 @@ func (r *replica) argv() []string {
 		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL}, cluster, r.cluster.keys.serverFlags())
 }
 
+// pinned returns a command that runs argv on the replica's cores, if it has its own.
+func (r *replica) pinned(argv []string) []string {
+	if r.cores == "" {
+		return argv
+	}
+	return slices.Concat([]string{"taskset", "-c", r.cores}, argv)
+}
+
 // memoryDir stands for the memory of the replica's machine, which outlasts its process but not a power cut.
 func (r *replica) memoryDir() string {
 	return fmt.Sprintf("/dev/shm/steadyhand-lab-%.8x", sha256.Sum256([]byte(r.volume.Data)))
@@ -109,9 +117,7 @@ func (r *replica) startLocked() error {
 	if r.memory != nil {
 		helper = slices.Concat(r.memory.Enter(), helper)
 	}
-	if r.cores != "" {
-		helper = slices.Concat([]string{"taskset", "-c", r.cores}, helper)
-	}
+	helper = r.pinned(helper)
 	if os.MkdirAll(r.memoryDir(), 0o700) == nil {
 		helper = slices.Concat([]string{"env", "ETCD_RUNTIME_DIR=" + r.memoryDir()}, helper)
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 var joiningFlags = regexp.MustCompile(`--name .*`)
@@ -93,4 +95,28 @@ func (c *Cluster) Demotions() []Demotion {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.demotions)
+}
+
+// An Obstacle is the leader's reason why a voter that is due to lose its vote keeps it, and when it first gave that.
+type Obstacle struct {
+	At  time.Time
+	Why string
+}
+
+// noteObstacle records each reason once.
+func (c *Cluster) noteObstacle(status *api.Status) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	why := status.SwapObstacle
+	if why != "" && status.Leader == status.MemberId && !slices.ContainsFunc(c.obstacles, func(o Obstacle) bool { return o.Why == why }) {
+		c.obstacles = append(c.obstacles, Obstacle{time.Now(), why})
+		c.Note("%s", why)
+	}
+}
+
+// Obstacles lists them all.
+func (c *Cluster) Obstacles() []Obstacle {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.obstacles)
 }

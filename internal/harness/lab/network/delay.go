@@ -3,10 +3,15 @@
 package network
 
 import (
-	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,32 +25,61 @@ const (
 	lineBytes  = 256 << 20
 )
 
-// A delayLine stands in for netem. A host's frames are diverted to a tap device, held here,
+// A delayLine stands in for netem. A host's frames are diverted to a tap device, held by a helper process,
 // and written back to the tap, which is also a port of the bridge.
+//
+// The helper is a process of its own because the caller also generates the load. As goroutines there, the lines would
+// wait behind every busy client, and a burst among the clients would hold up the packets between the replicas.
 type delayLine struct {
-	tap          *os.File
-	delay, bytes atomic.Int64
+	helper  *exec.Cmd
+	control io.WriteCloser // takes delays; the helper ends when this closes
+	answers *json.Decoder  // of each delay, once it is in force
 }
 
-type frame struct {
-	due  time.Time
-	data []byte
-}
-
-func newDelayLine(device string) (*delayLine, error) {
+// newDelayLine runs helper, a command that calls DelayMain.
+func newDelayLine(device string, helper []string) (*delayLine, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("opening /dev/net/tun: %w", err)
 	}
-	if err := attach(fd, device); err != nil {
-		unix.Close(fd)
+	err = attach(fd, device)
+	tap := os.NewFile(uintptr(fd), device)
+	defer tap.Close()
+	if err != nil {
 		return nil, fmt.Errorf("making %s: %w", device, err)
 	}
-	l := &delayLine{tap: os.NewFile(uintptr(fd), device)}
-	frames := make(chan frame, lineFrames)
-	go l.receive(frames)
-	go l.release(frames)
+	return startDelayLine(tap, helper)
+}
+
+func startDelayLine(tap *os.File, helper []string) (_ *delayLine, err error) {
+	l := &delayLine{helper: exec.Command(helper[0], helper[1:]...)}
+	l.helper.ExtraFiles, l.helper.Stderr = []*os.File{tap}, os.Stderr
+	l.helper.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for the lab to handle
+	if l.control, err = l.helper.StdinPipe(); err != nil {
+		return nil, err
+	}
+	answers, err := l.helper.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.helper.Start(); err != nil {
+		return nil, fmt.Errorf("starting a delay line: %w", err)
+	}
+	l.answers = json.NewDecoder(answers)
 	return l, nil
+}
+
+// set returns once the delay is in force.
+func (l *delayLine) set(delay time.Duration) error {
+	if err := errors.Join(json.NewEncoder(l.control).Encode(delay), l.answers.Decode(&delay)); err != nil {
+		return fmt.Errorf("the delay line has ended: %w", err)
+	}
+	return nil
+}
+
+func (l *delayLine) close() {
+	l.control.Close()
+	_ = l.helper.Wait() // it has reported any failure itself
 }
 
 func attach(fd int, device string) error {
@@ -67,30 +101,64 @@ func attach(fd int, device string) error {
 		ip link set %[1]s up`, device)
 }
 
-func (l *delayLine) receive(frames chan<- frame) {
+// DelayMain is the helper process of a delay line. It inherits the tap, and reads delays from standard input until that ends.
+func DelayMain() error {
+	fd := syscall.Stderr + 1
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return errors.New("this command is only for the lab's own use")
+	}
+	q := &frameQueue{tap: os.NewFile(uintptr(fd), "tap"), frames: make(chan *frame, lineFrames)}
+	q.free.New = func() any { return new(frame) }
+	go q.receive()
+	go q.release()
+	for input, delay := json.NewDecoder(os.Stdin), int64(0); input.Decode(&delay) == nil; {
+		q.delay.Store(delay)
+		if err := json.NewEncoder(os.Stdout).Encode(delay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A frameQueue holds the frames that are on their way.
+type frameQueue struct {
+	tap          *os.File
+	frames       chan *frame
+	free         sync.Pool // with so small a heap, garbage would mean dozens of collections a second
+	delay, bytes atomic.Int64
+}
+
+type frame struct {
+	due  time.Time
+	data []byte
+}
+
+func (q *frameQueue) receive() {
 	const offloadHeader = 10
-	defer close(frames)
 	for buffer := make([]byte, 1<<17); ; {
-		n, err := l.tap.Read(buffer)
+		n, err := q.tap.Read(buffer)
 		if err != nil {
 			return
 		}
 		// A broadcast comes from the bridge, not from the host, and must not go round again.
 		broadcast := n <= offloadHeader || buffer[offloadHeader]&1 == 1
-		if !broadcast && len(frames) < lineFrames && l.bytes.Load() < lineBytes {
-			l.bytes.Add(int64(n))
-			frames <- frame{time.Now().Add(time.Duration(l.delay.Load())), bytes.Clone(buffer[:n])}
+		if !broadcast && len(q.frames) < lineFrames && q.bytes.Load() < lineBytes {
+			q.bytes.Add(int64(n))
+			f := q.free.Get().(*frame)
+			f.due, f.data = time.Now().Add(time.Duration(q.delay.Load())), append(f.data[:0], buffer[:n]...)
+			q.frames <- f
 		}
 	}
 }
 
-func (l *delayLine) release(frames <-chan frame) {
-	for f := range frames {
+func (q *frameQueue) release() {
+	for f := range q.frames {
 		for left := time.Until(f.due); left > 0; left = time.Until(f.due) {
 			pause := unix.NsecToTimespec(int64(left)) // Go's own sleep is only good to a millisecond
 			_ = unix.Nanosleep(&pause, nil)
 		}
-		_, _ = l.tap.Write(f.data) // a failure is a lost packet
-		l.bytes.Add(-int64(len(f.data)))
+		_, _ = q.tap.Write(f.data) // a failure is a lost packet
+		q.bytes.Add(-int64(len(f.data)))
+		q.free.Put(f)
 	}
 }

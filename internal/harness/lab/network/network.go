@@ -32,6 +32,8 @@ type Host struct {
 	Addr string
 	// Distance delays all that the host sends, even on a healthy link, from the next Set on.
 	Distance time.Duration
+	// DelayHelper is a command that calls DelayMain. A delay needs it if the kernel has no netem.
+	DelayHelper []string
 
 	name, port string // of the namespace, and of its link's end on the bridge
 	netem      bool
@@ -84,7 +86,7 @@ func New(n int) (*Network, error) {
 func (n *Network) Close() {
 	for _, h := range n.Hosts {
 		if h.line != nil {
-			h.line.tap.Close()
+			h.line.close()
 		}
 	}
 }
@@ -109,11 +111,11 @@ func (h *Host) Set(l Link) error {
 	if l.Delay > 0 && !h.netem {
 		if h.line == nil {
 			var err error
-			if h.line, err = newDelayLine("delay-" + h.name); err != nil {
+			if h.line, err = newDelayLine("delay-"+h.name, h.DelayHelper); err != nil {
 				return err
 			}
 		}
-		h.line.delay.Store(int64(l.Delay))
+		errs = append(errs, h.line.set(l.Delay))
 	}
 	if shape := h.shaping(l); shape != h.shaping(old) && shape == "" {
 		errs = append(errs, shell.Lines("tc -n %s qdisc del dev eth0 root", h.name))
