@@ -625,7 +625,7 @@ func (x *Failure) GetMessage() string {
 }
 
 // A Notice tells a client where it stands. It is sent on connecting, at once when serving, having a
-// leader, the history or the members change, ahead of the next frame when a verdict changes, and otherwise about
+// leader, the history or the members to call change, ahead of the next frame when a verdict changes, and otherwise about
 // once a second.
 type Notice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`

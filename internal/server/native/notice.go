@@ -72,15 +72,20 @@ func (s *Server) turnsToNextAudience(turn int) int {
 //
 // A verdict is only a hint, and is not worth a packet to every client at the moment when the cluster has least
 // to spare. A connection learns of it with the next frame that it is sent anyway; see addHint.
+// Nor is a swap of votes, which comes at such a moment too, and changes nobody that a client may call. Each connection
+// is sent the new members in its turn.
 func (s *Server) broadcast(turn int) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status, changed := s.statusForClients()
-	before, audience := s.announced, s.turns[turn:turn+1]
-	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
-	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
+	before, first, last := s.announced, turn, turn
+	newAddresses := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
+	if newAddresses || !slices.EqualFunc(before.Members, status.Members, sameRole) {
+		s.announced, s.toldMembers = status, [noticeTurns]bool{}
+	}
+	if newAddresses || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
 		before.HistoryID != status.HistoryID {
-		audience, s.announced = s.turns[:], status
+		first, last, s.announced = 0, noticeTurns-1, status
 	}
 	s.relaysToSpare = s.listed.review(time.Now())
 	frames := s.noticeFrames(status)
@@ -89,13 +94,14 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 		s.slow = slow
 		s.verdictChanges.Add(1)
 	}
-	for _, conns := range audience {
-		for c := range conns {
-			c.notify(frames, withMembers)
+	for i := first; i <= last; i++ {
+		for c := range s.turns[i] {
+			c.notify(frames, !s.toldMembers[i])
 			if c.isOfRemovedMember(status) {
 				c.close()
 			}
 		}
+		s.toldMembers[i] = true
 	}
 	return changed
 }
@@ -119,10 +125,13 @@ func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 	return status, changed
 }
 
+// sameAddress reports whether a client would call a and b alike. It calls voters and standbys, but no other learner.
 func sameAddress(a, b service.Member) bool {
-	return a.ID == b.ID && a.Name == b.Name && a.Zone == b.Zone && a.Learner == b.Learner && a.Standby == b.Standby &&
+	return a.ID == b.ID && a.Name == b.Name && a.Zone == b.Zone && (a.Learner && !a.Standby) == (b.Learner && !b.Standby) &&
 		slices.Equal(a.ClientURLs, b.ClientURLs)
 }
+
+func sameRole(a, b service.Member) bool { return a.Learner == b.Learner && a.Standby == b.Standby }
 
 func slowMembers(s *service.Status) []uint64 {
 	var slow []uint64

@@ -90,10 +90,11 @@ type Server struct {
 
 	mu            sync.Mutex
 	turns         [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
+	toldMembers   [noticeTurns]bool               // that turn has come since the members last changed
 	accepted      int
 	led           bool            // the last status had a leader
 	ledAt         time.Time       // until when there was one
-	announced     *service.Status // the last that went to every connection
+	announced     *service.Status // the last that was news to every connection
 	relaysToSpare bool            // as in latest
 	slow          []uint64        // the verdicts in latest
 }

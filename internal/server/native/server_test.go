@@ -202,6 +202,63 @@ func TestNotices(t *testing.T) {
 	})
 }
 
+// B2171: thousands of clients that are all sent the members at once are all late with their calls.
+func TestASwapOfVotesReachesEachClientInItsTurn(t *testing.T) {
+	simulate(t, func(r rig) {
+		become := func(m service.Member) {
+			r.mu.Lock()
+			r.status.Members = []service.Member{m}
+			close(r.changed)
+			r.changed = make(chan struct{})
+			r.mu.Unlock()
+			synctest.Wait()
+		}
+		var peers []peer
+		for range noticeTurns {
+			peers = append(peers, r.connect())
+			peers[len(peers)-1].notice()
+		}
+		// tell returns how many connections were sent the change at each instant.
+		tell := func(m service.Member) map[time.Duration]int {
+			start, told := time.Now(), make(chan time.Duration, len(peers))
+			for _, p := range peers {
+				go func() {
+					for n := new(api.Notice); len(n.Members) == 0 || n.Members[0].Learner != m.Learner || n.Members[0].Standby != m.Standby; {
+						kind, message, err := p.frames.Next()
+						if n = new(api.Notice); err != nil || kind != api.Kind_KIND_NOTICE || n.UnmarshalVTUnsafe(message) != nil {
+							return
+						}
+					}
+					told <- time.Since(start)
+				}()
+			}
+			become(m)
+			time.Sleep(noticePeriod)
+			if synctest.Wait(); len(told) != len(peers) {
+				r.Fatalf("%d of %d connections had heard of %+v after %v", len(told), len(peers), m, noticePeriod)
+			}
+			counts := map[time.Duration]int{}
+			for range peers {
+				counts[<-told]++
+			}
+			return counts
+		}
+		voter := service.Member{ID: 1, Name: "a"}
+		learner, standby := voter, voter
+		learner.Learner, standby.Learner, standby.Standby = true, true, true
+		for _, m := range []service.Member{standby, voter} {
+			if counts := tell(m); len(counts) != noticeTurns {
+				r.Errorf("the connections did not take turns to hear of %+v: %v", m, counts)
+			}
+		}
+		for _, m := range []service.Member{learner, voter} { // These change whom a client may call.
+			if counts := tell(m); counts[0] != len(peers) {
+				r.Errorf("not every connection heard of %+v at once: %v", m, counts)
+			}
+		}
+	})
+}
+
 func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 	simulate(t, func(r rig) {
 		judge := func(verdicts ...string) {
