@@ -41,6 +41,7 @@ type Second struct {
 	Verdicts  int           // members that some replica held to be slow then
 	Detours   int           // ends of links that were being bypassed then
 	Swaps     *api.Swaps    // the roster's record then, or nil
+	Obstacle  string        // why the leader then let a slow voter keep its vote
 }
 
 // A Cause says why a leader changed, as far as the scenario knows.

@@ -215,6 +215,9 @@ func (r *run) playSecond(clients *load.Load) {
 		}
 	}
 	second.Leader, second.Swaps = r.index(r.leader), r.cluster.Swaps()
+	if r.leader != nil {
+		second.Obstacle = r.leader.Status().SwapObstacle
+	}
 	second.Verdicts = len(slow)
 	second.InZone, clients.InZone = clients.InZone, 0
 	r.Seconds = append(r.Seconds, second)
