@@ -842,5 +842,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B2000](bugs/b2000-late-feed-bars-a-swap.md): a standby whose feed was a little late could never take a vote.
+- [B2170](bugs/b2170-delay-lines-in-the-generator.md): the lab's delay lines waited behind its clients, and so held up the packets between replicas.
+- [B2171](bugs/b2171-swap-told-to-all-at-once.md): each step of a swap sent the members to every client at once.
+- [B2172](bugs/b2172-overload-hides-a-held-swap.md): `status` did not say that an overload held a swap back.
 - [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

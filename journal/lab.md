@@ -38,7 +38,7 @@ Ordinary etcd lost nothing.
 ## Delay without netem
 
 The development kernel has no netem and no nftables `queue`. nftables' `fwd` diverts a host's frames
-to a tap device only while the fault lasts, so the healthy path has no user-space hop. 20 ms on etcd's
+to a tap device only while the fault lasts, so the healthy path has no user-space hop. Each line is [a process of its own](bugs/b2170-delay-lines-in-the-generator.md). 20 ms on etcd's
 leader moved its p50 from 14 to 56 ms. The netem path, and cgroup v2 on a real kernel, have never been run.
 
 ## What "a healthy quorum" means

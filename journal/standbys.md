@@ -90,7 +90,7 @@ abandoning almost no swap: their faults are so dense that the cluster has no lea
 
 That lab run is too noisy to judge latency by.
 
-## At full size it misses
+## At full size
 
 `lab run standbys --cores-per-replica 3` ran three times on an otherwise idle machine of 32 cores. That is 60,000 commands a second on 2 GB. The generator used 9 of its 11 cores.
 

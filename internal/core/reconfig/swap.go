@@ -161,7 +161,7 @@ func (pl *Planner) sparedByOverload(v group.View) uint64 {
 		return 0
 	}
 	for _, id := range v.Voters() {
-		if length, quiet := v.Health.Spell(id, v.Now); length >= members.SwapDelay(roster.Swaps) && quiet < lately {
+		if length, quiet := v.Health.SlowPeriod(id, v.Now); length >= members.SwapDelay(roster.Swaps) && quiet < lately {
 			return id
 		}
 	}
