@@ -727,3 +727,4 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 | `epoll.TestARestingSetIsWokenByItsTimerAndThenBySockets` | A second byte is written with the first, and a third during the rest. The extra round must not follow a rest. | Its second write had to come within 30 ms of the first round. |
 | `heap.TestTheHeapGrowsByMoreWhenMarkingCostsMore` | It counts the cores by the runtime's default. | It counted them by the variable `GOMAXPROCS`, and so failed if that was set high, and proved less if it was set low. |
 | The tests of `relay` that run one in their process | The relay's port stays reserved. No check changed. | The port was free for a moment, in which a parallel test could be given it. |
+| `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` | `client.TestAClientChoosesNoClusterWhileItsEndpointsDisagree` and `relay.TestARelayChoosesNoClusterWhileItsEndpointsDisagree` replace it, in virtual time. They have the same endpoints, calls and errors, with scripted replicas in place of processes. The stranger now always answers first, and the right cluster after 240 ms, or 24 ms beside a verdict. The relay is watched for a minute. | It needed a real replica to answer within the documented wait, which is 25 ms if the stranger has judged a member slow. In the run that failed, it had. |

@@ -55,13 +55,6 @@ func startRelay(t *testing.T, c *local.Cluster) (url string, stop func()) {
 }
 
 func startRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
-	url, stop = launchRelayTo(t, endpoints)
-	awaitStatus(t, url, (*api.Status).GetServing)
-	return url, stop
-}
-
-// launchRelayTo does not wait for the relay to serve.
-func launchRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 	address, release, err := local.ReserveAddress()
 	must(t, err)
 	t.Cleanup(release)
@@ -78,6 +71,7 @@ func launchRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 		}
 	})
 	t.Cleanup(stop)
+	awaitStatus(t, url, (*api.Status).GetServing)
 	return url, stop
 }
 

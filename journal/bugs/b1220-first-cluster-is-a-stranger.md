@@ -80,3 +80,5 @@ So the wait for a silent endpoint is bounded, but it is a cost that `dd9a6d4a` d
 So a client of more than five endpoints still asks only five. To ask all of a fleet's relays would multiply that cost, and it is misled only if all five that it draws are a stranger's.
 
 **Tests.** `api.TestAStrangersVerdictDoesNotEndThePollAtOnce` and `TestAPollIsPendingOnlyWhileAnEndpointMayServe`. In `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` the gRPC call now comes first.
+
+**Since then** the relay's test has been [replaced](../test-changes.md) by two in virtual time, in `client` and in `relay`.
