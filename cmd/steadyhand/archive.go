@@ -25,7 +25,7 @@ const s3Help = `s3://BUCKET/PREFIX takes AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and
 environment, and AWS_REGION and AWS_SESSION_TOKEN if they are set.`
 
 func registerRecipients(cmd *cobra.Command, recipients *[]string) {
-	cmd.Flags().StringArrayVar(recipients, "encrypt-to", nil, "encrypt to this public key of age; if it is repeated, any of the private keys can decrypt")
+	cmd.Flags().StringArrayVar(recipients, "encrypt-to", nil, "encrypt to this public key, which age-keygen prints; if it is repeated, any of the private keys can decrypt")
 }
 
 func registerIdentity(cmd *cobra.Command, file *string) {
@@ -52,7 +52,7 @@ func archiveCommand() *cobra.Command {
 
 It reads from a healthy follower or standby, and the cluster never waits for it. If it falls too far
 behind, it records a gap and takes a new backup. It resumes after a restart, and two may run at once.
-With authentication on, it takes the root role and --encrypt-to. See docs/backup.md.
+With authentication on, it needs the root role and --encrypt-to. See docs/backup.md.
 
 ` + s3Help,
 		Args: cobra.NoArgs,

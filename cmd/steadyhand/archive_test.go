@@ -294,7 +294,7 @@ func TestADeletedPrefixIsPutBackAfterItsHistoryIsCompacted(t *testing.T) {
 	mustSay(t, "jobs/lock\nheld\n", "archive", "get", "--from", url, at, "jobs/l")
 	putBack := []string{"archive", "get", "--from", url, at, "jobs/", "--put-back", endpointsFlag(c)}
 	mustSay(t, fmt.Sprintf("Leaving out \"jobs/lock\", which had lease %x\nPutting back 99, leaving 1 that exist", int64(lease.ID)), putBack...)
-	mustSay(t, "Put back 0;", putBack...)
+	mustSay(t, "Keys put back: 0\n", putBack...)
 	now, err := cli.Get(ctx, "", clientv3.WithPrefix())
 	must(t, err)
 	for _, kv := range now.Kvs {

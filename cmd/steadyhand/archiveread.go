@@ -159,6 +159,7 @@ func archiveVerifyCommand() *cobra.Command {
 		Short: "Prove that every moment of an archive can be restored",
 		Long: "Read every object, load each backup, and replay the log after it. The state after each entry must have\n" +
 			"the hash that it had in the cluster. This takes as much memory as a replica's data.\n\n" + s3Help,
+		PostRun: func(cmd *cobra.Command, _ []string) { cmd.PrintErrln("Every moment that is listed can be restored.") },
 	}
 	registerIdentity(cmd, &f.identity)
 	return inspectCommand(cmd, &f, func(a archive.Archive, h *archive.History) error {
@@ -178,6 +179,7 @@ func archiveGetCommand() *cobra.Command {
 		Use:   "get --from URL [--at TIME] PREFIX",
 		Short: "Print the keys under a prefix as they were, or put the missing ones back",
 		Long: `Rebuild a moment of an archive in memory, and print the keys under PREFIX with their values.
+For keys that were deleted, give a moment before the deletion, with --at or --revision.
 
 With --put-back, write those that the running cluster lacks instead. A key is created only if it is
 still absent, so nothing is overwritten, and the command can be repeated. Keys that had leases are
@@ -200,6 +202,9 @@ listed and left out, so that no dead worker's lock returns.
 				return err
 			}
 			cmd.PrintErrf("Keys under %q at %v: %d\n", args[0], at, len(kvs))
+			if len(kvs) == 0 {
+				cmd.PrintErrln("If they had been deleted by then, give an earlier moment with --at or --revision.")
+			}
 			if putBack {
 				return putKeysBack(cmd, &cluster, kvs)
 			}
@@ -246,6 +251,9 @@ func putKeysBack(cmd *cobra.Command, cluster *clusterFlags, kvs []*mvccpb.KeyVal
 	if err != nil {
 		return fmt.Errorf("only %d are known to have been put back, and it is safe to run this again: %w", created, err)
 	}
-	_, err = fmt.Fprintf(out, "Put back %d; others created %d meanwhile\n", created, len(plan.Missing)-created)
+	if others := len(plan.Missing) - created; others > 0 {
+		fmt.Fprintf(out, "Keys that other clients created first: %d\n", others)
+	}
+	_, err = fmt.Fprintf(out, "Keys put back: %d\n", created)
 	return err
 }

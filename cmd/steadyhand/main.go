@@ -29,9 +29,10 @@ func main() {
 	// The first signal asks the command to finish; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	checkArguments(root)
 	root.SetArgs(etcdflags.Arguments(os.Args, "serve", "init"))
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "steadyhand:", err)
+		fmt.Fprintln(os.Stderr, "steadyhand:", forOperator(err))
 		os.Exit(1)
 	}
 }

@@ -30,7 +30,7 @@ func init() {
 	cmd.AddCommand(
 		memberCommand("list", "Show the members", 0, (*roster).list),
 		memberCommand("remove MEMBER", "Remove a member, once it has handed over and answered its clients", 1, (*roster).removeNamed),
-		memberCommand("promote MEMBER", "Give a learner its vote", 1, (*roster).promote),
+		memberCommand("promote MEMBER", "Give a learner or a standby a vote, so that the cluster has one more voter", 1, (*roster).promote),
 		addCommand(), replaceCommand(), swapCommand(), swapsCommand(), leaderZoneCommand(),
 	)
 	root.AddCommand(cmd)
@@ -199,7 +199,7 @@ func (r *roster) explainStart(name string, added *pb.Member) {
 			}
 		}
 	}
-	fmt.Fprintf(r.out, "Start it on an empty data folder, with its own --listen-peer-urls and --listen-client-urls, and:\n\n"+
+	fmt.Fprintf(r.out, "Start it on an empty data folder, with its own --data-dir, --listen-* and any TLS flags, and these:\n\n"+
 		"    --name %s --initial-advertise-peer-urls %s --initial-cluster-state existing --initial-cluster %s\n\n",
 		name, strings.Join(added.PeerURLs, ","), strings.Join(initial, ","))
 }

@@ -19,7 +19,7 @@ func swapCommand() *cobra.Command {
 	cmd := memberCommand("swap VOTER [STANDBY]", "Give a voter's vote to a standby, and make it a standby", 0, (*roster).swap)
 	cmd.Args = cobra.RangeArgs(1, 2)
 	cmd.Long = `Give a voter's vote to a standby, or to the one that the leader chooses, and make the voter a standby.
-A leader first hands over. This works while swaps are paused, and does not count against their budget.`
+A leader first hands over. This works while swaps are paused, and despite their hourly limit.`
 	return cmd
 }
 

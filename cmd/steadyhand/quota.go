@@ -26,10 +26,8 @@ func quotaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "quota",
 		Short: "Limit what a prefix may hold, and what a user may do",
-		Long: `Limit what a prefix may hold, and what a user may do. With authentication on, it takes root.
+		Long: `Limit what a prefix may hold, and what a user may do. With authentication on, this needs the root role.
 "steadyhand top --prefixes" shows what fills the store, with or without quotas.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(quotaSetCommand(), quotaRemoveCommand(), quotaListCommand())
 	return cmd
@@ -54,7 +52,7 @@ func quotaSetCommand() *cobra.Command {
 	cmd.Example = `  steadyhand quota set /team-a/ --bytes 1GiB --keys 100000
   steadyhand quota set --user root:PASSWORD --user team-a --rate 500 --leases 1000`
 	f := cmd.Flags()
-	f.Var((*budget.Bytes)(&quota.Bytes), "bytes", "the most that the prefix's keys and present values may take")
+	f.Var((*budget.Bytes)(&quota.Bytes), "bytes", "the most that the prefix's keys and current values may take")
 	f.Int64Var(&quota.Keys, "keys", 0, "the most keys that the prefix may have")
 	f.Int64Var(&quota.Rate, "rate", 0, "the most calls a second that the user may make, at all replicas together")
 	f.Int64Var(&quota.Leases, "leases", 0, "the most leases that the user may hold")

@@ -40,6 +40,9 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 		Long: "Run one replica. With no flags it is a cluster of one, on this machine.\n" +
 			"A cluster of one with a peer address beyond loopback is founded by `steadyhand init`.\n" +
 			"The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.",
+		Example: `  steadyhand serve --name a --data-dir /var/lib/steadyhand \
+      --listen-client-urls http://10.0.0.1:2379 --listen-peer-urls http://10.0.0.1:2380 \
+      --initial-cluster a=http://10.0.0.1:2380,b=http://10.0.0.2:2380,c=http://10.0.0.3:2380`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			notes, err := etcdflags.Load(cmd.Flags(), os.Environ())
@@ -83,7 +86,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	defer etcdflags.Complete(f) // last, since it supplies only what is missing
 	memberFlags(f, &cfg)
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
-	f.StringSliceVar(&standbys, "initial-standbys", nil, "the names of replicas that share these flags, but are no founders, and wait for \"member add --standby\"")
+	f.StringSliceVar(&standbys, "initial-standbys", nil, "the names of replicas that share these flags, but are not founders, and wait for \"member add --standby\"")
 	budgetFlags(f, &wishes)
 	retentionFlags(f, &retentionMode, &retention)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")

@@ -29,7 +29,6 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use: "snapshot", Short: "Save, salvage, verify and restore backups, or convert them from and to etcd's",
-		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand(), exportCommand(), salvageCommand(nil))
 	for _, sub := range cmd.Commands() {
@@ -164,7 +163,7 @@ func (s *saver) save(ctx context.Context, path string) (saved backup, err error)
 	sources, err := s.sources(ctx)
 	for i, endpoint := range sources {
 		if i > 0 {
-			fmt.Fprintf(s.stderr, "%v; trying %s\n", err, endpoint)
+			fmt.Fprintf(s.stderr, "%s; trying %s\n", forOperator(err), endpoint)
 		}
 		err = store(func(file io.Writer) error {
 			return s.keys.Encrypt(file, func(plain io.Writer) (err error) {

@@ -28,7 +28,7 @@ func statusCommand() *cobra.Command {
 		Long: `Ask the replicas at once, and show what they know. Each answers from its own memory, so this
 works without a quorum, and one that has been judged slow is not waited for. A member that does
 not answer, or is not among the endpoints, is described as the others see it. With authentication
-on, it takes a user: give --user, or a --cert that names one.
+on, it needs a user: give --user, or a --cert that names one.
 
 LAG is in log entries. CALLS/S, P99 and FSYNC (also a p99) cover the last second.
 

@@ -32,7 +32,7 @@ func topCommand() *cobra.Command {
 		Long: `Show the busiest clients, hosts, users, prefixes and keys of the last 10 seconds, the slow and
 costly requests of the last 5 minutes, the leases that expired last, the locks with the longest
 queues, and the fullest quotas. Give every replica's endpoint, since each knows only its own calls. This works
-without a quorum. With authentication on, it takes a user with the root role.
+without a quorum. With authentication on, it needs a user with the root role.
 
 WORK counts bytes, keys visited and a fixed amount for each call. Rates are estimated from samples.
 STAGES say where a slow request's time went, and which replicas it waited for.

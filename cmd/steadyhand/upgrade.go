@@ -18,7 +18,7 @@ func init() {
 	finalize := memberCommand("finalize", "Switch the cluster to the newest version, after which the old program cannot come back", 0, (*roster).finalize)
 	finalize.Long = `Switch the cluster to the newest cluster version that this program, or any member's, can run.
 Clients are served throughout. It is refused, with their names, while any members are absent
-or run a program that is too old. With authentication on, it takes root.
+or run a program that is too old. With authentication on, this needs the root role.
 
 It cannot be undone, and older programs then refuse the data folders and new backups. So save
 a backup first. It is safe to run again.`
@@ -28,8 +28,6 @@ a backup first. It is safe to run again.`
 		Long: `To upgrade, restart the replicas one at a time with the new program, and wait after each until
 "steadyhand status" succeeds. They keep to the old messages, formats and rules, so the old
 program can come back in the same way, until you run "steadyhand upgrade finalize".`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(finalize)
 	root.AddCommand(cmd)

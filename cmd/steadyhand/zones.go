@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +27,6 @@ func leaderZoneCommand() *cobra.Command {
 	var none bool
 	cmd := memberCommand("leader-zone [ZONE]", "Show or name the zone that should lead", 0, func(r *roster, ctx context.Context, args []string) (err error) {
 		record := r.standbys.GetSwaps()
-		if none && len(args) > 0 {
-			return errors.New("give a zone or --none, and not both")
-		}
 		if none || len(args) > 0 {
 			if record, err = r.askForSwaps(ctx, &api.SwapRequest{LeaderZone: &append(args, "")[0]}); err != nil {
 				return fmt.Errorf("naming the zone: %w", err)
@@ -37,9 +35,18 @@ func leaderZoneCommand() *cobra.Command {
 		_, err = fmt.Fprintln(r.out, survey.DescribeLeaderZone(record.GetSettings().GetLeaderZone()))
 		return err
 	})
-	cmd.Args = cobra.MaximumNArgs(1)
-	cmd.Long = `Show or name the zone that should lead. The lead moves to a voter there once that has been healthy for the delay of
-"member swaps". A slow leader is replaced as ever, and the wait doubles whenever the zone soon loses the lead again.`
+	cmd.Args = cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, args []string) error {
+		switch {
+		case none && len(args) > 0:
+			return errors.New("give a zone or --none, and not both")
+		case slices.Contains(args, ""): // A script's empty variable must not pass for --none.
+			return errors.New("the zone is empty: to let any zone lead, give --none")
+		}
+		return nil
+	})
+	cmd.Long = `Show or name the zone that should lead. Leadership moves to a voter in that zone once the voter has
+been healthy for the delay that "member swaps" shows. A slow leader is still replaced by the best replica
+in any zone. The wait doubles each time that the zone loses leadership soon after getting it.`
 	cmd.Flags().BoolVar(&none, "none", false, "let any zone lead")
 	return cmd
 }

@@ -28,7 +28,7 @@ func NewKeys(recipients []string, identityFile string) (k Keys, err error) {
 	for _, text := range recipients {
 		parsed, err := age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // The operator chooses between X25519 and post-quantum keys.
 		if err != nil {                                             // The library's error may quote the text, which may be a private key.
-			return Keys{}, errors.New("--encrypt-to takes a public key of age, which begins with age1")
+			return Keys{}, errors.New("--encrypt-to takes a public key of age, in full, as `age-keygen -y FILE` prints it")
 		}
 		k.recipients = append(k.recipients, parsed...)
 	}

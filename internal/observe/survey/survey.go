@@ -39,6 +39,9 @@ func (a Access) inspect(ctx context.Context, endpoint string) (*api.Status, erro
 	if status.GetMembersWithheld() {
 		return nil, fmt.Errorf("asking %s: %w", endpoint, ErrNotAUser)
 	}
+	if a.TLS == nil && errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w; if it uses TLS, give --cacert", err)
+	}
 	return status, err
 }
 
