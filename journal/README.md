@@ -237,6 +237,8 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
 - [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names that changed.
 - [constants](constants.md): 68 copies of constants removed with no value changed, and why the goal of under 1,462 was missed.
+- [newcomers-walk](newcomers-walk.md): a model that had read only the manual deployed and operated a cluster, and what stopped it was mended.
+- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names to change.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
 - [chance-failures](chance-failures.md): how the stages unit and race were searched for tests that fail by chance, and what was found.
 - [test-changes](test-changes.md): every changed test, and its separate review.
@@ -800,6 +802,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1914 to B1916](bugs/b1914-end-of-a-backlog-fails.md): the end of a backlog fails after a surge on full links, which is open; those on full disks or processors lingered.
 - [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
 - [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
+- [B2200 to B2202](bugs/b2200-slips-on-the-command-line.md): an empty argument cleared the leader's zone, a mistyped subcommand succeeded, and errors hid their point.
 - [B1537](bugs/b1537-helm-wait.md): `helm --wait` waited for nothing.
 - [B1521](bugs/b1521-tokens-from-backups.md): any backup was enough to make root's token for the live cluster.
 - [B1602](bugs/b1602-laggards-ask-each-other.md): replicas that lacked the same entries asked only each other.
