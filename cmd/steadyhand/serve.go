@@ -28,6 +28,16 @@ import (
 
 func init() { root.AddCommand(serveCommand(node.Run)) }
 
+const serveHelp = `Run one replica. With no flags it is a cluster of one, on this machine.
+A cluster of one with a peer address beyond loopback is founded by "steadyhand init".
+The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.
+
+This starts one replica of three:
+
+  steadyhand serve --name a --data-dir /var/lib/steadyhand \
+      --listen-client-urls http://10.0.0.1:2379 --listen-peer-urls http://10.0.0.1:2380 \
+      --initial-cluster a=http://10.0.0.1:2380,b=http://10.0.0.2:2380,c=http://10.0.0.3:2380`
+
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var cfg node.Config
 	var wishes budget.Wishes
@@ -37,13 +47,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
-		Long: "Run one replica. With no flags it is a cluster of one, on this machine.\n" +
-			"A cluster of one with a peer address beyond loopback is founded by `steadyhand init`.\n" +
-			"The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.",
-		Example: `  steadyhand serve --name a --data-dir /var/lib/steadyhand \
-      --listen-client-urls http://10.0.0.1:2379 --listen-peer-urls http://10.0.0.1:2380 \
-      --initial-cluster a=http://10.0.0.1:2380,b=http://10.0.0.2:2380,c=http://10.0.0.3:2380`,
-		Args: cobra.NoArgs,
+		Long:  serveHelp,
+		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			notes, err := etcdflags.Load(cmd.Flags(), os.Environ())
 			if err != nil {
