@@ -25,7 +25,7 @@ An earlier run of 109,000 revisions verified too, and then stopped on a mistake 
 | `--at` includes no later write. | A backup's replica a minute behind; the log's replica a day ahead for a second | **B2070 and B2071.** A clock that is behind at the log's replica or the archiver still breaks it, as the manual now says. |
 | Retention never removes what a kept moment needs. | A backup's replica 200 hours behind | **B2070: it removed everything.** |
 | The same | `--keep 2s` with two archivers, and 92 reads of the oldest and the newest revision | Kept. 55 were right, and 37 of the oldest were refused, two of them as damage. The newest moment never failed. |
-| `verify` proves the archive, and `list` fails if objects are missing. | The same run | **B2076.** After its fix, `verify` passed 33 runs of 33. `list` also reported damage once in 46 times, probably as its listing was overtaken by a deletion. That is not fixed. |
+| `verify` proves the archive, and `list` fails if objects are missing. | The same run | **B2076.** After its fix, `verify` passed 33 runs of 33. `list` also reported damage once in 46 times, probably as its listing was overtaken by a deletion. That was [B2120](bugs/b2120-a-listing-of-the-archive-was-overtaken.md). |
 | `status` shows the newest restorable moment. | A clock ahead; the folder moved away | **B2071 and B2074.** |
 | Moments in a gap are refused. | The author's test, and reading | Kept, but for **B2075**. |
 | Histories are never joined or guessed between. | A copy that ran beside its original, and then a second restore, all archived to one place; the author's tests of `accept-risk` and of old disks | Kept. Ambiguous moments ask for `--history`, and a revision inside the jump is refused. |

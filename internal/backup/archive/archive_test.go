@@ -18,6 +18,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/bucket"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -316,5 +317,87 @@ func TestWhatExpiresDuringAVerificationIsNotDamage(t *testing.T) {
 	must(t, os.Remove(s.path(kept.state)))
 	if err := s.Verify(t.Context(), s.whole, st, io.Discard); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a backup that is kept is missing, and got %v", err)
+	}
+}
+
+// A tornBucket has one listing of a history take its first objects from one state of the archive, and the rest from another.
+// The head has been read from the first state, and all later calls see the second.
+type tornBucket struct {
+	bucket.Bucket
+	then bucket.Bucket
+	from string // the first name that is listed from the second state
+}
+
+func (b *tornBucket) List(ctx context.Context, folder string) ([]bucket.Object, error) {
+	early, err := b.Bucket.List(ctx, folder)
+	if err != nil || folder == "" {
+		return early, err
+	}
+	b.Bucket = b.then
+	late, err := b.then.List(ctx, folder)
+	return append(
+		slices.DeleteFunc(early, func(o bucket.Object) bool { return o.Name >= b.from }),
+		slices.DeleteFunc(late, func(o bucket.Object) bool { return o.Name < b.from })...,
+	), err
+}
+
+// B2120
+func TestAListingThatAnArchiverOvertakesShowsNoDamage(t *testing.T) {
+	whole, trimmed, expired, begun := newSample(t), newSample(t), newSample(t), newSample(t)
+	id, later := whole.whole.ID, whole.whole.last().Time.Add(time.Hour)
+	must(t, errors.Join(trimmed.expire(t.Context(), id, later), expired.expire(t.Context(), id+1, later), begun.expire(t.Context(), id+1, later)))
+	must(t, begun.Bucket.Put(t.Context(), folderOf(id)+newestName+snapshot.PartSuffix, []byte("the first head")))
+	for name, change := range map[string][2]*sample{
+		"old backups expire": {whole, trimmed}, "the history expires": {whole, expired},
+		"the history begins": {begun, whole}, "its first head is being written": {begun, begun},
+	} {
+		want, err := change[1].Histories(t.Context())
+		must(t, err)
+		for _, from := range whole.whole.everything() {
+			got, err := Archive{Bucket: &tornBucket{change[0].Bucket, change[1].Bucket, from}}.Histories(t.Context())
+			for _, h := range got {
+				err = errors.Join(err, h.Problems())
+			}
+			if err != nil || len(got) < len(want) {
+				t.Errorf("%s as the listing reaches %s, which gives %d histories: %v", name, from, len(got), err)
+			}
+		}
+	}
+}
+
+// A growingBucket gains a segment at each listing, as it does under an archiver.
+type growingBucket struct {
+	bucket.Bucket
+	history uint64
+	last    Position
+}
+
+func (b *growingBucket) List(ctx context.Context, folder string) ([]bucket.Object, error) {
+	b.last.Index++
+	if err := b.Put(ctx, nameOf(b.history, logKind, b.last, fmt.Sprint(b.last.Index-1)), nil); err != nil {
+		return nil, err
+	}
+	return b.Bucket.List(ctx, folder)
+}
+
+func TestDamageIsReportedWhileTheLogGrows(t *testing.T) {
+	s := newSample(t)
+	must(t, os.Remove(s.path(s.whole.bases[0].state)))
+	s.Bucket = &growingBucket{s.Bucket, s.whole.ID, s.whole.last()}
+	if err := s.onlyHistory().Problems(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// B2120
+func TestWhatExpiresDuringARestoreIsNotDamage(t *testing.T) {
+	s := newSample(t)
+	plan, err := s.Plan(t.Context(), Target{Time: s.whole.Spans[0].First.Time})
+	must(t, err)
+	must(t, s.expire(t.Context(), s.whole.ID, s.whole.last().Time))
+	st := store.New()
+	defer st.Close()
+	if _, err := plan.Restore(t.Context(), st, io.Discard); !errors.Is(err, errExpired) {
+		t.Errorf("got %v", err)
 	}
 }

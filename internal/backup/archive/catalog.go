@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,7 @@ type History struct {
 	Bytes int64
 
 	headErr  error
+	listed   map[string]bool // the names of all but the parts
 	bases    []base // by index
 	segments []segment
 	gaps     []gap
@@ -95,7 +97,7 @@ func (a Archive) Histories(ctx context.Context) (histories []*History, _ error) 
 		if err != nil {
 			return nil, err
 		}
-		if h.Bytes > 0 {
+		if len(h.listed) > 0 {
 			histories = append(histories, h)
 		}
 	}
@@ -103,9 +105,32 @@ func (a Archive) Histories(ctx context.Context) (histories []*History, _ error) 
 	return histories, nil
 }
 
-// history reads the head before the listing, which then has all that the head needs even while an archiver runs.
+// history lists one history. A listing is not atomic: it can show a backup's marker and miss the backup's other objects,
+// which an archiver was deleting or writing just then. So a listing that shows damage counts only if it continues the one before.
 func (a Archive) history(ctx context.Context, id uint64) (*History, error) {
-	h := &History{ID: id, states: map[string]int64{}}
+	for earlier := (*History)(nil); ; {
+		h, err := a.listHistory(ctx, id)
+		if err != nil || h.Problems() == nil || earlier != nil && h.continues(earlier) {
+			return h, err
+		}
+		earlier = h
+	}
+}
+
+// continues reports whether nothing has been deleted since an earlier listing, and nothing added but segments.
+func (h *History) continues(earlier *History) bool {
+	kept := maps.Clone(h.listed)
+	for _, s := range h.segments {
+		if !earlier.listed[s.Name] {
+			delete(kept, s.Name)
+		}
+	}
+	return maps.Equal(kept, earlier.listed)
+}
+
+// listHistory reads the head before the listing, which then has all that the head needs, unless retention has overtaken it.
+func (a Archive) listHistory(ctx context.Context, id uint64) (*History, error) {
+	h := &History{ID: id, listed: map[string]bool{}, states: map[string]int64{}}
 	body, err := a.readMarker(ctx, folderOf(id)+newestName)
 	switch {
 	case errors.Is(err, ErrDamaged):
@@ -120,7 +145,9 @@ func (a Archive) history(ctx context.Context, id uint64) (*History, error) {
 		return nil, err
 	}
 	for _, o := range objects {
-		if h.Bytes += o.Bytes; !h.add(o) {
+		if h.Bytes += o.Bytes; strings.HasSuffix(o.Name, snapshot.PartSuffix) {
+			h.parts = append(h.parts, o.Name)
+		} else if h.listed[o.Name] = true; !h.add(o) {
 			h.strays = append(h.strays, o.Name)
 		}
 	}
@@ -167,8 +194,6 @@ func (h *History) add(o bucket.Object) (known bool) {
 	kind, text, _ := strings.Cut(strings.TrimPrefix(o.Name, folderOf(h.ID)), "-")
 	at, rest, err := parsePosition(text)
 	switch {
-	case strings.HasSuffix(o.Name, snapshot.PartSuffix):
-		h.parts = append(h.parts, o.Name)
 	case o.Name == folderOf(h.ID)+newestName:
 	case kind == stateKind:
 		h.states[o.Name] = o.Bytes

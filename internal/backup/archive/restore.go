@@ -69,6 +69,16 @@ func (p *Plan) Bytes() int64 {
 // Restore fills an empty store, and returns the moment that it holds. It reads no clock, so leases expire only
 // where the log says that they did. Progress gets a copy of all that is read.
 func (p *Plan) Restore(ctx context.Context, st *store.Store, progress io.Writer) (Position, error) {
+	at, err := p.replay(ctx, st, progress)
+	if errors.Is(err, ErrDamaged) && p.archive.hasExpired(ctx, p.History, p.base.at.Index) {
+		err = errExpired
+	}
+	return at, err
+}
+
+var errExpired = errors.New("that moment's backup expired while it was being read; `steadyhand archive list` shows what is left")
+
+func (p *Plan) replay(ctx context.Context, st *store.Store, progress io.Writer) (Position, error) {
 	if err := p.load(ctx, st, progress); err != nil {
 		return Position{}, err
 	}
@@ -205,7 +215,7 @@ func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progre
 	replayed := map[string]bool{}
 	for _, p := range a.plansOfEachBackup(h) {
 		st.Reset()
-		if _, err := p.Restore(ctx, st, progress); !proceed(p.base.at.Index, err) {
+		if _, err := p.replay(ctx, st, progress); !proceed(p.base.at.Index, err) {
 			return errors.Join(problems...)
 		}
 		for _, s := range p.segments {
