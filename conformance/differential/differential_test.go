@@ -77,7 +77,9 @@ func step(p *pair, g *generator) {
 		p.createWatch(r)
 		// The ID of a watch that is about to end may or may not be free for the next.
 		if r.StartRevision > 0 && r.StartRevision < g.compacted {
-			p.compareWatches()
+			p.drainWatches()
+			p.allowForAMove(r, g.compacted)
+			p.compareRecords()
 		}
 	case g.oneIn(100) || len(p.etcd.watcher.open) > maxOpenWatches:
 		p.compareWatches()

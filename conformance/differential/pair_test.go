@@ -47,6 +47,7 @@ type side struct {
 type pair struct {
 	t               *testing.T
 	etcd, steady    *side
+	logs            func() string // of Steadyhand's replicas
 	started         time.Time
 	revision        int64
 	latestStart     int64          // of any watch
@@ -62,10 +63,12 @@ func newPair(t *testing.T, way target.Client) *pair {
 	case relayedGRPC:
 		etcdWay = plainGRPC
 	}
+	replicas, logs := target.SteadyhandWithLogs(t, target.Options{})
 	return &pair{
 		t:             t,
 		etcd:          newSide(t, "etcd", etcdWay, target.Etcd(t, target.Options{})),
-		steady:        newSide(t, "Steadyhand", way, target.Steadyhand(t, target.Options{})),
+		steady:        newSide(t, "Steadyhand", way, replicas),
+		logs:          logs,
 		started:       time.Now(),
 		revision:      1,
 		replayingPrev: map[int64]bool{},
@@ -194,6 +197,12 @@ func (p *pair) createWatch(r *pb.WatchCreateRequest) {
 // compareWatches brings every watch up to date, and compares what they have received.
 func (p *pair) compareWatches() {
 	p.t.Helper()
+	p.drainWatches()
+	p.compareRecords()
+}
+
+func (p *pair) drainWatches() {
+	p.t.Helper()
 	// A new revision tells this round's progress notices from the last one's, and etcd sends
 	// none while a watch starts in the future.
 	for goal := max(p.revision+1, p.latestStart); p.revision < goal; {
@@ -202,7 +211,10 @@ func (p *pair) compareWatches() {
 		}
 	}
 	p.onBoth(func(s *side) error { return s.watcher.drain(p.revision) })
+}
 
+func (p *pair) compareRecords() {
+	p.t.Helper()
 	want, got := p.etcd.watcher.record, p.steady.watcher.record
 	for _, id := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
 		for i := range max(len(want[id]), len(got[id])) {
@@ -216,6 +228,43 @@ func (p *pair) compareWatches() {
 		delete(got, id)
 	}
 	clear(p.replayingPrev)
+}
+
+var trouble = regexp.MustCompile(`msg="replica is slow"|stance="cut off"`)
+
+// allowForAMove is for the newest watch, which starts before the compacted revision and has been drained. etcd has ended it.
+// If a busy machine has made a replica slow, Steadyhand may take it for a watch that has moved, as docs/history.md says.
+// It must then get every event from its start, and those are taken from etcd's watch 0.
+func (p *pair) allowForAMove(r *pb.WatchCreateRequest, compacted int64) {
+	p.t.Helper()
+	id := p.steady.watcher.created.WatchId
+	ending := p.etcd.watcher.record[id]
+	if p.steady.watcher.open[id] == nil || len(ending) == 0 || !trouble.MatchString(p.logs()) {
+		return
+	}
+	if err := p.steady.watcher.cancel(id); err != nil {
+		p.t.Fatal(err)
+	}
+	var want []*pb.WatchResponse
+	for _, e := range p.etcd.watcher.past {
+		if e = proto.CloneOf(e); !r.PrevKv || e.Kv.ModRevision <= compacted {
+			e.PrevKv = nil
+		}
+		if asksFor(r, e) {
+			want = append(want, &pb.WatchResponse{Events: []*mvccpb.Event{e}})
+		}
+	}
+	p.etcd.watcher.record[id] = append(want, ending[len(ending)-1]) // which answers the cancellation
+}
+
+func asksFor(r *pb.WatchCreateRequest, e *mvccpb.Event) bool {
+	filter := pb.WatchCreateRequest_NOPUT
+	if e.Type == mvccpb.Event_DELETE {
+		filter = pb.WatchCreateRequest_NODELETE
+	}
+	key, from, end := string(e.Kv.Key), cmp.Or(string(r.Key), "\x00"), string(r.RangeEnd)
+	inRange := key == from || key > from && (end == "\x00" || key < end)
+	return inRange && e.Kv.ModRevision >= r.StartRevision && !slices.Contains(r.Filters, filter)
 }
 
 // completePrevious makes up for a race in etcd, which starts a watch before noting that it wants

@@ -25,6 +25,7 @@ type watcher struct {
 	created *pb.WatchResponse
 	// recreated holds the revisions that deleted a key and then put it again.
 	recreated map[int64]bool
+	past      []*mvccpb.Event // all that watch 0 has received
 }
 
 type watchState struct {
@@ -142,6 +143,9 @@ func (w *watcher) receiveEvents(resp *pb.WatchResponse, state *watchState) error
 	}
 	if !resp.Fragment {
 		state.complete = last
+	}
+	if resp.WatchId == 0 {
+		w.past = append(w.past, resp.Events...)
 	}
 	deletedAt := map[string]int64{}
 	for _, event := range resp.Events {
