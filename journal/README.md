@@ -207,6 +207,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [check-of-standbys](check-of-standbys.md): an attempt to break swaps, the reads of standbys, and seconded reads.
 - [check-of-the-fourth-version](check-of-the-fourth-version.md): the promises of the owners, the waiting room, swaps, quotas and the audit log, against recorded histories.
 - [check-of-the-archive](check-of-the-archive.md): what the archive promises, against recorded histories, wrong clocks and damage.
+- [chance-failures-on-real-processes](chance-failures-on-real-processes.md): the tests with real processes, repeated under load and pauses, and what failed.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
 - [check-of-proxies-upgrades-and-slowness](check-of-proxies-upgrades-and-slowness.md): nine more.
@@ -841,6 +842,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2041](bugs/b2041-flood-still-costs-leases.md), open: a sudden flood of starved replicas still costs leases, on real or slower cores.
 - [B2070 to B2076](bugs/b2070-the-archive-and-wrong-clocks.md): one wrong clock could take the past from the archive, and six lesser faults.
 - [B2077](bugs/b2077-stopping-relay-fails-a-sidecars-call.md): a relay that stopped with a call in doubt failed that call at its sidecar.
+- [B2120](bugs/b2120-a-listing-of-the-archive-was-overtaken.md): a listing that an archiver overtook showed a sound archive as damaged.
 - [B2100](bugs/b2100-rest-ended-early.md): a poller's rest could end at once.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.

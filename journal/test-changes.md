@@ -728,3 +728,12 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 | `heap.TestTheHeapGrowsByMoreWhenMarkingCostsMore` | It counts the cores by the runtime's default. | It counted them by the variable `GOMAXPROCS`, and so failed if that was set high, and proved less if it was set low. |
 | The tests of `relay` that run one in their process | The relay's port stays reserved. No check changed. | The port was free for a moment, in which a parallel test could be given it. |
 | `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` | `client.TestAClientChoosesNoClusterWhileItsEndpointsDisagree` and `relay.TestARelayChoosesNoClusterWhileItsEndpointsDisagree` replace it, in virtual time. They have the same endpoints, calls and errors, with scripted replicas in place of processes. The stranger now always answers first, and the right cluster after 240 ms, or 24 ms beside a verdict. The relay is watched for a minute. | It needed a real replica to answer within the documented wait, which is 25 ms if the stranger has judged a member slow. In the run that failed, it had. |
+
+## Chance failures on real processes
+
+[The search](chance-failures-on-real-processes.md) has how each was found.
+
+| Test | Change | Why |
+|---|---|---|
+| `differential.TestRandomSequences`, and the others that use its steps | If a replica has logged a verdict or being cut off, a watch from before the compacted revision may go on. It must then get exactly the events that etcd's own watch of everything had. Without such a line it must still end, as etcd's does. | It did not know of [a documented difference](../docs/history.md#watches-that-move), which any verdict turns on for 10 s. Seeds and requests are the same. |
+| `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | It measures the replica's processor time. The last twelve logins may cost half of one with bcrypt, where they had 600 ms of the clock. | One stall of the machine or its disk could fail it. A single run of bcrypt now fails that step, where two could pass without the race detector. |
