@@ -37,7 +37,7 @@ type History struct {
 
 	headErr  error
 	listed   map[string]bool // the names of all but the parts
-	bases    []base // by index
+	bases    []base          // by index
 	segments []segment
 	gaps     []gap
 	states   map[string]int64 // their sizes, by name
