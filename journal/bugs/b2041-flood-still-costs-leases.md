@@ -44,7 +44,7 @@ In those 6 s the holders sent 3,258 renewals, with 4,123 hedges and 11,736 pings
 **The simulator differs in three ways.** Its clients are connected before the flood, and have no bypass. Each of them both writes and renews, where the real holders only renew.
 And it charges a packet for every notice and every call, where a server replaces an unsent notice and reads a backlog at once. That is why its answers wait so much longer. Merging its notices alone still leaves 930.
 
-## What was tried
+## The first attempt
 
 Nothing was kept. All of it is in [one patch](../data/b2041-renewals-first.patch), under these letters.
 
@@ -99,12 +99,63 @@ The ration also left up to 1,800 connections waiting to be accepted, which would
 **What we had guessed.** That fewer dials would mend it: `des` halves them, and saves few leases if any. And that order would be enough: `prw` does little without the ration.
 Goroutines share one quota, so a reader of its own gets no more time unless the others rest.
 
+## The second attempt: a ration that needs nothing of the client
+
+It saves most leases at 0.05 core, but brings back [B212](b212-paced-accepts.md) at 0.1, where it saves next to none. So it was not kept either. It is [a patch](../data/b2041-ration.patch) with tests, and changes no client, message or simulated run.
+
+- A connection is a holder's once it has carried a renewal, whatever else it sends. That ends the first attempt's harm to holders that write.
+- While a replica with a CPU quota is overloaded, a holder's renewal that is 1 s late begins a ration, which lapses 1 s after the last such renewal.
+- Holders are then read and written first. For each core of the quota, the other connections get 16,700 reads and as many writes a second, and 2,080 are accepted.
+
+These floods lasted 18 s, with old and new side by side, on a machine with a load average of over 100. A probe asked for `/livez` on a new connection to a client port every 200 ms, and had 3 s.
+
+| Cores | Holders | Program | `KeepAlive` gave up, of 1,500 | Probes missed, of 70 | Writes answered |
+|--:|---|---|--:|--:|--:|
+| 0.05 | only renew | Old | 1,241, 711, 988 | 38, 49, 38 | 18, 4, 21 |
+| | | Ration | 281, 64, 146 | 60, 59, 61 | 3, 4, 5 |
+| 0.05 | also put | Old | 1,356, 333, 488 | 56, 45, 49 | 0, 0, 4 |
+| | | Ration | 1,397, 1, 1 | 67, 63, 66 | 0, 0, 0 |
+| 0.1 | only renew | Old | 0, 0, 0 | 0, 1, 0 | 7,824, 2,900, 1,738 |
+| | | Ration | 0, 0, 0 | 7, 3, 11 | 3,328, 2,095, 1,695 |
+| 0.1 | also put | Old | 0, 1, 0 | 0, 0, 0 | 602, 383, 609 |
+| | | Ration | 0, 0, 0 | 23, 37, 11 | 147, 445, 633 |
+
+The run that lost 1,397 was not explained. An earlier form of the patch lost 486, 25 and 83 in the first case, and 67, 0 and 1 in the second.
+The metrics port is not rationed, and the chart's probes go there. But an operator's `status`, and a holder that has to reconnect, would wait as these probes did.
+
+**What each part gives.** These come from [a prototype](../data/b2041-ration-trials.patch), and [every run](../data/b2041-ration-runs.txt) is kept. Each row pools both kinds of holder at 0.05 core.
+A letter in the second column is one of that file's. Unless a row says otherwise, a renewal is late after 300 ms, and the ration lasts 4 s.
+
+| Change | Letters | `KeepAlive` gave up, of 1,500 |
+|---|---|---|
+| None | `0` | 504, 524, 814, 930, 1,012, 1,127, 1,197, 1,386 |
+| The heap is not touched ahead | `h` | 154 to 1,399 in 12 runs, with a median of 740 |
+| That, and holders are written first | `hrT3W1A0` | 95, 174, 517, 520 |
+| That, and only other writes are rationed | `hrT3W250A0` | 152, 162, 233, 244 |
+| No touching ahead, and only accepts are rationed | `hrwT3W60A8` | 124, 258, 469, 1,433 |
+| No touching ahead, and accepts and writes are rationed | `hrT3W60A8` | 0, 1, 6, 29 |
+| No touching ahead, and all three are rationed | `hT3W60A8` | 0, 0, 0, 1, 1, 1, 1, 3 |
+| All three are rationed | `T3W60A8` | 5, 25, 30, 1,241 |
+| The same, from a renewal that is 2 s late | `T3W60A8L2000` | 9, 82, 151, 257 |
+| No touching ahead, no ration, and fewer dials | `hde` | 46, 110, 430, 783 |
+
+The best row missed 35 and 57 probes at 0.1 core. Rationing only writes missed at most 10 there, but drew more dials, since connections without notices look silent. It also lost up to 7 leases with holders that only renew, where the old program lost none.
+
+**What we had guessed.**
+
+- That `heap.ground.prepare`, which took 15 to 17% of two replicas' time, was a cause by itself. Without it the losses are about the same. It seems to matter only beside a ration.
+- That reads and writes could be rationed, and accepts left alone. A dial that has been given up waits among the rationed reads, and `poll.Closing` then stops accepts anyway. With those exempt, two runs lost 257 and 1,017.
+- That the client must mark its connections. Marks may shorten the longest gap by about half a second, but changed no count that was already near zero.
+
+A connection for renewals that is dialled only once they are late was not built. It would wait behind the 1,000 or more that are already waiting to be accepted.
+
 ## What would close it
 
-These three are needed together.
+A replica of 0.05 core cannot accept the 4,000 to 7,000 connections that its clients open in these 18 s and also serve renewals. It can only leave them in the kernel's queue, where a probe or a new holder waits behind them.
+So the ration is harmless only once the dials are fewer. Even with `d` and `e` they are 13,000 to 15,000 in all, of which the writers need 3,000.
 
-1. A client that keeps leases alive holds a connection for renewals alone, and says so when it dials. That is one more connection for each holder, to each replica or relay that it renews through.
-2. A replica reads and writes those connections first, and ends the privilege of one that sends anything else.
-3. While most replicas are saturated and renewals are late, the other reads and accepts have a ration that follows from the quota. Probes must get past it.
+1. The Go client must stop dialling when every replica is slow to accept, and yet still dial within 40 ms when two are frozen. That belongs in `routing`, and has to be judged by all the simulator's scenarios.
+2. The ration can then be applied, and should stop the heap from being touched ahead while it is in force.
+3. The simulator needs the same ration, or its test will go on failing. Its clients all write on the connections that carry their renewals, so they may also need the first attempt's connection for renewals alone.
 
-Relays' links would need the same. None of it helps etcd's clients, which cannot say what a connection is for.
+None of this helps etcd's clients, whose connections the ration does not tell apart.
