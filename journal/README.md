@@ -843,6 +843,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2070 to B2076](bugs/b2070-the-archive-and-wrong-clocks.md): one wrong clock could take the past from the archive, and six lesser faults.
 - [B2077](bugs/b2077-stopping-relay-fails-a-sidecars-call.md): a relay that stopped with a call in doubt failed that call at its sidecar.
 - [B2120](bugs/b2120-a-listing-of-the-archive-was-overtaken.md): a listing that an archiver overtook showed a sound archive as damaged.
+- [B2121](bugs/b2121-one-refusal-led-to-the-next.md): one replica's refusal led to the next one's, and cost a third of the goodput.
 - [B2100](bugs/b2100-rest-ended-early.md): a poller's rest could end at once.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.

@@ -737,3 +737,4 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 |---|---|---|
 | `differential.TestRandomSequences`, and the others that use its steps | If a replica has logged a verdict or being cut off, a watch from before the compacted revision may go on. It must then get exactly the events that etcd's own watch of everything had. Without such a line it must still end, as etcd's does. | It did not know of [a documented difference](../docs/history.md#watches-that-move), which any verdict turns on for 10 s. Seeds and requests are the same. |
 | `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | It measures the replica's processor time. The last twelve logins may cost half of one with bcrypt, where they had 600 ms of the clock. | One stall of the machine or its disk could fail it. A single run of bcrypt now fails that step, where two could pass without the race detector. |
+| `routing.TestARefusedCallGoesFirstIntoTheRoomThatWasTaken` | It is now `TestARefusalNarrowsTheWindowBelowWhatWasTakenAndItsCallGoesFirst`. No call may go after the first answer, and the refused one must go after the second. | [B2121](bugs/b2121-one-refusal-led-to-the-next.md) changed the rule. |

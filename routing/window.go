@@ -189,25 +189,26 @@ func (w *Window[T]) Answered(t *Turn[T], congested bool, calm, now time.Duration
 	w.Leave(t, now)
 }
 
-// Refused is told that a replica had no room for a call's only copy. The window narrows to the calls that were taken,
-// and this call waits ahead of those that have never been sent.
+// Refused is told that a replica had no room for a call's only copy. This call then waits ahead of those that have never
+// been sent, and the window narrows to one call fewer than were taken. The client must stay away from that replica for
+// a while, so a window that kept them all would move its calls to the others, which would refuse in turn until none was left.
 func (w *Window[T]) Refused(t *Turn[T], now time.Duration) {
 	if t.Inside() {
-		w.takeBack(t, refused, now)
+		w.takeBack(t, refused, max(w.inFlight-2, 1), now)
 		w.room.marked(now)
 	}
 }
 
 // Unread is like Refused, for a call that has no copy out and can get none, since Router.Behind holds for every
-// connection. The last call inside stays there, so that one is ready when they are read again.
+// connection. The window narrows to the other calls. The last stays inside, so that one is ready when they are read again.
 func (w *Window[T]) Unread(t *Turn[T], now time.Duration) {
 	if t.Inside() && w.inFlight > 1 {
-		w.takeBack(t, unread, now)
+		w.takeBack(t, unread, w.inFlight-1, now)
 	}
 }
 
-func (w *Window[T]) takeBack(t *Turn[T], why cause, now time.Duration) {
-	w.narrow(float64(max(w.inFlight-1, 1)), now)
+func (w *Window[T]) takeBack(t *Turn[T], why cause, size int, now time.Duration) {
+	w.narrow(float64(size), now)
 	w.cause = max(w.cause, why)
 	w.Leave(t, now)
 	w.room.join(&w.room.again, t)

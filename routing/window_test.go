@@ -76,14 +76,17 @@ func TestAWindowLapsesOnlyOnceAnswersArePrompt(t *testing.T) {
 	}
 }
 
-func TestARefusedCallGoesFirstIntoTheRoomThatWasTaken(t *testing.T) {
+func TestARefusalNarrowsTheWindowBelowWhatWasTakenAndItsCallGoesFirst(t *testing.T) {
 	var w Window[*queued]
 	inFlight := enterAll(&w, 4, 0)
 	w.Refused(&inFlight[3].turn, 0)
 	if extra := slices.Concat(enterAll(&w, 5, 0), takeAll(&w, 0)); len(extra) > 0 {
 		t.Fatalf("%d more went, beside the three that were taken", len(extra))
 	}
-	w.Answered(&inFlight[0].turn, false, Never, ms)
+	if w.Answered(&inFlight[0].turn, false, Never, ms); len(takeAll(&w, ms)) > 0 {
+		t.Fatal("a call went beside the two that are left")
+	}
+	w.Answered(&inFlight[1].turn, false, Never, ms)
 	if next := takeAll(&w, ms); !slices.Equal(next, inFlight[3:]) {
 		t.Errorf("%d went, and the refused call is inside: %v", len(next), inFlight[3].turn.Inside())
 	}
