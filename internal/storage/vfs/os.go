@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // ErrLocked means that another process is using the folder.
@@ -62,12 +64,16 @@ func MakeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(dir))
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(dir string) error {
+	handle, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
-	defer parent.Close()
-	return parent.Sync()
+	defer handle.Close()
+	return handle.Sync()
 }
 
 // classify marks a lack of space as ErrFull.
@@ -84,6 +90,8 @@ type osFS struct {
 	root   bool     // it may use the blocks that are reserved for root
 	handle *os.File // holds the folder's own lock
 	lock   fileLock
+
+	commits singleflight.Group // by dir
 }
 
 func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
@@ -93,7 +101,7 @@ func (o *osFS) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, classify(err)
 	}
-	return osFile{f}, nil
+	return osFile{f, o}, nil
 }
 
 func (o *osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
@@ -136,7 +144,10 @@ func (o *osFS) Salt() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	folder *osFS
+}
 
 func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)
@@ -161,9 +172,20 @@ func (f osFile) Allocate(size int64) error {
 		err = writeZeros(f.File, old, size)
 	}
 	if err != nil {
-		_ = f.Truncate(old) // give back a partial reservation, if possible
+		_ = f.File.Truncate(old) // give back a partial reservation, if possible
 	}
 	return classify(err)
+}
+
+// Truncate also starts a commit of the file system's journal, unless one is under way, and does not wait for it.
+//
+// Freed space is discarded only at a commit, and syncs of a recycled segment make none. Seconds' worth of Shrink's
+// steps would otherwise reach the disk at once, and stop the log for a tenth of a second. See journal/gate.md.
+func (f osFile) Truncate(size int64) error {
+	err := f.File.Truncate(size)
+	// The commit opens the folder anew, so that a failure is still reported to the next SyncDir.
+	f.folder.commits.DoChan(f.folder.dir, func() (any, error) { return nil, syncDir(f.folder.dir) })
+	return err
 }
 
 var zeros [256 << 10]byte

@@ -1,0 +1,31 @@
+package vfs
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestShrinkingAsksForACommitAndDoesNotWaitForIt(t *testing.T) {
+	fs, err := OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer fs.Close()
+	file, err := fs.Create("old")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(file.Allocate(2*shrinkBytes), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+
+	folder, finish := fs.(*osFS), make(chan struct{})
+	hung := folder.commits.DoChan(folder.dir, func() (any, error) { return <-finish, nil })
+	if left, err := Shrink(fs, "old"); left != shrinkBytes || err != nil {
+		t.Errorf("beside a commit that hangs, a step left %d bytes: %v", left, err)
+	}
+	close(finish)
+	if !(<-hung).Shared {
+		t.Error("the step asked for no commit, so its space would be discarded with that of many others")
+	}
+}
