@@ -203,7 +203,8 @@ func dataFolder(given, name string) (string, error) {
 // manageMemory paces and limits the heap until ctx ends. The store's size must be kept in the result.
 func manageMemory(ctx context.Context, gate *idle.Gate, plan budget.Plan) *atomic.Int64 {
 	storeBytes := new(atomic.Int64)
-	go heap.Manage(ctx, gate, plan.GarbageBytes)
+	groundBytes := plan.GarbageBytes + plan.AmpleGarbageBytes(plan.MostStoreBytes()/2)
+	go heap.Manage(ctx, gate, plan.GarbageBytes, groundBytes, func() int { return plan.AmpleGarbageBytes(storeBytes.Load()) })
 	go heap.Limit(ctx, gate, func() int64 { return plan.RuntimeLimit(storeBytes.Load()) })
 	return storeBytes
 }

@@ -195,6 +195,12 @@ func (p Plan) RuntimeLimit(storeBytes int64) int64 {
 	return p.Total - programBytes - min(storeBytes, p.MostStoreBytes())
 }
 
+// AmpleGarbageBytes is how much the heap may grow where collections are long. It is borrowed from the room that the store
+// has yet to take, and is small beside the store, so it changes no other share.
+func (p Plan) AmpleGarbageBytes(storeBytes int64) int {
+	return int(min(storeBytes/2, (p.MostStoreBytes()-storeBytes)/2, 3*int64(p.GarbageBytes)))
+}
+
 // MostStoreBytes is the most that the store has resident under this budget's own limits.
 // It can pass its share by a tenth, since Footprint underestimates the rounding of large values.
 func (p Plan) MostStoreBytes() int64 {

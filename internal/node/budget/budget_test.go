@@ -90,3 +90,21 @@ func TestAFixedSizeOfHistoryIsNeitherCutByAgeNorPassed(t *testing.T) {
 		t.Errorf("limits are %+v, %v", l, err)
 	}
 }
+
+func TestAmpleGarbageTakesOnlyRoomThatTheStoreLeaves(t *testing.T) {
+	for total := int64(1 << 30); total <= 256<<30; total *= 2 {
+		p, err := Share(Wishes{Total: total, MaxWriteKeys: 60_000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		most := p.MostStoreBytes()
+		for _, store := range []int64{0, most / 16, most / 2, most - 1, most} {
+			if ample := int64(p.AmpleGarbageBytes(store)); ample > store/2 || store+2*ample > most || ample > 2<<30 {
+				t.Errorf("a budget of %d lets a store of %d have %d of garbage", total, store, ample)
+			}
+		}
+		if got := p.AmpleGarbageBytes(3 << 30); total >= 16<<30 && got != 1536<<20 {
+			t.Errorf("a budget of %d lets a store of 3 GiB have only %d of garbage", total, got)
+		}
+	}
+}

@@ -21,36 +21,42 @@ const (
 	leastLiveBytes = 4 << 20
 	// Sweeping so many bytes takes about as long as marking one that may hold pointers.
 	growthPerScannedByte = 20
+	// longMarkBytes is how much can be scanned before clients feel it.
+	longMarkBytes = 8 << 20
 	// leastGrowthShare is the fraction of its allowance by which a heap may always grow.
 	leastGrowthShare = 8
 	spareProcessors  = 2
 )
 
 // Manage sets the pace of garbage collection in a process that runs one replica or relay, until ctx ends,
-// unless GOGC is set. The heap may grow by up to about garbageBytes between two collections.
+// unless GOGC is set. The heap may grow by up to about garbageBytes between two collections, or by what ampleBytes returns.
+// Its first groundBytes are touched ahead of it.
 //
 // A collection costs a marking, which depends on the live objects that have pointers, and a sweep, which depends on
 // the garbage. Clients feel a long one far more than several short ones, since its backlog builds up. So the
 // heap grows by only as much as makes the two about equal.
 //
+// Thousands of connections make a marking long, whatever the garbage. Twice as long a one delays twice as many calls,
+// each by twice as much, so the growth is then by the square, as far as ampleBytes allows. See journal/gate.md.
+//
 // The runtime starts each collection itself. A goroutine that asks for one also sweeps, beside the runtime's
 // own sweeper, and the two together take half of a small machine for a twentieth of a second.
-func Manage(ctx context.Context, gate *idle.Gate, garbageBytes int) {
-	manage(ctx, gate, garbageBytes, func(sizes) int { return garbageBytes })
+func Manage(ctx context.Context, gate *idle.Gate, garbageBytes, groundBytes int, ampleBytes func() int) {
+	manage(ctx, gate, garbageBytes, groundBytes, func(heap sizes) int { return heap.growth(garbageBytes, ampleBytes()) })
 }
 
-// manage asks at each check how much growth is enough.
-func manage(ctx context.Context, gate *idle.Gate, garbageBytes int, enough func(sizes) int) {
+// manage asks at each check how much growth is wanted.
+func manage(ctx context.Context, gate *idle.Gate, garbageBytes, groundBytes int, wantedGrowth func(sizes) int) {
 	addProcessors()
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	ground := newGround(garbageBytes)
+	ground := newGround(groundBytes)
 	percent := 0
 	everyCheck(ctx, gate, func(heap sizes) {
 		ground.prepare()
-		growth := max(min(growthPerScannedByte*heap.scanned, enough(heap), garbageBytes), garbageBytes/leastGrowthShare)
+		growth := max(wantedGrowth(heap), garbageBytes/leastGrowthShare)
 		// Setting it stops every goroutine for a moment, so small changes are let be.
 		wanted := 100 * growth / max(heap.live, leastLiveBytes)
 		if wanted > percent+percent/8 || wanted < percent-percent/8 {
@@ -78,6 +84,12 @@ type sizes struct {
 	all int
 	// As of the last collection: what was live, and how much of that and of the stacks may hold pointers.
 	live, scanned int
+}
+
+// growth is Manage's rule.
+func (s sizes) growth(garbageBytes, ampleBytes int) int {
+	balanced := growthPerScannedByte * s.scanned
+	return max(min(balanced, garbageBytes), min(balanced/longMarkBytes*s.scanned, ampleBytes))
 }
 
 // everyCheck calls check at intervals, until ctx ends.

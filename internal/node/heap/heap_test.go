@@ -48,7 +48,7 @@ func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 			live := slices.Repeat([]*int{new(int)}, pointers)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			go Manage(ctx, nil, garbageBytes)
+			go Manage(ctx, nil, garbageBytes, garbageBytes, func() int { return 0 })
 			synctest.Wait()
 			var before, after debug.GCStats
 			debug.ReadGCStats(&before)
@@ -68,5 +68,17 @@ func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 				t.Errorf("%d processors for %d cores", got, cores)
 			}
 		})
+	}
+}
+
+func TestLongMarkingsAreMadeRarerWhereMemoryIsAmple(t *testing.T) {
+	const garbageMiB = 640
+	for _, c := range []struct{ scannedMiB, ampleMiB, wantMiB int }{
+		{4, 1500, 80}, {8, 1500, 160}, {16, 1500, 640}, {24, 1500, 1440}, {4000, 1500, 1500},
+		{24, 0, 480}, {24, -100, 480}, {24, 500, 500}, {4000, 500, garbageMiB},
+	} {
+		if got := (sizes{scanned: c.scannedMiB << 20}).growth(garbageMiB<<20, c.ampleMiB<<20); got != c.wantMiB<<20 {
+			t.Errorf("%+v: the heap grows by %d MiB", c, got>>20)
+		}
 	}
 }

@@ -25,10 +25,10 @@ func ManageLean(ctx context.Context, gate *idle.Gate, garbageBytes int) {
 	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var recent recentBytes
 	var lost lostBytes
-	manage(ctx, gate, garbageBytes, func(heap sizes) int {
+	manage(ctx, gate, garbageBytes, garbageBytes, func(heap sizes) int {
 		metrics.Read(sample)
 		allocated := recent.update(int(sample[0].Value.Uint64()))
-		return max(allocated, returnFactor*lost.update(heap.live))
+		return min(heap.growth(garbageBytes, 0), max(allocated, returnFactor*lost.update(heap.live)))
 	})
 }
 
