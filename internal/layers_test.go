@@ -59,7 +59,7 @@ var onlyImports = map[string]string{
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2 callstats arrival egress",
 	"h2":      "api service queue poll share callstats arrival egress",
-	"native":  "api service queue poll share hedge idle version arrival egress prefetch",
+	"native":  "api service queue poll share hedge idle version arrival egress",
 }
 
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.

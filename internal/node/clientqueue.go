@@ -160,7 +160,6 @@ func (b *clientQueue) takeBatch() {
 	if b.filling > 0 && !b.pressing && !b.closed {
 		return
 	}
-	prefetch.Each(b.tasks.Upcoming(make([]*task, 0, batchCalls)))
 	var bytes int64
 	for b.tasks.Len() > 0 && len(b.left) < batchCalls && bytes < batchBytes {
 		t := b.tasks.Pop()

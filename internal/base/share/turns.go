@@ -75,24 +75,6 @@ const noClient = 1<<64 - 1
 // Peek returns what Pop would.
 func (t *Turns[T]) Peek() T { return t.order.peek().value.peek().value.peek() }
 
-// Upcoming appends the places of items that are likely to be popped soon, as many as there is room for in places, so that
-// the caller can prefetch them. They are valid until the queue changes.
-func (t *Turns[T]) Upcoming(places []*T) []*T {
-	if t.length == 0 {
-		return places
-	}
-	clients := &t.order.peek().value
-	for i, depth, wanted := 0, 0, min(cap(places)-len(places), t.length); wanted > 0; wanted-- {
-		if items := &(*clients.at(i)).value; depth < items.len() {
-			places = append(places, items.at(depth))
-		}
-		if i++; i == clients.len() {
-			i, depth = 0, depth+1
-		}
-	}
-	return places
-}
-
 // DeleteFunc removes the items for which unwanted returns true. That must not use the queue.
 func (t *Turns[T]) DeleteFunc(unwanted func(T) bool) {
 	t.order.deleteFunc(func(tenant *tenantLine[T]) bool {

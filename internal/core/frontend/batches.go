@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -79,10 +78,7 @@ func (f *Frontend) forward() {
 	free, born := f.cfg.BatchBytes, f.view.LatestApplied
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
 		most := min(free, f.windowBytes(class))
-		for i := 0; bytes[class] < most && f.waiting[class].len() > 0; i++ {
-			if i%prefetch.Window == 0 {
-				f.waiting[class].prefetch()
-			}
+		for bytes[class] < most && f.waiting[class].len() > 0 {
 			c := f.waiting[class].pop()
 			if class == admission.Ordinary && !c.forwarded && f.admission.TooLate(f.view.Now-c.takenAt, c.deadline-f.view.Now) {
 				c.deadline = f.view.Now

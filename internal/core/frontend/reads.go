@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -140,11 +139,8 @@ func (f *Frontend) StartReads(v View, handed uint64) {
 		if unconfirmed(round) || round.index > handed {
 			return false
 		}
-		for calls := range slices.Chunk(round.calls, prefetch.Window) {
-			prefetchCalls(calls)
-			for _, c := range calls {
-				f.startConfirmed(c, &round)
-			}
+		for _, c := range round.calls {
+			f.startConfirmed(c, &round)
 		}
 		return true
 	})
@@ -167,20 +163,6 @@ func (f *Frontend) startRead(c *call, after uint64) {
 		Caller: c, Command: c.Command, Holder: c.Holder(), After: after, Deadline: c.deadline, Allowance: f.readAllowance(c),
 		ClockCeiling: c.clockCeiling,
 	})
-}
-
-// TakeReadResults is TakeReadResult for each. It takes them a window at a time, so that their waits for memory overlap.
-func (f *Frontend) TakeReadResults(v View, results []state.ReadResult) {
-	for window := range slices.Chunk(results, prefetch.Window) {
-		calls := make([]*call, 0, prefetch.Window)
-		for i := range window {
-			calls = append(calls, window[i].Caller.(*call))
-		}
-		prefetchCalls(calls)
-		for _, result := range window {
-			f.TakeReadResult(v, result)
-		}
-	}
 }
 
 // TakeReadResult answers a read, or makes it wait again.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // A writeQueue holds the writes that wait at the frontend for a batch. Those to be sent again come first, and
@@ -23,15 +22,6 @@ func (q *writeQueue) pushFront(calls []*call) {
 	if len(calls) > 0 {
 		q.again = append(calls, q.again...)
 	}
-}
-
-// prefetch asks for a window of the calls that are next.
-func (q *writeQueue) prefetch() {
-	calls := make([]*call, 0, prefetch.Window)
-	for _, place := range q.fresh.Upcoming(make([]**call, 0, prefetch.Window)) {
-		calls = append(calls, *place)
-	}
-	prefetchCalls(calls)
 }
 
 func (q *writeQueue) pop() *call {

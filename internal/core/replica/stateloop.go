@@ -91,7 +91,10 @@ func (r *Replica) takeResults(results state.Results) {
 		r.takeJob(job)
 	}
 	r.summary = results.Summary
-	r.frontend.TakeReadResults(r.frontendView(), results.Reads)
+	v := r.frontendView()
+	for _, read := range results.Reads {
+		r.frontend.TakeReadResult(v, read)
+	}
 	for _, lookup := range results.Lookups {
 		r.frontend.TakeLookup(r.frontendView(), lookup)
 	}

@@ -161,7 +161,6 @@ func (q *reader) startReady(now time.Duration) {
 func (q *reader) popReady() Read {
 	if len(q.next) == 0 {
 		var commands [prefetch.Window]*api.Command
-		prefetch.Each(q.ready.Upcoming(make([]*Read, 0, prefetch.Window)))
 		q.next = q.window[:min(q.ready.Len(), len(q.window))]
 		for i := range q.next {
 			q.next[i] = q.ready.Pop()

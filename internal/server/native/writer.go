@@ -12,7 +12,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/server/netio/poll"
 )
 
@@ -256,7 +255,6 @@ func (b batch) writeTo(socket io.Writer) error {
 	e.write(b.fullNotice, b.briefNotice)
 	var last lastEvents
 	for i := range b.frames {
-		prefetch.Bodies(b.frames, i, func(o *outgoing) []byte { return o.body }) // Another core has written them.
 		o := &b.frames[i]
 		tail := o.tail
 		if o.kind == api.Kind_KIND_WATCH_DATA && last.repeats(o) {
