@@ -4,11 +4,12 @@ The gate is the referee's `two-slow` in three zones, with round trips of 2 ms, T
 Three pairs of faults come 30 s apart: slow syncs, a starved leader beside a lossy follower, and the reverse. Each recovery must take at most 1,000 ms, and p99 must settle within 25 ms, ten times in a row.
 [The first runs with the owners](gate-with-the-owners.md) left open whether those helped.
 
-**The gate is [not met](#the-gate-itself). Its valid runs recover within 300 ms, but p99 settles at up to 44 ms.**
+**The gate was [not met](#the-gate-itself) by `0c06efbd`. Its valid runs recovered within 300 ms, but p99 settled at up to 44 ms.**
+**That was mostly [collections, which are now rarer](#collections), and on small disks [discards that came in lumps](#the-stall-every-35-s).** [Copies of the gate](#old-and-new-in-turn) have since settled within 25 ms.
 **Recoveries were missed because of TLS handshakes, and a client with TLS now holds a third connection in advance.** Neither owner, nor the waiting room, was found to do harm.
 
 All runs were on a virtual machine of 32 cores that ran nothing else, with three cores for each replica. Times are in ms. A run is void if over one core was stolen, or the machine stopped for over 2,000 ms.
-Runs before the last section had the referee's trace on, which costs the replicas a little. Most were shorter copies of the workload, on another seed, and all are listed. No run had a wrong answer, a lost lease or a crash.
+Runs before [the gate itself](#the-gate-itself) had the referee's trace on, which costs the replicas a little. Most were shorter copies of the workload, on another seed, and all are listed. No run had a wrong answer, a lost lease or a crash.
 
 ## First runs
 
@@ -135,4 +136,71 @@ The last two were on a fresh machine. Ten runs in a row, a third on small disks,
 - Run 3 changed the leader twice in one fault, by way of the lossy follower. So did run 4 and the first on small disks. Each still recovered within 300 ms.
 - Clients still made up to 3,600 connections a second as a fault began. Whether those are replacements, or clients that had yet to regain a spare, was not counted.
 
-**Next,** run the whole gate with the runtime's trace of collections beside the replicas' logs. If collections are the cause, shorten the marking: drop what a TLS connection keeps of its handshake, and the object that each lease has for its holder.
+## Collections
+
+Two copies of the gate, on other seeds, ran `4e01c469` with `GODEBUG=gctrace=1`. The second had disks of 7 GiB, and in the first the host took 1.8 cores.
+Each settled window of 100 ms beside a starved and a lossy replica was sorted by what the three healthy replicas were doing. The figures are the median of the windows' p99, and their number.
+
+| | Neither | A checkpoint | A collection | Both |
+|---|--:|--:|--:|--:|
+| First run | 25 (42) | 29 (79) | 38 (7) | 64 (16) |
+| Second run | 20 (54) | 22 (64) | 38 (12) | 42 (14) |
+
+**So it was the collections.** With two replicas slow, every call needs all of the other three. Each collected every 3 to 4 s, and marked for 45 to 70 ms on one of its three cores, of which it already used two.
+Assists were only 1 to 3 ms of that, and the world stopped for under 1 ms. The settled p99 covers 7 s, so it allows 70 ms' worth of late calls, and six collections spent more.
+
+The referee's trace was itself a sixth of the garbage, since each of its scrapes ranks the busiest callers. The later runs had a copy of the referee that records the windows but does not scrape or probe.
+
+A replica made 140 MB of garbage a second, and marked 390,000 objects.
+
+| Option | What was seen | Kept |
+|---|---|---|
+| Less garbage | Peers' frames are 17% of it, restored entries 15%, reads' answers 19%, and calls with their bodies 18%. Halving it needs pools with owners across both loops. | Not built |
+| Fewer objects | TLS has 43% of them, leases' holders 15%, and the index's bounds 15%. Parsed certificates are about 17%, and could be dropped only by altering what `crypto/tls` says must not be. | Not built |
+| All replicas collect at the same moment, so that three pauses become one | Those windows had a median p99 of 70 to 81, against 33 to 46 in turn, and the next 350 ms were late too. | No |
+| Eight processors, so two mark | Marking took 37 ms and not 56, but its windows had 37 to 53. | No |
+| Three processors | Marking took 66 ms, and its windows had 29 to 39. That is within the noise. | No |
+| The heap grows by 2,000 MiB, on memory that is touched ahead | A collection was in 22 windows of 622, against 73 of 471. Those windows were no worse, and the sweep did not show. | **Yes** |
+
+The three middle rows took turns every 4 s within one run, in which the host took 1.2 cores. The last is one run against another, in which it took 1.8 and 5.6, so only its counts can be trusted. [The switches](data/gate-collections.patch) are against `4e01c469`.
+
+**The rule.** Twice as long a marking delays twice as many calls, each by twice as much. So once more than 8 MiB has to be scanned, the heap's growth goes by the square of that, which here is 1.0 to 1.5 GiB where it was 0.45.
+Lighter loads are as they were, since [short cycles suit a leader near its limit](late-seconds.md#the-trigger). The growth is at most half of the store, half of the room that the store has left, and 1,920 MiB. So no share of the budget changed, and a full or small replica collects as before.
+
+**It costs memory:** a replica in the gate ends at about 5.0 GiB, where it had 4.1. An idle one has 3 MB more, for the runtime's map of the larger ground. It does not shorten a collection, whose window still has a p99 of 25 to 38 ms.
+An [earlier trial](#with-two-slow) of a larger heap had gained nothing. Its memory was probably not touched ahead, and its tenth of the keys left less to gain.
+
+## The stall every 3.5 s
+
+**We were wrong to take its period for that of the collections.** It came again in the run on small disks, at 77.9, 81.2 and 84.7 s, with no collection in the first window of any. One replica had ended a base at 77 s.
+The log fills a segment of 64 MiB in 3.5 s. A run that logged each slow step then showed, twice and 3.5 s apart, a new segment, a `Prepare` of 35 to 51 ms, and syncs of up to 25 ms beside it.
+
+Old files are freed by 2 MiB every 20 ms, so that a disk which is mounted with `discard` is never told to discard much at once. But ext4 discards only when its journal commits, and a sync in a recycled segment makes no commit.
+So 350 MiB gathered until the next segment was named, and then went all together. Large disks hid it, since they wrote no base within a run, and a log in new space commits at every sync.
+
+`Truncate` now starts a commit in the background, unless one is under way. A small program overwrote and synced a file on such an ext4, shrank another, and synced the folder every 3.5 s. The machine was busy with other work.
+
+| In turn, 7.8 s each | Longest sync | p99 of syncs |
+|---|---|---|
+| As it was | 133, 158, 156 | 1.6, 3.5, 2.6 |
+| With the commit | 9, 13, 9 | 2.9, 4.3, 2.1 |
+
+A sync within each step did as well: 11, 16 and 8 ms. But a start that removes a gigabyte would then wait for 500 syncs, and a slow disk would free space slowly just when it is short.
+The commits cost up to 50 small journal writes a second while files are freed. The simulator's disks have no journal, so it models neither the stall nor that cost.
+
+## Old and new in turn
+
+These are copies of the gate on other seeds, in order, with the runtime's trace of collections. The old program is `4e01c469`. The new has both changes, and lacks [two prefetches](gathered-input.md#what-was-kept). All were without a failed command or a wrong answer.
+
+| Program | Seed | Stolen cores | Healthy p50; p99 | Recoveries | Settled p99 | Calls over 25 ms in the last two faults, settled |
+|---|--:|--:|---|---|---|--:|
+| Old | 2 | 0.07 | 12; 20 | 0, 200, 250 | 18, **47**, 24.7 | 1.6% |
+| New | 2 | 0.12 | 11; 18 | 0, 150, 250 | 21, 21, 24 | 0.44% |
+| Old | 3 | 0.93 | 12; 22 | 0, 250, 300 | 23, **34**, **27** | 2.4% |
+| New | 3 | 0.11 | 11; 19 | 0, 150, 250 | 19, 20, 21 | 0.17% |
+
+Those two faults met 12 and 13 collections in the old program, and 3 and 4 in the new.
+
+- **The margin is thin.** Windows with no collection have a median p99 of 17 to 20 ms, and a host that takes two cores raises that past 25.
+- **The old program's 47 was not a collection.** It was 0.2 s at up to 94 ms while the leader wrote a checkpoint, and its other run had one window of 45 there. The cause is not known, and nothing here was aimed at it.
+- **The new program logged no checkpoint after the first 8 s of either run.** A lean file is not logged while it is deferred, and files stay lean if the pause after the preload is short. That is our guess, and lean files are smaller, so it may flatter those runs.

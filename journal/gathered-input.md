@@ -92,7 +92,7 @@ A hedge, a ping or a watch's request can wait 0.8 ms longer at a busy replica, a
 
 With 64 callers that each wait for their answers, puts changed by -6 to +7% in six pairs. Resting under gets alone cost those 1 to 6%, so it needs a write.
 
-**Calls are prefetched wherever a loop takes them from a queue.** In a flood of gets, about a third of the consensus loop was waiting for one cache miss after another.
+**For a time, calls were prefetched wherever a loop takes them from a queue.** In a flood of gets, about a third of the consensus loop was waiting for one cache miss after another.
 **That gains only where memory is contended.** The table has thousands of calls a second from 1,000 connections, and microseconds for each at the replica that took it.
 
 | | Without | With |
@@ -103,7 +103,7 @@ With 64 callers that each wait for their answers, puts changed by -6 to +7% in s
 | Gets, five replicas on a machine of their own, whose host was busy in that round | 1,528; 10.3 µs | 1,471; 10.4 µs |
 | Puts, five replicas on that machine with a calm host, for the prefetch of queues alone | 348 | 338 |
 
-So the commit's claim of a tenth holds only for the first machine. The last two rows are within the noise, and on the wrong side of it. If another series agrees with them, delete these prefetches.
+So the commit's claim of a tenth holds only for the first machine. The last two rows are within the noise, and on the wrong side of it. **These prefetches were later deleted,** on those two rows alone: no further series was run. They are in `77c98028`.
 
 **A transaction's operations are prefetched.** Only its first key was. In `BenchmarkBulkLoad`, which is what a restart does after a load, a put took 1,452, 1,792 and 1,639 ns.
 Asking for keys and values made that 1,419, 1,472 and 1,299. Also asking for the next operations while parsing made it 1,115, 1,114 and 1,349.
