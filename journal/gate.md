@@ -147,9 +147,9 @@ Each settled window of 100 ms beside a starved and a lossy replica was sorted by
 | Second run | 20 (54) | 22 (64) | 38 (12) | 42 (14) |
 
 **So it was the collections.** With two replicas slow, every call needs all of the other three. Each collected every 3 to 4 s, and marked for 45 to 70 ms on one of its three cores, of which it already used two.
-Assists were only 1 to 3 ms of that, and the world stopped for under 1 ms. The settled p99 covers 7 s, so it allows 70 ms' worth of late calls, and six collections spent more.
+Assists were usually only 1 to 3 ms of that, and the world stopped for under 1 ms. The settled p99 covers 7 s, so it allows 70 ms' worth of late calls, and six collections spent more.
 
-The referee's trace was itself a sixth of the garbage, since each of its scrapes ranks the busiest callers. The later runs had a copy of the referee that records the windows but does not scrape or probe.
+The referee's trace itself made about 20 MB of garbage a second at each replica, since each of its scrapes ranks the busiest callers. The later runs had a copy of the referee that records the windows but does not scrape or probe.
 
 A replica made 140 MB of garbage a second, and marked 390,000 objects.
 
@@ -160,14 +160,14 @@ A replica made 140 MB of garbage a second, and marked 390,000 objects.
 | All replicas collect at the same moment, so that three pauses become one | Those windows had a median p99 of 70 to 81, against 33 to 46 in turn, and the next 350 ms were late too. | No |
 | Eight processors, so two mark | Marking took 37 ms and not 56, but its windows had 37 to 53. | No |
 | Three processors | Marking took 66 ms, and its windows had 29 to 39. That is within the noise. | No |
-| The heap grows by 2,000 MiB, on memory that is touched ahead | A collection was in 22 windows of 622, against 73 of 471. Those windows were no worse, and the sweep did not show. | **Yes** |
+| The heap grows by 2,000 MiB, on memory that is touched ahead | A collection was in 22 windows of 622, against 73 of 471. Those windows were no worse, and the sweep hardly showed. | **Yes** |
 
 The three middle rows took turns every 4 s within one run, in which the host took 1.2 cores. The last is one run against another, in which it took 1.8 and 5.6, so only its counts can be trusted. [The switches](data/gate-collections.patch) are against `4e01c469`.
 
-**The rule.** Twice as long a marking delays twice as many calls, each by twice as much. So once more than 8 MiB has to be scanned, the heap's growth goes by the square of that, which here is 1.0 to 1.5 GiB where it was 0.45.
+**The rule.** Twice as long a marking delays twice as many calls, each by twice as much. So once more than 8 MiB has to be scanned, the heap's growth goes by the square of that, which here is 0.9 to 1.5 GiB where it was 0.45.
 Lighter loads are as they were, since [short cycles suit a leader near its limit](late-seconds.md#the-trigger). The growth is at most half of the store, half of the room that the store has left, and 1,920 MiB. So no share of the budget changed, and a full or small replica collects as before.
 
-**It costs memory:** a replica in the gate ends at about 5.0 GiB, where it had 4.1. An idle one has 3 MB more, for the runtime's map of the larger ground. It does not shorten a collection, whose window still has a p99 of 25 to 38 ms.
+**It costs memory:** a replica in the gate ends at about 4.9 GiB, where it had 4.1. An idle one has 3 MB more, for the runtime's map of the larger ground. It does not shorten a collection, whose window still has a p99 of 25 to 38 ms.
 An [earlier trial](#with-two-slow) of a larger heap had gained nothing. Its memory was probably not touched ahead, and its tenth of the keys left less to gain.
 
 ## The stall every 3.5 s
@@ -176,7 +176,7 @@ An [earlier trial](#with-two-slow) of a larger heap had gained nothing. Its memo
 The log fills a segment of 64 MiB in 3.5 s. A run that logged each slow step then showed, twice and 3.5 s apart, a new segment, a `Prepare` of 35 to 51 ms, and syncs of up to 25 ms beside it.
 
 Old files are freed by 2 MiB every 20 ms, so that a disk which is mounted with `discard` is never told to discard much at once. But ext4 discards only when its journal commits, and a sync in a recycled segment makes no commit.
-So 350 MiB gathered until the next segment was named, and then went all together. Large disks hid it, since they wrote no base within a run, and a log in new space commits at every sync.
+So 350 MiB gathered until the next segment was named, and then went all together. Large disks mostly hid it, since they wrote no base within a run, and a log in new space commits at every sync.
 
 `Truncate` now starts a commit in the background, unless one is under way. A small program overwrote and synced a file on such an ext4, shrank another, and synced the folder every 3.5 s. The machine was busy with other work.
 

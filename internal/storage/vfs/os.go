@@ -111,6 +111,7 @@ func (o *osFS) Remove(name string) error         { return classify(os.Remove(o.p
 func (o *osFS) SyncDir() error                   { return o.handle.Sync() }
 
 func (o *osFS) Close() error {
+	<-o.commits.DoChan(o.dir, func() (any, error) { return nil, nil }) // One that is under way has the folder open.
 	o.lock.release()
 	return o.handle.Close()
 }
