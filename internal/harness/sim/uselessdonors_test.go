@@ -16,6 +16,13 @@ func TestSeedsWithUselessDonors(t *testing.T) {
 
 const passedOver = "a donor is passed over, fault="
 
+// This seed found B2140. Any change of timing may take it elsewhere, so catchup has a scripted test too.
+func TestALateFetchOfAnEarlierProcessStallsNoCopy(t *testing.T) {
+	if v := SeedWithUselessDonors(8966069977136, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
 // B1510. Every follower is useless in the same way. In a bare cluster no write completes until the returning replica has caught up.
 func TestAReturningReplicaLeavesDonorsThatGiveNothing(t *testing.T) {
 	for _, fault := range donorFaults {

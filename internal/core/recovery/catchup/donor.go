@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -82,8 +83,10 @@ func (d *Donor) Receive(from *Peer, incarnation uint64, f *wire.Fetch, reply fun
 		if s.starved {
 			d.queue(s)
 		}
-	case f.More:
 	case sameRun && f.Number <= s.fetch: // A second series of pieces under one number would be mixed up with the first.
+	case f.More && f.Check: // A late fetch of another process has replaced the stream. The marker shows that the rest is lost.
+		reply(&wire.Piece{Fetch: f.Number, Number: math.MaxUint64, Marker: true})
+	case f.More:
 	default:
 		replaced := func(s *outStream) bool { return s.to == from }
 		d.turns, d.level = slices.DeleteFunc(d.turns, replaced), slices.DeleteFunc(d.level, replaced)

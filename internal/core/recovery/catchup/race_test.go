@@ -148,6 +148,27 @@ func TestALeaderThatLosesAMessageIsNotLeftForFollowersThatTrickle(t *testing.T) 
 	}
 }
 
+// B2140. The followers' markers keep the link from seeming dead, so no timeout ends the forgotten stream.
+func TestAStreamThatItsDonorHasForgottenIsOpenedAgain(t *testing.T) {
+	late := func(d *linkedDonor, incarnation uint64) {
+		d.Receive(&d.receiver, incarnation, &wire.Fetch{Number: 1}, func(*wire.Piece) {})
+	}
+	for what, forget := range map[string]func(*linkedDonor){
+		"a late fetch of an earlier process": func(d *linkedDonor) { late(d, 2) },
+		"that, and one of this process":      func(d *linkedDonor) { late(d, 2); late(d, 1) },
+	} {
+		l := newLaggard(3)
+		for _, d := range l.followers() {
+			d.loses = func(p *wire.Piece) bool { return !p.Marker }
+		}
+		l.fetch(100)
+		forget(l.leader())
+		if took, limit := l.fetch(100), 2*trialLasts; took > limit {
+			t.Errorf("after %s the fetch took %v, want at most %v", what, took, limit)
+		}
+	}
+}
+
 func TestTheLeaderIsSparedWhileAnyFollowerIsSound(t *testing.T) {
 	for sound := range 4 {
 		for _, fault := range []func(*linkedDonor){beSilent, trickle} {
