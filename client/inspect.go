@@ -92,6 +92,9 @@ func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.K
 func askWith(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind, request *api.Request) ([]byte, error) {
 	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind, request)
 	if err != nil {
+		if deadline, ok := ctx.Deadline(); ok && !time.Now().Before(deadline) {
+			<-ctx.Done() // A socket's timer for the deadline may fire before the context's.
+		}
 		if ctx.Err() != nil {
 			err = ctx.Err()
 		}

@@ -846,6 +846,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2121](bugs/b2121-one-refusal-led-to-the-next.md): one replica's refusal led to the next one's, and cost a third of the goodput.
 - [B2100](bugs/b2100-rest-ended-early.md): a poller's rest could end at once.
 - [B2140](bugs/b2140-forgotten-stream.md): a copy stalled for good once its donor had forgotten the stream.
+- [B2105](bugs/b2105-timeout-in-a-sockets-words.md): an inspection's timeout could be reported in the socket's words.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.
 - [B1900](bugs/b1900-results-left-in-their-queue.md): the consensus loop could sleep while results waited for it.
 - [B2000](bugs/b2000-late-feed-bars-a-swap.md): a standby whose feed was a little late could never take a vote.
