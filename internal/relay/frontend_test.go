@@ -83,69 +83,75 @@ func (p *passage) expect(outcome service.Outcome, err error) {
 }
 
 func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
-	for _, noRoom := range []error{api.ErrNoRoom, rpctypes.ErrGRPCRequestTooManyRequests} { // as it is worded, and was
+	synctest.Test(t, func(t *testing.T) {
+		for _, noRoom := range []error{api.ErrNoRoom, rpctypes.ErrGRPCRequestTooManyRequests} { // as it is worded, and was
+			p := passWrite(t)
+			p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
+			p.wait(100 * time.Millisecond)
+			p.reply(api.Outcome_OUTCOME_REFUSED, rpctypes.ErrGRPCRequestTooManyRequests)
+			p.wait(100 * time.Millisecond)
+			p.reply(api.Outcome_OUTCOME_FINAL, nil)
+			if p.expect(service.Final, nil); p.lent.Latest() != 1 {
+				t.Errorf("it had %d identities", p.lent.Latest())
+			}
+
+			p = passWrite(t)
+			p.now = p.now.Add(time.Second)
+			p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
+			if len(p.answers) != 1 || p.answers[0].Outcome != service.Unknown || errors.Is(p.answers[0].Err, rpctypes.ErrGRPCRequestTooManyRequests) {
+				t.Errorf("out of time, the client was told %v", p.answers)
+			}
+		}
+	})
+}
+
+// B2077
+func TestAWriteThatAnotherRelayLeftInDoubtIsAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inDoubt := rpctypes.ErrGRPCTimeoutDueToConnectionLost
 		p := passWrite(t)
-		p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
-		p.wait(100 * time.Millisecond)
-		p.reply(api.Outcome_OUTCOME_REFUSED, rpctypes.ErrGRPCRequestTooManyRequests)
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
 		p.wait(100 * time.Millisecond)
 		p.reply(api.Outcome_OUTCOME_FINAL, nil)
 		if p.expect(service.Final, nil); p.lent.Latest() != 1 {
 			t.Errorf("it had %d identities", p.lent.Latest())
 		}
 
-		p = passWrite(t)
+		p = passWrite(t) // Its time runs out.
 		p.now = p.now.Add(time.Second)
-		p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
-		if len(p.answers) != 1 || p.answers[0].Outcome != service.Unknown || errors.Is(p.answers[0].Err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			t.Errorf("out of time, the client was told %v", p.answers)
-		}
-	}
-}
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
+		p.expect(service.Unknown, inDoubt)
 
-// B2077
-func TestAWriteThatAnotherRelayLeftInDoubtIsAskedForAgain(t *testing.T) {
-	inDoubt := rpctypes.ErrGRPCTimeoutDueToConnectionLost
-	p := passWrite(t)
-	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
-	p.wait(100 * time.Millisecond)
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	if p.expect(service.Final, nil); p.lent.Latest() != 1 {
-		t.Errorf("it had %d identities", p.lent.Latest())
-	}
-
-	p = passWrite(t) // Its time runs out.
-	p.now = p.now.Add(time.Second)
-	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
-	p.expect(service.Unknown, inDoubt)
-
-	p = passWrite(t) // A refusal of the second copy says nothing of the first.
-	p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
-	p.wait(100 * time.Millisecond)
-	p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
-	p.expect(service.Unknown, inDoubt)
+		p = passWrite(t) // A refusal of the second copy says nothing of the first.
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, inDoubt)
+		p.wait(100 * time.Millisecond)
+		p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
+		p.expect(service.Unknown, inDoubt)
+	})
 }
 
 func TestAnExpiredTokenIsRefusedThoughOneVoterIsSilent(t *testing.T) {
-	expired := new(service.Caller).Credential(nil, []byte(api.Token{}.String()))
-	p := passWriteAs(t, expired)
-	if p.wait(200 * time.Millisecond); p.call.route.Copies() != 2 {
-		t.Fatalf("there are %d copies", p.call.route.Copies())
-	}
-	p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
-	if p.expect(service.Final, rpctypes.ErrGRPCInvalidAuthToken); p.lent.Latest() != 0 || p.room.Total() != 0 {
-		t.Errorf("%d writes were sent, and %d bytes are held", p.lent.Latest(), p.room.Total())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		expired := new(service.Caller).Credential(nil, []byte(api.Token{}.String()))
+		p := passWriteAs(t, expired)
+		if p.wait(200 * time.Millisecond); p.call.route.Copies() != 2 {
+			t.Fatalf("there are %d copies", p.call.route.Copies())
+		}
+		p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
+		if p.expect(service.Final, rpctypes.ErrGRPCInvalidAuthToken); p.lent.Latest() != 0 || p.room.Total() != 0 {
+			t.Errorf("%d writes were sent, and %d bytes are held", p.lent.Latest(), p.room.Total())
+		}
 
-	p = passWriteAs(t, expired) // Authentication is off, which the relay has yet to hear.
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	p.handle(nil)
-	p.dispatch()
-	if p.call = p.calls[p.lastID]; p.call == nil || p.call.Command.Op != api.Op_OP_PUT {
-		t.Fatal("the write was not sent")
-	}
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	p.expect(service.Final, nil)
+		p = passWriteAs(t, expired) // Authentication is off, which the relay has yet to hear.
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		p.handle(nil)
+		p.dispatch()
+		if p.call = p.calls[p.lastID]; p.call == nil || p.call.Command.Op != api.Op_OP_PUT {
+			t.Fatal("the write was not sent")
+		}
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		p.expect(service.Final, nil)
+	})
 }
 
 func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
@@ -167,61 +173,69 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 		"too large, then a timeout":  {tooLarge, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeoutDueToConnectionLost, service.Unknown},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := passWrite(t)
-			p.wait(100 * time.Millisecond) // so that it is hedged
-			p.reply(api.Outcome_OUTCOME_FINAL, c.first)
-			p.wait(100 * time.Millisecond)
-			p.reply(c.secondOutcome, c.second)
-			p.expect(c.wantOutcome, c.want)
+			synctest.Test(t, func(t *testing.T) {
+				p := passWrite(t)
+				p.wait(100 * time.Millisecond) // so that it is hedged
+				p.reply(api.Outcome_OUTCOME_FINAL, c.first)
+				p.wait(100 * time.Millisecond)
+				p.reply(c.secondOutcome, c.second)
+				p.expect(c.wantOutcome, c.want)
+			})
 		})
 	}
 }
 
 func TestALentWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {
-	tooOld := func(p *passage) {
-		p.answered(p.holder(), &api.Answer{Id: p.call.id, Failure: api.NewFailure(api.ErrForgotten), NotRun: true, Index: 500})
-	}
-	p := passWrite(t)
-	tooOld(p)
-	if p.holder(); p.call.Command.Born != 500 {
-		t.Errorf("it was sent again with born %d", p.call.Command.Born)
-	}
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	p.expect(service.Final, nil)
+	synctest.Test(t, func(t *testing.T) {
+		tooOld := func(p *passage) {
+			p.answered(p.holder(), &api.Answer{Id: p.call.id, Failure: api.NewFailure(api.ErrForgotten), NotRun: true, Index: 500})
+		}
+		p := passWrite(t)
+		tooOld(p)
+		if p.holder(); p.call.Command.Born != 500 {
+			t.Errorf("it was sent again with born %d", p.call.Command.Born)
+		}
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		p.expect(service.Final, nil)
 
-	p = passWrite(t)
-	p.wait(100 * time.Millisecond) // so that it is hedged
-	tooOld(p)
-	p.reply(api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeout)
-	if p.expect(service.Final, api.ErrForgotten); p.answers[0].NotRun {
-		t.Error("a copy may have run, but the client was told that none did")
-	}
+		p = passWrite(t)
+		p.wait(100 * time.Millisecond) // so that it is hedged
+		tooOld(p)
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeout)
+		if p.expect(service.Final, api.ErrForgotten); p.answers[0].NotRun {
+			t.Error("a copy may have run, but the client was told that none did")
+		}
+	})
 }
 
 func TestALoginOrAReadOnALostLinkIsRefusedAndNotInDoubt(t *testing.T) {
-	for _, op := range []api.Op{api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_RANGE} {
-		r := unlinked(t, []string{"a:1"}, 0)
-		l := attach(r, r.voters[0], fit)
-		r.reroute()
-		p := &passage{Relay: r, t: t}
-		r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
-		r.handle(nil)
-		r.dispatch()
-		r.fail(l, errSilent)
-		p.expect(service.Refused, api.ErrNotServing)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, op := range []api.Op{api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_RANGE} {
+			r := unlinked(t, []string{"a:1"}, 0)
+			l := attach(r, r.voters[0], fit)
+			r.reroute()
+			p := &passage{Relay: r, t: t}
+			r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
+			r.handle(nil)
+			r.dispatch()
+			r.fail(l, errSilent)
+			p.expect(service.Refused, api.ErrNotServing)
+		}
+	})
 }
 
 // The Go client gives a large transfer 100 ms to show that it moves. A copy sent sooner shares a narrow link with it.
 func TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled(t *testing.T) {
-	p := passWrite(t)
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1e6)})
-	submit(p.Relay, 10, &api.Command{Op: api.Op_OP_PUT, Body: body})
-	p.wait(90 * time.Millisecond)
-	if p.calls[p.lastID].route.Copies() > 1 {
-		t.Error("a second megabyte was sent after 90 ms")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		p := passWrite(t)
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1e6)})
+		submit(p.Relay, 10, &api.Command{Op: api.Op_OP_PUT, Body: body})
+		p.wait(90 * time.Millisecond)
+		if p.calls[p.lastID].route.Copies() > 1 {
+			t.Error("a second megabyte was sent after 90 ms")
+		}
+	})
 }
 
 // A narrowLink is a voter at the end of a link that carries a piece whenever the test says so.
@@ -290,29 +304,33 @@ func passDelete(t *testing.T, room *fakeRoom) *passage {
 }
 
 func TestAWriteWhoseClientHasLeftGetsNoMoreRoom(t *testing.T) {
-	room := new(fakeRoom)
-	p := passDelete(t, room)
-	room.abandoned = true
-	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: 200_000})
-	if p.call.route.Copies() > 0 || len(p.answers) != 1 {
-		t.Errorf("%d copies are out, and the answers are %v", p.call.route.Copies(), p.answers)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		room := new(fakeRoom)
+		p := passDelete(t, room)
+		room.abandoned = true
+		p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: 200_000})
+		if p.call.route.Copies() > 0 || len(p.answers) != 1 {
+			t.Errorf("%d copies are out, and the answers are %v", p.call.route.Copies(), p.answers)
+		}
+	})
 }
 
 func TestARelaySetsAsideWhatAVoterAsksFor(t *testing.T) {
-	for asked, want := range map[uint32]struct{ reserved, limit int }{
-		200_000:              {200_000, 200_000},
-		store.DefaultMaxCost: {store.DefaultMaxCost, store.DefaultMaxCost},
-	} {
-		room := new(fakeRoom)
-		p := passDelete(t, room)
-		p.answered(p.holder(), &api.Answer{
-			Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: asked,
-		})
-		if p.call.route.Copies() != 1 || room.reserved != want.reserved || int(p.request.ResultBytes) != want.limit {
-			t.Errorf("asked for %d, it set aside %d and sent %v", asked, room.reserved, &p.request)
+	synctest.Test(t, func(t *testing.T) {
+		for asked, want := range map[uint32]struct{ reserved, limit int }{
+			200_000:              {200_000, 200_000},
+			store.DefaultMaxCost: {store.DefaultMaxCost, store.DefaultMaxCost},
+		} {
+			room := new(fakeRoom)
+			p := passDelete(t, room)
+			p.answered(p.holder(), &api.Answer{
+				Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: asked,
+			})
+			if p.call.route.Copies() != 1 || room.reserved != want.reserved || int(p.request.ResultBytes) != want.limit {
+				t.Errorf("asked for %d, it set aside %d and sent %v", asked, room.reserved, &p.request)
+			}
 		}
-	}
+	})
 }
 
 func TestAVotersRefusalStillSaysThatItWasOnlyFull(t *testing.T) {

@@ -3,10 +3,13 @@ package relay
 import (
 	"context"
 	"log/slog"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
 )
 
 var own, other = api.History{Cluster: 1}, api.History{Cluster: 2}
@@ -19,6 +22,14 @@ var (
 	unusable = &api.Notice{MemberId: 6}
 )
 
+// offline returns a context under which a dial looks up no name, and waits until it is given up.
+func offline(ctx context.Context) context.Context {
+	return dial.WithFunc(ctx, func(ctx context.Context, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+}
+
 // unlinked returns a relay whose dials all fail, and which has found some voters beside its endpoints.
 func unlinked(t *testing.T, endpoints []string, found int) *Relay {
 	r, err := New(Config{Endpoints: endpoints, Log: slog.New(slog.DiscardHandler)})
@@ -27,7 +38,7 @@ func unlinked(t *testing.T, endpoints []string, found int) *Relay {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	r.ctx, r.history, r.ledAt = ctx, own, r.now
+	r.ctx, r.history, r.ledAt = offline(ctx), own, r.now
 	for range found {
 		if err := r.addVoter("found:1", r.policy.Add); err != nil {
 			t.Fatal(err)
@@ -91,16 +102,18 @@ func TestOneConfiguredEndpointWithALeaderKeepsARelay(t *testing.T) {
 }
 
 func TestARelaysOwnPauseIsNoVotersSilence(t *testing.T) {
-	r := unlinked(t, []string{"a:1"}, 0)
-	l := attach(r, r.voters[0], fit)
-	l.side = &link{voter: l.voter, main: l}
-	r.reroute()
-	r.epoch, r.now = r.epoch.Add(-time.Minute), r.now.Add(-time.Minute)
-	r.handle(nil)
-	r.tendSideLinks()
-	if r.reroute(); !r.suitable(l) {
-		t.Error("it gave up a link before it had looked at it")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := unlinked(t, []string{"a:1"}, 0)
+		l := attach(r, r.voters[0], fit)
+		l.side = &link{voter: l.voter, main: l}
+		r.reroute()
+		r.epoch, r.now = r.epoch.Add(-time.Minute), r.now.Add(-time.Minute)
+		r.handle(nil)
+		r.tendSideLinks()
+		if r.reroute(); !r.suitable(l) {
+			t.Error("it gave up a link before it had looked at it")
+		}
+	})
 }
 
 func TestARelaySaysWhenItIsCutOff(t *testing.T) {

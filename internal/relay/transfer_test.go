@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -43,18 +44,22 @@ func hedgeAndOffer(t *testing.T, p *passage) (first, second *link) {
 }
 
 func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
-	checkAnswerCrossesOnce(t, passDelete(t, new(fakeRoom)))
+	synctest.Test(t, func(t *testing.T) {
+		checkAnswerCrossesOnce(t, passDelete(t, new(fakeRoom)))
+	})
 }
 
 func TestALargeAnswerToAReadCrossesARelaysLinkOnce(t *testing.T) {
-	p := passWrite(t)
-	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
-	p.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
-	p.handle(nil)
-	p.dispatch()
-	p.call, p.answers = p.calls[p.lastID], nil
-	checkAnswerCrossesOnce(t, p)
+	synctest.Test(t, func(t *testing.T) {
+		p := passWrite(t)
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
+		p.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
+		p.handle(nil)
+		p.dispatch()
+		p.call, p.answers = p.calls[p.lastID], nil
+		checkAnswerCrossesOnce(t, p)
+	})
 }
 
 func checkAnswerCrossesOnce(t *testing.T, p *passage) {
@@ -75,24 +80,26 @@ func checkAnswerCrossesOnce(t *testing.T, p *passage) {
 }
 
 func TestAnotherOfferIsTakenIfTheFirstFails(t *testing.T) {
-	for name, fail := range map[string]func(*passage, *link){
-		"nothing comes":  func(p *passage, l *link) { p.wait(l.meter.timeout()) },
-		"it has no room": func(p *passage, _ *link) { p.reply(api.Outcome_OUTCOME_UNKNOWN, api.ErrNoRoom) },
-		"it is slow": func(p *passage, l *link) {
-			l.notice = slow
-			p.voters[1].link.notice.Slow = slow.Slow
-			p.reportNotice(l)
-			p.reroute()
-		},
-	} {
-		p := passDelete(t, new(fakeRoom))
-		first, second := hedgeAndOffer(t, p)
-		if fail(p, first); second.count(api.Kind_KIND_TAKE) != 1 {
-			t.Errorf("%s, and the other was not taken", name)
+	synctest.Test(t, func(t *testing.T) {
+		for name, fail := range map[string]func(*passage, *link){
+			"nothing comes":  func(p *passage, l *link) { p.wait(l.meter.timeout()) },
+			"it has no room": func(p *passage, _ *link) { p.reply(api.Outcome_OUTCOME_UNKNOWN, api.ErrNoRoom) },
+			"it is slow": func(p *passage, l *link) {
+				l.notice = slow
+				p.voters[1].link.notice.Slow = slow.Slow
+				p.reportNotice(l)
+				p.reroute()
+			},
+		} {
+			p := passDelete(t, new(fakeRoom))
+			first, second := hedgeAndOffer(t, p)
+			if fail(p, first); second.count(api.Kind_KIND_TAKE) != 1 {
+				t.Errorf("%s, and the other was not taken", name)
+			}
+			p.answered(second, &api.Answer{Id: p.call.id})
+			p.expect(service.Final, nil)
 		}
-		p.answered(second, &api.Answer{Id: p.call.id})
-		p.expect(service.Final, nil)
-	}
+	})
 }
 
 func TestOnlyWhatALinkIsSlowToCarryIsOffered(t *testing.T) {
