@@ -120,7 +120,13 @@ No replica used more than 3.2 of its 8 cores. Calls stopped failing 6 s after th
 - A load of writes alone gives `lab check` too little to compare the clocks by, so that run was checked with `--clock-error 150ms`.
 - The `machines` scenario has only 24,500 leases, as its renewals cannot keep more. These runs gave them a TTL of 20 s, to have 40,000.
 
-## Why it was not run again
+## The second table
 
-The write path then changed: replicas [read their clients once for each batch](gathered-input.md), and [gather for longer across zones](gate.md). Those save 3 to 13% of the processors' time, and leave the median as it was.
-The healthy median of these machines moved between 18 and 33 ms from run to run, so they could not show such a gain, and none was borrowed. The table is due again once the detector or the third round trip has changed, and still needs a run on calm hosts.
+### The question
+
+The first table predates several changes. Replicas [read their clients once for each batch](gathered-input.md), and [gather for longer across zones and collect a large heap less often](gate.md). Clients [pace a backlog](backlog-pace.md), and dial a silent address again.
+The first two save 3 to 13% of the processors' time, which these machines are too noisy to show, so we did not borrow them for that. The pacing of a backlog matters more: commands failed where a generator had stalled, and where a fault began before the last pair had caught up. One machine cannot give each replica a disk and a network stack of its own, and each generator its own processors.
+
+**On the final code, does the main job at full size still fail commands with disks of 8 GB and of 24 GB, and where does its time go?**
+
+The cluster, the scenario, the scripts and the rule for void runs are those of the first table. The plan is three runs with each size of disk, in turn, and every run is reported.
