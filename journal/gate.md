@@ -198,9 +198,13 @@ These are copies of the gate on other seeds, in order, with the runtime's trace 
 | New | 2 | 0.12 | 11; 18 | 0, 150, 250 | 21, 21, 24 | 0.44% |
 | Old | 3 | 0.93 | 12; 22 | 0, 250, 300 | 23, **34**, **27** | 2.4% |
 | New | 3 | 0.11 | 11; 19 | 0, 150, 250 | 19, 20, 21 | 0.17% |
+| New, on disks of 7 GiB | 3 | 0.07 | 13; 24 | 0, 200, 250 | 20, 22, 19 | 0.33% |
+| Old, on disks of 7 GiB | 3 | 0.04 | 13; 23 | 0, 200, **never** | 20, 24, **89** | 5.5% |
 
-Those two faults met 12 and 13 collections in the old program, and 3 and 4 in the new.
+The last pair was on another machine. Those two faults met 12 or 13 collections in the old program, and 3 or 4 in the new.
+On small disks both programs wrote five bases at about the same times, and 53 to 58 MB a second in all. The old one stalled for up to 133 ms between 78 and 85 s, and the new one's worst settled window had a p99 of 35.
+The two changes were not timed apart. The counts of collections show the first, and the stalls outside any collection the second.
 
 - **The margin is thin.** Windows with no collection have a median p99 of 17 to 20 ms, and a host that takes two cores raises that past 25.
 - **The old program's 47 was not a collection.** It was 0.2 s at up to 94 ms while the leader wrote a checkpoint, and its other run had one window of 45 there. The cause is not known, and nothing here was aimed at it.
-- **The new program logged no checkpoint after the first 8 s of either run.** A lean file is not logged while it is deferred, and files stay lean if the pause after the preload is short. That is our guess, and lean files are smaller, so it may flatter those runs.
+- **The new program logged no checkpoint after the first 8 s of either run on large disks.** A lean file is not logged while it is deferred, and files stay lean if the pause after the preload is short. That is our guess, and lean files are smaller, so it may flatter those runs. On small disks it settled at 22 ms while all three healthy replicas wrote bases.
