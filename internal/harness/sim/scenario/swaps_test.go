@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
@@ -103,6 +104,24 @@ func TestStatusSaysThatAnOverloadHoldsASwapBack(t *testing.T) {
 		if early := r.Seconds[1].Obstacle; early != "" {
 			t.Errorf("before any voter had been slow for the delay, the obstacle was %q", early)
 		}
+	})
+}
+
+// A burst makes calls late for under a second in every six, and the disk is slow for over four times the delay.
+func TestBriefOverloadsDoNotPutASwapOffForGood(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "a slow disk amid brief overloads", Lasts: 20 * second, Machines: Quiet(), Load: Mixed(3000), Standbys: 1, SwapDelay: 4 * second}
+	s.Machines.Card.BytesASecond, s.Load.Clients, s.Load.Keys = 8e6, 300, 1000
+	for at := 2 * second; at < s.Lasts; at += 6 * second {
+		s.Load.Bursts = append(s.Load.Bursts, load.Burst{At: at, For: 150 * ms, From: 20, To: 20})
+	}
+	s.Faults = []Fault{{At: 2 * second, For: 18 * second, Target: Follower, Kind: Fsync, Amount: 100}}
+	play(t, s, func(t *testing.T, r *Result) {
+		var outcome error
+		if swaps := swapsBy(r, r.Lasts); swaps.GetFinished() == 0 {
+			outcome = fmt.Errorf("there was no swap, and %d commands failed", r.Failed())
+		}
+		knownbug.Expect(t, "B2173", "there was no swap", outcome)
 	})
 }
 
