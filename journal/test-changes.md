@@ -729,6 +729,7 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 | The tests of `relay` that run one in their process | The relay's port stays reserved. No check changed. | The port was free for a moment, in which a parallel test could be given it. |
 | `relay.TestNeitherARelayNorAClientChoosesWhileItsEndpointsDisagree` | `client.TestAClientChoosesNoClusterWhileItsEndpointsDisagree` and `relay.TestARelayChoosesNoClusterWhileItsEndpointsDisagree` replace it, in virtual time. They have the same endpoints, calls and errors, with scripted replicas in place of processes. The stranger now always answers first, and the right cluster after 240 ms, or 24 ms beside a verdict. The relay is watched for a minute. | It needed a real replica to answer within the documented wait, which is 25 ms if the stranger has judged a member slow. In the run that failed, it had. |
 | The 31 tests of `relay` that stand in for its loop, such as `TestCopiesCountAgainstTheLinkThatHasThem` | Each runs in virtual time, and a dial in them looks up no name. No check changed. | The loop reads the clock whenever it takes a call, so a pause of the test could pass for a silent voter, or use up a call's time. |
+| `relay.TestStreamsAndWaitersOutliveTheirVoters` | It waits until the lock's watch has reached a voter, and then opens the other two, which a voter confirms. The faults and the checks are the same. | It waited for the voters to hold two streams, and the relay merges those into one after about 1.5 s. |
 
 ## Chance failures on real processes
 

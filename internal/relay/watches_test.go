@@ -98,8 +98,9 @@ func TestStreamsAndWaitersOutliveTheirVoters(t *testing.T) {
 			c, ctx := localtest.Start(t, size), patient(t)
 			url, _ := startRelay(t, c)
 			cli, conn := connect(t, client.New, url, ""), dialPlain(t, url)
-			stream, locked := watchPlain(ctx, t, conn, "a", "b"), waitInLine(ctx, t, cli, conn, "lock")
-			awaitWatches(t, c, 2)
+			locked := waitInLine(ctx, t, cli, conn, "lock")
+			awaitWatches(t, c, 1) // before there are two streams, which the relay soon makes one
+			stream := watchPlain(ctx, t, conn, "a", "b")
 			compactNow(t, cli)
 			restartEach(t, c)
 			for id, key := range []string{"a", "b"} {
