@@ -92,6 +92,8 @@ That lab run is too noisy to judge latency by.
 
 ## At full size
 
+**It still misses.** Three causes were fixed, one is open, and one is not known. The first four runs come first, and then [what was found](#the-causes).
+
 `lab run standbys --cores-per-replica 3` ran three times on an otherwise idle machine of 32 cores. That is 60,000 commands a second on 2 GB. The generator used 9 of its 11 cores.
 
 | Run | Waits for the host's processors | Swaps | Failed commands | Healthy p99 | Recovery from the first pair of faults; the second |
@@ -102,7 +104,7 @@ That lab run is too noisy to judge latency by.
 
 No answer was wrong, though the check of linearizability gave up on ten keys in each run, and no lease was lost. Recovery counts until the last spike: in runs 2 and 3, p99 was back at about 20 ms within one and three seconds of the first faults.
 
-**The cause is not known,** since the logs were not kept. In every run p99 was over 2 s soon after the load began, before any fault.
+**The cause was not known,** since the logs were not kept. In every run p99 was over 2 s soon after the load began, before any fault.
 One guess is that the standbys were still catching up on the 2 GB that had just been stored, and so were not ready. Another is that the voters said that they were overloaded.
 `status` would tell these apart, since it says why a slow voter keeps its vote. The lab should record that.
 
@@ -110,7 +112,46 @@ One guess is that the standbys were still catching up on the 2 GB that had just 
 p99 was back within twice that in the second after each pair of faults, apart from three later seconds of 26 to 58 ms in the second pair and one in the first. **But each swap raised p99 to about 400 ms for one or two seconds,** so the scenario still misses.
 
 In the first swap, the three steps took 117 ms at the leader, and the followers that we read applied the last one 45 ms after it. Calls that began in the next 100 ms took about 500 ms, of which 440 to 560 were in the `client` stage and under 100 in the replicas.
-So a short pause seems to be multiplied in the clients, by their windows, their hedges or their dials. That stage does not tell those apart. Begin there, and with why the followers were late to apply the demotion.
+So a short pause seems to be multiplied in the clients, by their windows, their hedges or their dials. That stage does not tell those apart.
+
+### The causes
+
+The simulator showed nothing at a swap: with the lab's faults, p99 was 10 to 12 ms in every 100 ms around both. So the cause had to be in what it leaves out, which is the server's notices and the lab itself.
+Reading found that a change of the roster drops no client's connection, resets no session, window or verdict, and forces only one record of the log, which the loop does not wait for.
+
+| Bug | What it was |
+|---|---|
+| [B2170](bugs/b2170-delay-lines-in-the-generator.md) | The lab carried the replicas' packets in the process that runs the clients. So busy clients delayed the log, which probably explains the followers' 45 ms. |
+| [B2171](bugs/b2171-swap-told-to-all-at-once.md) | A swap sent a notice to every connection at once, twice, and so made every client busy. |
+| [B2172](bugs/b2172-overload-hides-a-held-swap.md) | `status` did not say that an overload held the swap back. |
+| [B2173](bugs/b2173-brief-overloads-put-swaps-off.md), open | Each brief stall counts as an overload, and sets the slow voter's time back. |
+
+Short copies have the same load, with the first two faults at 8 s, a delay of 8 s, and an end at 24 s. Each row is one run, and p99 is by the second, in ms. The lab's other change, the wait for the standbys, came with B2170's fix, and took at most 2 s.
+
+| Fixed | Cores that the host took | p99 in the first five seconds | In seconds 6 to 8 | Swaps | p99 in their second | Failed |
+|---|--:|---|---|---|--:|--:|
+| B2171 | 0.07 | 781 to 2,856 | 19 to 31 | none | | 0 |
+| B2170 | 0.3 | 31 to 35 | 27 to 35 | both | 116 | 0 |
+| Both | 0.09 | 29 to 140 | 30 to 34 | both | 31 | 0 |
+| Both, with the lines at real-time priority | 0.14 | 104 to 186 | 107 to 135 | both | 103 | 0 |
+| Neither, void | 6.3 | 967 to never | never | none | | over a million |
+| B2171, void | 7.2 | 426 to never | never | none | | over a million |
+| B2170, void | 6.8 | 80 to 516 | 64 to 124 | both | 140 | 25 |
+
+So B2170 was the spike at the start of the load, and B2171 the rest of the spike at a swap. The guess that the standbys were still catching up was wrong, as far as these runs show.
+
+**Moving the lines has a cost.** They use 0.4 core each, now on the replica's three, and the healthy p99 is 32 to 42 ms where it was 13 to 28. That also loosens the scenario's limits, which are multiples of it.
+We guessed that the lines waited behind the replicas' threads, but real-time priority made it three times worse. Lines on the generator's cores, in processes of their own, have not been tried. Nor has a kernel with netem.
+
+[The manual](../docs/standbys.md#at-full-load) has three whole runs with the three fixes. Its second row also had the later changes to the heap and the checkpoints. A fourth was void: the host took 4.4 cores, 482,215 commands failed, and there was no swap.
+The check of linearizability gave up on ten keys in each run that failed commands, and on none in the other.
+
+- **The best run** met every limit but the last recovery. With four of seven replicas slow, p99 was 24 to 163 ms by the second, against a limit of 64.
+- **In the other two,** while only the first pair was slow, p99 rose by about 0.6 s each second until calls timed out, and then fell back at once. Those calls spent nearly all their time in the `client` stage, and mostly under 150 ms in the replicas, of which none averaged over 1.8 cores.
+  That looks like the clients' windows holding a backlog while answers are marked as congested. **Why they were marked is not known,** and it has no test. It may be the replicas' cores, which the lines now share.
+  The swaps then came too late or not at all, so the second pair of faults met a cluster with no slack.
+
+Next, record each replica's marks and processor waits by the second, give the lines cores of their own, and try B2173's patch.
 
 ## Details beyond the manual
 

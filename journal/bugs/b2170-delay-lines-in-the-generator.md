@@ -7,5 +7,6 @@ So a burst among 3,000 clients held up the log and the probes between the replic
 The lines also took about three of the generator's eleven cores.
 
 **Fix.** Each line is a process of its own, on its replica's cores, where netem would run. The helper that delays syncs was already one, for the same reason.
+That has [a cost](../standbys.md#the-causes) in the healthy latency.
 
 **Test.** `network.TestADelayLineCarriesFramesInAProcessOfItsOwn`. It shows who carries the frames. The collapse itself needs a full-size run.

@@ -1,7 +1,7 @@
 # B2173, open: brief overloads can put a swap off for good
 
 **How it shows.** In one [full-size run](../standbys.md#at-full-size), the host took over half a core, and p99 rose to 100 ms or more every few seconds. Two voters were slow for 75 s, and neither was swapped.
-The leader said that the cluster was overloaded, although the busiest replica used 1.8 of its 3 cores. Later 6,678 commands failed. In quieter runs, swaps came about 4.5 s late.
+The leader said that the cluster was overloaded, although the busiest replica used 1.8 of its 3 cores. Later 6,678 commands failed. In the other runs, swaps came 4 to 21 s late.
 
 **Cause.** One interval in which most healthy voters mark a ninth of their answers counts as an overload, and that lasts for 3 s more. Meanwhile a slow voter's time does not merely [stop counting](../standbys.md#when-to-swap). It falls, as if the voter were well.
 So each stall costs a swap over 6 s, and with one every 6 s or so it never comes. Two slow voters leave no slack, which makes such stalls likelier.
