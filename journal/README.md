@@ -853,6 +853,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2170](bugs/b2170-delay-lines-in-the-generator.md): the lab's delay lines waited behind its clients, and so held up the packets between replicas.
 - [B2171](bugs/b2171-swap-told-to-all-at-once.md): each step of a swap sent the members to every client at once.
 - [B2172](bugs/b2172-overload-hides-a-held-swap.md): `status` did not say that an overload held a swap back.
-- [B2173](bugs/b2173-brief-overloads-put-swaps-off.md), open: brief overloads can put a swap off for good.
+- [B2173](bugs/b2173-brief-overloads-put-swaps-off.md): brief overloads could put a swap off for good.
 - [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.

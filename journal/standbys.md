@@ -124,7 +124,7 @@ Reading found that a change of the roster drops no client's connection, resets n
 | [B2170](bugs/b2170-delay-lines-in-the-generator.md) | The lab carried the replicas' packets in the process that runs the clients. So busy clients delayed the log, which probably explains the followers' 45 ms. |
 | [B2171](bugs/b2171-swap-told-to-all-at-once.md) | A swap sent a notice to every connection at once, twice, and so made every client busy. |
 | [B2172](bugs/b2172-overload-hides-a-held-swap.md) | `status` did not say that an overload held the swap back. |
-| [B2173](bugs/b2173-brief-overloads-put-swaps-off.md), open | Each brief stall counts as an overload, and sets the slow voter's time back. |
+| [B2173](bugs/b2173-brief-overloads-put-swaps-off.md) | Each brief stall counted as an overload, and set the slow voter's time back. It was fixed after all the runs below. |
 
 Short copies have the same load, with the first two faults at 8 s, a delay of 8 s, and an end at 24 s. Each row is one run, and p99 is by the second, in ms. The lab's other change, the wait for the standbys, came with B2170's fix, and took at most 2 s.
 
@@ -151,7 +151,7 @@ The check of linearizability gave up on ten keys in each run that failed command
   That looks like the clients' windows holding a backlog while answers are marked as congested. **Why they were marked is not known,** and it has no test. It may be the replicas' cores, which the lines now share.
   The swaps then came too late or not at all, so the second pair of faults met a cluster with no slack.
 
-Next, record each replica's marks and processor waits by the second, give the lines cores of their own, and try B2173's patch.
+Next, record each replica's marks and processor waits by the second, give the lines cores of their own, and run it with B2173's fix.
 
 ## Details beyond the manual
 

@@ -42,10 +42,11 @@ func (pl *Planner) Observe(v group.View, overloaded bool) {
 		fault, t := faultOf(v, m.Id), s.of(v, m.Id)
 		_, quiet := v.Health.SlowPeriod(m.Id, v.Now)
 		// Load can make any replica look slow, but not silent.
-		if fault != health.None && quiet < lately && (v.Now >= s.overloadEnds || fault == health.Silent) {
-			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))
-		} else {
+		// Nor does it show that an accused one is well, so that one's time stands still.
+		if fault == health.None || quiet >= lately {
 			*t = max(*t-elapsed, 0)
+		} else if v.Now >= s.overloadEnds || fault == health.Silent {
+			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))
 		}
 	}
 }

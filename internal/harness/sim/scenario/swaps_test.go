@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
@@ -117,11 +116,9 @@ func TestBriefOverloadsDoNotPutASwapOffForGood(t *testing.T) {
 	}
 	s.Faults = []Fault{{At: 2 * second, For: 18 * second, Target: Follower, Kind: Fsync, Amount: 100}}
 	play(t, s, func(t *testing.T, r *Result) {
-		var outcome error
-		if swaps := swapsBy(r, r.Lasts); swaps.GetFinished() == 0 {
-			outcome = fmt.Errorf("there was no swap, and %d commands failed", r.Failed())
+		if swaps := swapsBy(r, r.Lasts); swaps.GetFinished() != 1 || r.Failed() > 0 {
+			t.Errorf("%d commands failed, and the swaps were %v", r.Failed(), swaps)
 		}
-		knownbug.Expect(t, "B2173", "there was no swap", outcome)
 	})
 }
 
