@@ -24,6 +24,13 @@ func TestSeedsWithChangingMembers(t *testing.T) {
 	testSeeds(t, SeedWithChanges, seedsToRun(50), rareChanges)
 }
 
+// This seed found B2101. Any change of timing may take it elsewhere, so rejoin has a test too.
+func TestADiskThatWasRebuiltElsewhereIsNotTakenForAnOldOne(t *testing.T) {
+	if v := SeedWithChanges(274602740161722, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
 // answer runs until the operator's request is answered.
 func answer(t *testing.T, c *Cluster, ask func(done func(error))) (err error) {
 	t.Helper()

@@ -85,9 +85,12 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	return r, known
 }
 
+// holdsVote reports whether the disk has the recorded vote, or can never give another in that term. A disk that was rebuilt
+// elsewhere has no vote, but it has an entry of the term, and so refuses every candidate of that term for its shorter log.
 func holdsVote(disk walqueue.DiskState, found *wire.RunRecord) bool {
 	sameVote := found.Vote == raft.None || found.Vote == disk.Vote
-	return disk.Term > found.Term || disk.Term == found.Term && sameVote
+	rebuilt := disk.Vote == raft.None && disk.Last.Term == disk.Term
+	return disk.Term > found.Term || disk.Term == found.Term && (sameVote || rebuilt)
 }
 
 // holdsEntry reports whether the log has an entry, or a committed one in its place.
