@@ -29,6 +29,7 @@ No seed lost a write or gave a wrong answer. The one failure was the product's, 
 
 - **Whole nodes:** the counts equal 62 runs. With 95% confidence, fewer than 5 runs in 100 fail. In mild seeds the longest pause between two rounds was 3.4 s among the first 221, where recovery may take 15 s.
 - **The simulator:** the counts equal only 2.9 runs, and showed one new fault. At that rate, 3 runs in 10 would find another. Some 17,000 earlier seeds, of all kinds or of useless donors, had found none, so we guess 1 or 2 in 10. The counts cannot rule out 6 in 10.
+  The very next run found another, [B2101](bugs/b2101-rebuilt-disk-taken-for-old.md), which also stopped progress and lost nothing. The fresh seeds stay in CI, since they keep finding real faults.
 - **Planted bugs in whole nodes** are also found by chance, within 100 seeds. The hardest, `nodes-synced-before-sync`, had once taken 36. In one pass over those 100 seeds, 14 caught it, so a miss is negligible.
 
 ## The late expiry

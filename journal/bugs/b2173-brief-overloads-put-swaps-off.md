@@ -7,7 +7,7 @@ The leader said that the cluster was overloaded, although the busiest replica us
 So each stall cost a swap over 6 s, and with one every 6 s or so it never came. Two slow voters leave no slack, which makes such stalls likelier.
 
 **Fix.** An accused voter's time stands still during an overload. It still falls for a voter that nobody accuses.
-The seeds with swaps pass, and their four planted bugs are still caught. The lab has not been run with it.
+The seeds with swaps pass, their four planted bugs are still caught, and `TestNoiseBurstsAndOverloadCauseNoSwap -full-length` sees no swap in two runs of 20 minutes. The lab has not been run with it.
 
 **What it does not help.** Stalls under 3 s apart are one long overload, in which only a silent voter is swapped. With bursts of 400 ms, which fail commands, the test's scenario also sees no swap.
 `status` gives the reason while an overload lasts, and an operator can run `member swap`.
