@@ -4,8 +4,8 @@ The gate is the referee's `two-slow` in three zones, with round trips of 2 ms, T
 Three pairs of faults come 30 s apart: slow syncs, a starved leader beside a lossy follower, and the reverse. Each recovery must take at most 1,000 ms, and p99 must settle within 25 ms, ten times in a row.
 [The first runs with the owners](gate-with-the-owners.md) left open whether those helped.
 
-**The gate was [not met](#the-gate-itself) by `0c06efbd`. Its valid runs recovered within 300 ms, but p99 settled at up to 44 ms.**
-**That was mostly [collections, which are now rarer](#collections), and on small disks [discards that came in lumps](#the-stall-every-35-s).** [Copies of the gate](#old-and-new-in-turn) have since settled within 25 ms.
+**The gate is not met. [Of the final five runs](final-measurements.md#the-gate), one passed.** Their worst settled p99 was 23, 25.1, 27, 31 and 77 ms, and two recovered late, in 2,150 and 8,900 ms. On disks of 7 GiB, three of three passed.
+[Before that](#the-gate-itself), p99 settled at up to 44 ms, mostly from [collections, which are now rarer](#collections), and on small disks from [discards that came in lumps](#the-stall-every-35-s).
 **Recoveries were missed because of TLS handshakes, and a client with TLS now holds a third connection in advance.** Neither owner, nor the waiting room, was found to do harm.
 
 All runs were on a virtual machine of 32 cores that ran nothing else, with three cores for each replica. Times are in ms. A run is void if over one core was stolen, or the machine stopped for over 2,000 ms.
