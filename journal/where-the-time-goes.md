@@ -1,5 +1,7 @@
 # Where the time goes
 
+This file has two tables. [The second](#the-second-table) is the later one.
+
 ## The question
 
 On one machine of 32 cores, the generators, the emulated wires and the replicas share processors. There [most slow calls were late in the `client` stage](gate-with-the-owners.md), and we could not tell our own delay from the generators'.
@@ -130,3 +132,91 @@ The first two save 3 to 13% of the processors' time, which these machines are to
 **On the final code, does the main job at full size still fail commands with disks of 8 GB and of 24 GB, and where does its time go?**
 
 The cluster, the scenario, the scripts and the rule for void runs are those of the first table. The plan is three runs with each size of disk, in turn, and every run is reported.
+
+### The answer
+
+**Yes. All six runs failed commands: up to 0.6% of them with 8 GB, and 2 to 8% with 24 GB.** No answer was found wrong, no lease was lost, and no replica crashed. Porcupine gave up on five to ten keys in each run.
+**The larger disk is the worse one, and the cause seems to be ours.** With 24 GB a starved replica catches up too slowly, so the next fault leaves no healthy majority.
+
+**Every run is void again,** and the hosts were busier than for the first table. So these runs cannot say whether the changes since then helped or harmed. They are of `35c081d3`, in this order, on the same ten machines, which were held for 31 core-hours. [The raw figures](data/where-the-time-goes/second.txt) have every second.
+
+| Run | Disk | Failed, of 8.8 million | Healthy median and p99, ms | Settled p99 with a pair slow: syncs, processor, loss | Recoveries over 5 s, of six | Void by: most cores taken from a machine; worst echo's p99, ms |
+|--:|---|--:|--:|---|--:|--:|
+| 1 | 8 GB | **692** | 18, 48 | 186, 58, 168 | 2 | 4.7; 53 |
+| 2 | 24 GB | **193,080** | 35, 244 | 130, 74, failures | 1 | 3.1; 91 |
+| 3 | 8 GB | **16,323** | 26, 365 | 891, 2,933, 725 | 3 | 4.1; 210 |
+| 4 | 24 GB | **290,985** | 21, 384 | 276, 144, failures | 1 | 2.5; 183 |
+| 5 | 8 GB | **55,357** | 25, 157 | 265, 476, failures | 3 | 2.9; 100 |
+| 6 | 24 GB | **721,235** | 28, 783 | failures, 142, failures | 2 | 4.3; 99 |
+
+The last column is of the healthy period. A recovery is judged against the healthy p99, so a high one flatters it.
+
+### The table
+
+Times are in ms, as the median and then p99. Each figure is the median of the six runs' figures, unless its row names a run. Calls that failed are left out. The limits are counted as for the first table.
+
+| | Healthy | Fault | Catch-up |
+|---|--:|--:|--:|
+| **A call, from when it was due** | **25, 299** | **31, 2,143** | **25, 212** |
+| The same in run 1, the best | 18, 48 | 24, 301 | 17, 97 |
+| The same in run 6, which failed most | 28, 811 | 39, 2,980 | 37, 352 |
+| The limit on these machines when idle | 5.4 | 5.4 | 5.4 |
+| The limit at the round trips measured meanwhile | 15 | 14 | 14 |
+| *In the generator* | | | |
+| Until it makes the call | 0.3, 24 | 0.2, 20 | 0.2, 21 |
+| Until our client sends the first copy | 0.01, 0.6 | 0.01, 1,696 | 0.01, 0.2 |
+| Until it sends the last copy | 0, 77 | 0, 115 | 0, 76 |
+| Until it has read the answer | 24, 180 | 29, 449 | 24, 138 |
+| Until the caller runs | 0.01, 6.5 | 0.02, 6.1 | 0.02, 5.8 |
+| *A write's stages in its replica* | | | |
+| `socket` | 0.1, 1.8 | 0.1, 2.3 | 0.1, 1.8 |
+| `frontend` | 0.4, 7.3 | 0.5, 568 | 0.4, 4.9 |
+| `leader` | 6.5, 33 | 4.8, 54 | 5.5, 32 |
+| `sync` | 1.7, 12 | 2.8, 34 | 1.8, 17 |
+| `quorum` | 4.8, 24 | 6.0, 103 | 4.6, 30 |
+| `apply` | 1.7, 13 | 2.3, 22 | 1.7, 14 |
+| `answer` | 0.2, 1.9 | 0.2, 3.3 | 0.2, 2.3 |
+| *A read's three longest* | | | |
+| `leader` | 2.8, 19 | 0.1, 50 | 0.1, 23 |
+| `quorum` | 6.1, 30 | 7.5, 105 | 5.8, 36 |
+| `apply` | 1.4, 14 | 2.0, 31 | 1.5, 16 |
+| *The mean replica's 8 cores* | | | |
+| Our process | 21% | 18% | 22% |
+| The tunnel, interrupts and the rest of the kernel | 15% | 14% | 16% |
+| Idle, with a write to the disk outstanding | 2% | 2% | 3% |
+| Idle, waiting for calls and peers | 40% | 49% | 40% |
+| Taken by the host | 20% | 15% | 17% |
+| MB a second to the disk, of 125; to the network | 50; 33 | 47; 29 | 62; 36 |
+
+The median call takes 1.4 to 2.4 times the limit at the measured round trips, and the shares are those of the first table: the machines mostly wait for each other.
+Under a fault, the slowest 1% of calls spent 2.2 s of 3.2 in our client before their first copy left. That is the backlog of a cluster which answers less than it is sent, or of a generator which has stalled.
+
+### Half, 90% and the last
+
+These are the seconds from the end of a fault until its victim was in step again, over the three runs with each disk. The last lossy pair of each run is left out, as before.
+
+| Disk | Slow syncs, nine times | Starved, nine times | Lossy | Half | 90% | The last |
+|---|---|---|---|--:|--:|--:|
+| 8 GB | all 0 | 4, 5, 5, 5, 5, 6, 6, 6, 9 | 2, 2, 5 | 2 | 6 | 9 |
+| 24 GB | all 0 | 6, 9, 10, 10, 12, 14, 21, 22, over 26 | 1, 6, 9 | 6 | 21 | over 26 |
+
+The limit for a starved replica is still 3.6 s, and the next fault begins after 10.
+
+### Why the last were last
+
+- **With 24 GB, donors read the missed log from their disks, about as fast as it grows.** A donor with ample disk keeps only 128 MiB of log in memory (`Replica.tailBytes`). One with 8 GB keeps all that a peer lacks, which reached 288 MB in run 1.
+  In run 1 the starved pair applied 1,900 to 4,400 entries a second, and was back in 6 s. In run 2 it applied about 400, while the log grew by 400 to 700 and two donors read 8 to 33 MB a second from their disks. In run 4 it applied 200 to 2,200.
+  The disk's owner guarantees such reads 30 MB a second (`diskowner.ampleShare`), and this log grows by 29. That is the likely cause, but no run has varied it.
+- **They then copied the state, after a checkpoint of their own.** Four of the nine starved replicas with 24 GB did so, and none with 8 GB. The checkpoint took 4 to 13 s, and the copy 2 to 8 s more. So the donors must have refused their log. The replicas lacked under half of the 1.3 GB at which a donor should refuse, and nothing records the reason.
+- **So the last fault fell on two of only three replicas in step.** Writes then needed a replica that lost 10% of its packets. That accounts for all the failures of runs 2 and 4, and 279,000 of run 6. Most were refusals with "too many requests".
+- **The hosts made a third slow replica.** In run 6 they took over five cores from one replica and four from another, while two more had slow syncs, and 442,000 commands failed. In the last fault of run 5 they took two to four cores from each of the three healthy replicas.
+- **With 8 GB, three replicas wrote bases at once.** In the last fault of run 1, these were the three healthy ones, at 80 to 115 MB a second each. Its 692 failures all came then.
+- **A generator stalled.** In run 3, one generator whose host took over half of its cores had all but 17 of the failures.
+
+The first table blamed its slow returns with 24 GB on a poor donor's host. These runs suggest that the size of the disk matters more. Hosts still had a part: the one that needed over 26 s was losing five cores to its host.
+
+### What stands in the way
+
+1. **Catching up from a donor's disk must outrun the log.** The donors could keep a lagging peer's log in memory whatever the size of the disk, as they do with 8 GB, or the reads could be guaranteed a multiple of the log's rate. Neither has been tried, and no test shows the fault yet. A donor should also log why it refuses.
+2. **Bases on small disks still overlap,** since each replica's last one took 31 to 69 s and there are five to write.
+3. **These hosts cannot give a valid run.** All fourteen runs of both tables were void. The median needs calm hosts, and then the removal of the third round trip, to come within twice the idle limit.
