@@ -191,7 +191,6 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [gate-with-the-owners](gate-with-the-owners.md): the first runs of the gate after the disk and the link got their owners, all but one of them void.
 - [gate](gate.md): where the gate's time goes; why a client with TLS holds a third connection, long collections are made rarer, and a shrinking file commits the journal.
 - [final-measurements](final-measurements.md): the gate and the other full-size runs on the final code; the gate passed once in five.
-- [where-the-time-goes](where-the-time-goes.md): the main job on separate machines, stage by stage and beside the hardware's limit, and what breaks first under more load.
 - [where-the-time-goes](where-the-time-goes.md): the main job on separate machines, stage by stage and beside the hardware's limit, what breaks first under more load, and why a replica catches up more slowly on a large disk.
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
