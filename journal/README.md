@@ -240,7 +240,6 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names that changed.
 - [constants](constants.md): 68 copies of constants removed with no value changed, and why the goal of under 1,462 was missed.
 - [newcomers-walk](newcomers-walk.md): a model that had read only the manual deployed and operated a cluster, and what stopped it was mended.
-- [cold-reading](cold-reading.md): one write, one change of leader and one restart, followed from the architecture page by two models that were new to the code, and the names to change.
 - [quick-ci](quick-ci.md): how the stages of CI overlap without starving each other, the everyday gate, and the ceilings.
 - [chance-failures](chance-failures.md): how the stages unit and race were searched for tests that fail by chance, and what was found.
 - [test-changes](test-changes.md): every changed test, and its separate review.
