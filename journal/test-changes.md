@@ -740,3 +740,21 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 | `differential.TestRandomSequences`, and the others that use its steps | If a replica has logged a verdict or being cut off, a watch from before the compacted revision may go on. It must then get exactly the events that etcd's own watch of everything had. Without such a line it must still end, as etcd's does. | It did not know of [a documented difference](../docs/history.md#watches-that-move), which any verdict turns on for 10 s. Seeds and requests are the same. |
 | `TestTheClientsOfAKilledReplicaLogInElsewhereWithoutBcrypt` | It measures the replica's processor time. The last twelve logins may cost half of one with bcrypt, where they had 600 ms of the clock. | One stall of the machine or its disk could fail it. A single run of bcrypt now fails that step, where two could pass without the race detector. |
 | `routing.TestARefusedCallGoesFirstIntoTheRoomThatWasTaken` | It is now `TestARefusalNarrowsTheWindowBelowWhatWasTakenAndItsCallGoesFirst`. No call may go after the first answer, and the refused one must go after the second. | [B2121](bugs/b2121-one-refusal-led-to-the-next.md) changed the rule. |
+
+## A reading of the changes up to the final check
+
+These verdicts are model-labelled, by a reader that wrote none of the changes. It read every change to an existing test or harness from `4e01c469` to `35c081d3`, and ran none of those tests.
+They cover "Fresh seeds" and the two sections above. **Two checks are looser, and in both the old one was stricter than the promise.**
+
+| Test | Verdict |
+|---|---|
+| `wholenode.TestSeeds` | The old check was wrong, by the second row of promise 6's table. **Looser** for those leases, by up to 5 s, and stricter about the ticks, which nothing judged before. A tick that overstates a wait during a long fault would pass. No client can measure that wait, so the change is sound. |
+| `differential.TestRandomSequences` | The old check was wrong, by the manual. **Looser** for that one kind of watch, which must then be complete. A verdict excuses it for the rest of the run, where the manual says 10 s. |
+| The logins without bcrypt | As strict about bcrypt, which is its subject. It no longer notices logins that are slow for another reason. Its author ran it only four times, with a margin of seven times. |
+| The choice of a first cluster | The old test was wrong, since it needed more than the documented wait. The new ones are stricter, as they always take the worst order. They no longer use real replicas. |
+| `routing`'s window after a refusal | The old test pinned the rule that B2121 changed. The new one pins the new rule as exactly, and the three tests that found the bug are unchanged. |
+| `peer`, `epoll`, `heap`, the relay's ports, its 31 tests in virtual time, and its streams and waiters | Each old test was wrong as its row says. As strict: no limit or expected value changed. |
+| Not listed: `share.TestUpcomingNamesTheNextItemsOfOneTenant` is gone | Right, since its method went with the prefetches. `native` may no longer import `prefetch`, which is stricter. |
+| Not listed: the lab waits for standbys to catch up before its load, and its delay lines run in their own processes | **These change the conditions of the lab's runs,** so figures from before and after do not compare. The `standbys` scenario no longer begins with a standby that is behind. No limit changed. |
+| Not listed: B2173's expected failure is an assertion, and the test of `--put-back` expects a new message | Stricter, and as strict. |
+| Not listed: renamed identifiers and moved constants | As strict. [The final check](final-check.md#the-last-changes) says how that was compared. |
