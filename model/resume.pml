@@ -139,7 +139,7 @@ inline copyBack(to, sameBallot) {
 	if
 	:: !sameBallot || entry[to].term > r[who].term ->
 #ifndef BUG_BALLOT_UNCHECKED
-		WHEN(entry[to].term != r[who].term || r[who].vote != 0, dropRecord());
+		WHEN(entry[to].term != r[who].term, dropRecord()); /* Otherwise it has an entry of the term, which stands for the vote. */
 #endif
 		r[who].term = entry[to].term; r[who].vote = 0
 	:: else
@@ -160,7 +160,8 @@ inline comeBack(withNewDisk) {
 	if
 	:: withNewDisk ->
 		WHEN(r[who].term < r[who].leftTerm || !holds(r[who].log, r[who].leftLog), dropRecord());
-		WHEN(r[who].term == r[who].leftTerm && r[who].leftVote != 0 && r[who].vote != r[who].leftVote, dropRecord());
+		WHEN(r[who].term == r[who].leftTerm && r[who].leftVote != 0 && r[who].vote != r[who].leftVote &&
+			(r[who].vote != 0 || entry[r[who].log].term != r[who].term), dropRecord());
 #ifndef BUG_NO_CEILING
 		WHEN(r[who].term > r[who].leftTerm || entry[r[who].log].term > entry[r[who].leftLog].term, dropRecord())
 #endif

@@ -8,4 +8,8 @@ It then moved back, where the first machine's record still named the vote. So it
 **Fix.** A disk without a vote holds the recorded one if it has an entry of that term. Such a disk cannot vote twice: every candidate of a term has a log that ends in an earlier one, and Raft refuses it.
 Nor can it be a copy from before the vote, since by the same rule a vote in a term comes before that term's entries. The record's last entry is checked as before. A disk with a different vote still counts as old.
 
-**Tests.** `rejoin.TestADiskHoldsTheRecordedVoteOnlyIfItCannotGiveAnother`, and the seed in `sim.TestADiskThatWasRebuiltElsewhereIsNotTakenForAnOldOne`. The models have no record of a vote, so this rests on the argument and the seeds.
+**Tests.** `rejoin.TestADiskHoldsTheRecordedVoteOnlyIfItCannotGiveAnother`, and the seed in `sim.TestADiskThatWasRebuiltElsewhereIsNotTakenForAnOldOne`.
+
+**A second reading** (model-labelled) found no hole, and two slips. We had thought that no model has this rule, but `model/resume.pml` does, and now has the new one.
+Its six usual searches with records find no violation, nor does the wider one with two entries, in 6,206,649 states. The new case is reached, and leaving the vote unchecked is still caught. The three other wider searches with records were not repeated.
+And such a disk can be a copy from before the vote in one case: a replica that abandons an epoch records a vote for a leader whose entries it may already have. That copy cannot vote in the term either.
