@@ -743,7 +743,7 @@ These verdicts are model-labelled, by a reader that wrote none of the changes. I
 
 ## A reading of the changes up to the final check
 
-These verdicts are model-labelled, by a reader that wrote none of the changes. It read every change to an existing test or harness from `4e01c469` to `35c081d3`, and ran none of those tests.
+These verdicts are model-labelled, by a reader that wrote none of the changes. It read every change to an existing test or harness from `4e01c469` to `a861fa26`, and ran none of those tests.
 They cover "Fresh seeds" and the two sections above. **Two checks are looser, and in both the old one was stricter than the promise.**
 
 | Test | Verdict |
@@ -757,4 +757,4 @@ They cover "Fresh seeds" and the two sections above. **Two checks are looser, an
 | Not listed: `share.TestUpcomingNamesTheNextItemsOfOneTenant` is gone | Right, since its method went with the prefetches. `native` may no longer import `prefetch`, which is stricter. |
 | Not listed: the lab waits for standbys to catch up before its load, and its delay lines run in their own processes | **These change the conditions of the lab's runs,** so figures from before and after do not compare. The `standbys` scenario no longer begins with a standby that is behind. No limit changed. |
 | Not listed: B2173's expected failure is an assertion, and the test of `--put-back` expects a new message | Stricter, and as strict. |
-| Not listed: renamed identifiers and moved constants | As strict. [The final check](final-check.md#the-last-changes) says how that was compared. |
+| Not listed: renamed identifiers, one of them in a planted bug, and moved constants | As strict. [The final check](final-check.md#the-last-changes) says how that was compared. |
