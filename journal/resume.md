@@ -55,7 +55,7 @@ until a new entry confirms it. Every row is founded, and was searched to the end
 | 3 | 3 | 1 | 1 | pruned | 7,642,536 | `-deep` |
 | 5 | 2 | 1 | 2 | pruned; disks go back only by moves | 3,331,794 | `-deep` |
 
-Those counts are from before [B2101](bugs/b2101-rebuilt-disk-taken-for-old.md), which added 18 to 26% to the first four.
+Those counts are from before [B2101](bugs/b2101-rebuilt-disk-taken-for-old.md), which added 14 to 26% to each.
 Five replicas with every kind of lost disk did not finish in four minutes. Eight `BUG_` switches each break one rule, and each is caught.
 That witnesses' own claims must be checked shows only with five replicas: with three, 975,630 states had no violation.
 

@@ -11,5 +11,5 @@ Nor can it be a copy from before the vote, since by the same rule a vote in a te
 **Tests.** `rejoin.TestADiskHoldsTheRecordedVoteOnlyIfItCannotGiveAnother`, and the seed in `sim.TestADiskThatWasRebuiltElsewhereIsNotTakenForAnOldOne`.
 
 **A second reading** (model-labelled) found no hole, and two slips. We had thought that no model has this rule, but `model/resume.pml` does, and now has the new one.
-Its six usual searches with records find no violation, nor does the wider one with two entries, in 6,206,649 states. The new case is reached, and leaving the vote unchecked is still caught. The three other wider searches with records were not repeated.
+Its six usual searches with records find no violation, nor do the four wider ones, in 2.1 to 8.7 million states. The new case is reached, and leaving the vote unchecked is still caught.
 And such a disk can be a copy from before the vote in one case: a replica that abandons an epoch records a vote for a leader whose entries it may already have. That copy cannot vote in the term either.
