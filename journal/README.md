@@ -209,6 +209,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [check-of-the-fourth-version](check-of-the-fourth-version.md): the promises of the owners, the waiting room, swaps, quotas and the audit log, against recorded histories.
 - [check-of-the-archive](check-of-the-archive.md): what the archive promises, against recorded histories, wrong clocks and damage.
 - [final-check](final-check.md): each promise, its check and the result, after the last fix.
+- [outside-checks](outside-checks.md): the outside scripts of earlier bugs, bad input and Kubernetes on the final code, and each script that showed or could not run.
 - [chance-failures-on-real-processes](chance-failures-on-real-processes.md): the tests with real processes, repeated under load and pauses, and what failed.
 - [check-of-the-third-version](check-of-the-third-version.md): attempts to break the fixes from B900 on, and their leads.
 - [check-of-restarts-disks-and-logins](check-of-restarts-disks-and-logins.md): six independent tests, and their leads.
