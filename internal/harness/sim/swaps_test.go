@@ -28,6 +28,13 @@ func withStandbys(t *testing.T, voters, standbys int) (*Cluster, []*Machine) {
 	return c, added
 }
 
+// This seed found B2102.
+func TestAMessageThatManySwapsOvertookShowsNoConflict(t *testing.T) {
+	if v := SeedWithSwaps(142461621308342, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
 func setSwaps(t *testing.T, c *Cluster, request *api.SwapRequest) {
 	t.Helper()
 	if err := answer(t, c, func(done func(error)) { c.SetSwaps(request, done) }); err != nil {

@@ -99,6 +99,9 @@ func (g *Guard) Screen(v group.View, p *group.Peer, m *wire.Message) Verdict {
 	if p == nil {
 		return Verdict{Accept: conflict == lineage.None}
 	}
+	if conflict == lineage.Untraced && m.Boot == p.Incarnation && theirs.Committed() < p.Report.GetApplied() {
+		return Verdict{} // A later report of the same process has overtaken it, and showed no conflict.
+	}
 	switch {
 	case conflict != lineage.None:
 	case m.Report == nil && p.Conflict == lineage.Parted, m.Report != nil && g.partedUncommitted(v, theirs, m.Report):
