@@ -19,6 +19,13 @@ var rareSwaps = []string{
 
 func TestSeedsWithSwaps(t *testing.T) { testSeeds(t, SeedWithSwaps, seedsToRun(25), rareSwaps) }
 
+// This seed found B2102.
+func TestAMessageThatManySwapsOvertookShowsNoConflict(t *testing.T) {
+	if v := SeedWithSwaps(142461621308342, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
 // withStandbys founds a cluster whose voters lose their votes after 2 s.
 func withStandbys(t *testing.T, voters, standbys int) (*Cluster, []*Machine) {
 	t.Helper()
@@ -26,13 +33,6 @@ func withStandbys(t *testing.T, voters, standbys int) (*Cluster, []*Machine) {
 	added := c.StartStandbys(standbys)
 	setSwaps(t, c, &api.SwapRequest{DelayMs: 2000})
 	return c, added
-}
-
-// This seed found B2102.
-func TestAMessageThatManySwapsOvertookShowsNoConflict(t *testing.T) {
-	if v := SeedWithSwaps(142461621308342, nil, false).Violation; v != nil {
-		t.Fatal(v)
-	}
 }
 
 func setSwaps(t *testing.T, c *Cluster, request *api.SwapRequest) {
