@@ -1,9 +1,9 @@
 # The final measurements
 
 **The gate is not met: one run of five passed.** All five were clean and valid. Four missed the settled p99 of 25 ms, two the recovery of 1,000 ms, and one of those the promise of 5 s.
-On small disks all three runs passed, as did `burst`, `narrow-leader` and two slow replicas at 150,000 a second. The surge missed.
+On small disks all three runs passed, as did `burst`, `narrow-leader` and two slow replicas at 150,000 a second. The surge and the reconnecting fleet missed, as did a greedy team's limit through a relay, narrowly. Workers in other languages and a rolling restart passed.
 
-These are all the runs, in order, and none was repeated. Each series had a fresh virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else. 110 GiB of its memory was touched beforehand.
+These are all the runs, and none was repeated. Each series had a fresh virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else. 110 GiB of its memory was touched beforehand.
 Commands are the arguments of the outside referee and fleet judge, unless they begin with `lab`. Times are in ms. *Wait* is the seconds for which the machine's cores, together, waited for the host's.
 
 The first series ran `2ddd8fab`. That lacks two later fixes, to [the timing of swaps](bugs/b2173-brief-overloads-put-swaps-off.md) and to [a rebuilt disk's vote](bugs/b2101-rebuilt-disk-taken-for-old.md). These runs have no standby and no rebuilt disk.
@@ -39,7 +39,7 @@ The command adds `-disk-gb 7`, and the limit is 5,000 ms. These ran straight aft
 | 2 | 0.01 | 2.2 | 12.6; 21.8 | 0 | 0, 200, 200 | 17.6, 19.3, 18.0 | 23.0 | 4,079 |
 | 3 | 0.02 | 2.7 | 12.9; 22.4 | 0 | 0, 150, 200 | 18.3, 20.5, 19.1 | 24.6 | 4,112 |
 
-**All three also kept the gate's own limits, and did better than any run on large disks.** Why is not known. Their host was a little calmer, and they held 1.1 GiB less, probably because they keep less history.
+**All three also kept the gate's own limits, and had a lower p99 than any run on large disks.** Why is not known. Their host was a little calmer, and they held 1.1 GiB less, probably because they keep less history.
 A log that reuses its segments also syncs without ext4's journal. Those two are the next things to try on large disks.
 
 ### etcd
@@ -67,3 +67,71 @@ In the last, `generator_limited` was 1,700, and spans of up to 157 ms came betwe
 | p99 | 22.4 | 1,265 | 3,005 | 4,737 | never | never | never | 42.4 | 38.8 | 38.2 | 23.9 |
 
 97% of the surge's commands were answered within their 5 s. Goodput by the time of the answer needs the trace, which was off, so its limit of 39,600 a second was not checked.
+
+## The second series
+
+These ran `d7142f8a`, which has the code of `a861fa26`, on another machine, once each. No run of Steadyhand had a wrong answer, a crash or a lost lease.
+
+### A fleet
+
+The command is `-workers 250000 -relays 16 -ttl 15 -seconds 120 -events two-slow@10,kill-relay@35,reconnect@60,die-50@90`, and the wait was 63.
+**It was not clean: 35,199 calls failed, all when every worker reconnected.** No event was missed and no key stuck. The judge reported `generator_limited`.
+
+| Phase | Failed | Renewals' p99 | Commands' p99 | A change reaches 99% | Watches resume, p99 | Generators' own lateness, p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| Healthy | 0 | 40 | 44 | 1,234 | | 5.5 |
+| Two slow | 0 | 44 | 46 | 1,182 | | 6.8 |
+| A relay is killed | 0 | 55 | 50 | 1,182 | 1,083 | 6.0 |
+| All reconnect | **35,199** | never | 5,382 | 10,764 | 12,257 | 3,974 |
+| Half die | 0 | 135 | 68 | 1,234 | | 96 |
+
+The relays used 7.3 cores while healthy, and at most 4,132 MiB together. The config changed every 4 s, and not every 10 as in [the earlier runs](final-runs.md#a-fleet-that-reconnects), where 12,871 failed.
+
+### A greedy team
+
+The command is `lab attack none greedy-team greedy-team-relay full-store`, and the wait was 1.2. No bystander's command failed, there was no election, and each trial kept the lab's own limits.
+
+| Attack | Bystanders' p50; p99 | Times the healthy p99 | Peak MiB | The attacker's calls: refused; served |
+|---|---|--:|--:|---|
+| `none` | 2.7; 5.3 | | 350 | |
+| `greedy-team` | 3.2; 6.3 | 1.2 | 460 | 66,580; 3,978 |
+| `greedy-team-relay` | 4.2; 8.5 | **1.6** | 447 | 48,458; 2,518 |
+| `full-store`, with no quota | 4.4; 9.6 | 1.8 | 654 | 93,618; 53,138 |
+
+With quotas the goal is 1.5 times, so **it is met directly, and missed through a shared relay.** With none the goal is to keep leases and locks, and is met.
+
+### Beside etcd
+
+The command is `lab run slow-leader --rate 4000`.
+
+| Server and client | Wait | Failed | Healthy p50; p99 | Recoveries | Stalled | A replica's peak MiB |
+|---|--:|--:|---|---|--:|--:|
+| Steadyhand | 0.5 | 0 | 4.0; 6.5 | 0, 50, 100 | 100 | 419 |
+| Steadyhand, with etcd's client | 0.6 | 0 | 4.2; 6.7 | 0, 2,350, 1,250 | 4,200 | **2,681** |
+| etcd 3.7.4 | 0.9 | 10,898 | 7.9; 17.0 | never | 43,300 | 215 |
+
+etcd also lost 499 leases, and had 510 violations of the lab's check of leases. **With etcd's client a replica had 1,042 MiB before the load, for 5 MB of values.** [That run](final-runs.md#beside-etcd) once peaked at 357.
+
+So that the plot would show etcd under faults, the referee also ran the gate's command against it with `-rate 5000 -keys 200000`. The wait was 26, and 0.18 cores were stolen.
+Its healthy p50 and p99 were 33 and 150, with about ten commands failing each second. From the first fault to the end, over 1% failed in every second, 154,423 in all, and 2,779 leases were lost.
+
+### Workers, a rolling restart and writes
+
+No command failed in any of these.
+
+| Command | Wait | Healthy p50; p99 | Result |
+|---|--:|---|---|
+| `lab run workers` | 0.4 | 11.5; 21.9 | Recoveries of 900 (frozen), 100 (starved) and 550 (lossy), within their 1,000. None of 22,360 jobs was missed or repeated. |
+| `lab run workers-tier` | 1.3 | 11.7; 22.4 | 400 and 450 for the frozen relays, and 0, 0 and 100 for the replicas. None of 28,828 jobs was missed or repeated. |
+| `lab run rolling-restart` | 37 | 8.4; 16.9 | p99 was 19 through the restarts, with 3,300 stalled. The five served again after 5.3, 7.6, 9.4, 12.2 and 14.8 s. A replica peaked at 6,703 MiB. |
+| `writes -rate 180000 -clients 300` | 4.9 | 10.8; 19.0 | 0.09 cores were stolen. |
+| `writes` | 4.1 | 5.9; 8.7 | The same. |
+
+The lab warned that its generator had collected garbage in both runs of the workers.
+
+## Not run
+
+- Runs 6 to 10 of the gate, since the first five had misses.
+- Ten new random workloads.
+- The surge without `-rtt`, and overloads of real processors and disks.
+- `lab run workers-direct`, and the other attacks.

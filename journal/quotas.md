@@ -57,7 +57,7 @@ The first plan was a series for each quota. But a scraper shows no right to see 
 
 ## Beside a greedy team
 
-**It is not yet shown that others keep their p99.** `lab attack` ran three times at `ebfb14b4`, with 20,000 commands a second, on a machine that lost 3 to 11 cores to its host. Each cell has the bystanders' p99 in ms, and their failed commands.
+**These runs did not show that others keep their p99.** [A later one](final-measurements.md#a-greedy-team), on a calm host, had 1.2 and 1.6 times the healthy value. `lab attack` ran three times at `ebfb14b4`, with 20,000 commands a second, on a machine that lost 3 to 11 cores to its host. Each cell has the bystanders' p99 in ms, and their failed commands.
 
 | Attack | Run 1 | Run 2 | Run 3 |
 |---|--:|--:|--:|

@@ -11,7 +11,7 @@ FAULTS = [(13, "slow syncs on both"), (43, "leader starved, follower lossy"), (7
 STYLES = {
     "gate": ("#1565c0", 0.55, "Steadyhand, 60,000 a second (every run)"),
     "etcd": ("#c62828", 1, "etcd, 60,000 a second"),
-    "etcd5": ("#ef8f00", 1, "etcd, 5,000 a second"),
+    "etcd5": ("#ef8f00", 1, "etcd, 5,000 a second, fewer keys"),
 }
 
 
@@ -45,9 +45,10 @@ named = []
 for line in sys.stdin:
     name, figures = line.split(":")
     colour, opacity, label = STYLES[name.split()[0]]
-    points = " ".join(f"{x(i + 3.5):.0f},{y(ms):.0f}" for i, ms in enumerate(figures.split()))
+    lift = 4 * (name == "etcd")  # so that both of its failing runs show
+    points = " ".join(f"{x(i + 3.5):.0f},{y(ms) - lift:.0f}" for i, ms in enumerate(figures.split()))
     print(f'<polyline points="{points}" fill="none" stroke="{colour}" stroke-opacity="{opacity}" stroke-width="1.4"/>')
     if label not in named:
-        text((LEFT, 430, 660)[len(named)], 20, "— " + label, "start", colour)
+        text((LEFT, 400, 610)[len(named)], 20, "— " + label, "start", colour)
         named.append(label)
 print("</svg>")
