@@ -129,6 +129,23 @@ No command failed in any of these.
 
 The lab warned that its generator had collected garbage in both runs of the workers.
 
+## A spike of memory at the start
+
+To explain the 2,681 MiB, a third machine ran `94ced4ef`, which made collections rarer, in turn with its parent. The command was `lab run SCENARIO --rate 4000 --stock-client`. No memory was touched beforehand, and each wait was under 2.5.
+
+| Scenario | Commit | Peak MiB | Failed | Recoveries |
+|---|---|--:|--:|---|
+| `slow-leader` | the parent | **712** | **1** | 0, 2,700, 1,200 |
+| `slow-leader` | `94ced4ef` | 407 | 0 | 0, **4,900**, 1,200 |
+| `healthy`, twice | the parent | 268; 293 | 0 | |
+| `healthy`, twice | `94ced4ef` | 289; **2,709** | 0 | |
+
+**In some runs one replica takes far more memory as it starts, and gives it back within about ten seconds.** The others are as usual. The 712 MiB that Steadyhand's own client [once had](final-runs.md#beside-etcd) looks like the same spike.
+So it is older than that commit, which raised it by 2 GiB. That is about what the commit added to the memory that may be touched ahead of the heap, which is therefore the suspect. It was not traced, and is not fixed.
+Whether it can pass a small memory budget was not tried.
+
+With etcd's client, recovery from a starved leader varied more than the README's one run shows: 2,350, 2,700 and 4,900 on three builds.
+
 ## Not run
 
 - Runs 6 to 10 of the gate, since the first five had misses.
