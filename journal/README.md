@@ -849,6 +849,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2100](bugs/b2100-rest-ended-early.md): a poller's rest could end at once.
 - [B2101](bugs/b2101-rebuilt-disk-taken-for-old.md): a disk that was rebuilt elsewhere could be taken for an old one.
 - [B2102](bugs/b2102-overtaken-message-taken-for-a-conflict.md): a very late message was taken for another history.
+- [B2103](bugs/b2103-ground-cleared-at-start.md): a replica could touch gigabytes as it started.
 - [B2140](bugs/b2140-forgotten-stream.md): a copy stalled for good once its donor had forgotten the stream.
 - [B2105](bugs/b2105-timeout-in-a-sockets-words.md): an inspection's timeout could be reported in the socket's words.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

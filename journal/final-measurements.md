@@ -141,8 +141,7 @@ To explain the 2,681 MiB, a third machine ran `94ced4ef`, which made collections
 | `healthy`, twice | `94ced4ef` | 289; **2,709** | 0 | |
 
 **In some runs one replica takes far more memory as it starts, and gives it back within about ten seconds.** The others are as usual. The 712 MiB that Steadyhand's own client [once had](final-runs.md#beside-etcd) looks like the same spike.
-So it is older than that commit, which raised it by 2 GiB. That is about what the commit added to the memory that may be touched ahead of the heap, which is therefore the suspect. It was not traced, and is not fixed.
-Whether it can pass a small memory budget was not tried.
+So it is older than that commit, which raised it by 2 GiB. That is about what the commit added to the memory that may be touched ahead of the heap, which is therefore the suspect. That was right, and it is now fixed: [B2103](bugs/b2103-ground-cleared-at-start.md).
 
 With etcd's client, recovery from a starved leader varied more than the README's one run shows: 2,350, 2,700 and 4,900 on three builds.
 

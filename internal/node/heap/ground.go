@@ -3,6 +3,7 @@ package heap
 import (
 	"runtime"
 	"runtime/metrics"
+	"strings"
 	"sync"
 	"unsafe"
 )
@@ -27,7 +28,11 @@ func newGround(size int) *ground {
 	g := &ground{size: size, inUse: []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}}
-	memory := make([]byte, size)
+	// make would clear it all, and so touch it all, if its first page had ever been used. A Builder clears nothing.
+	var reserved strings.Builder
+	reserved.Grow(size)
+	reserved.WriteByte(0)
+	memory := unsafe.Slice(unsafe.StringData(reserved.String()), size)
 	preferHugePages(memory)
 	g.base = (uintptr(unsafe.Pointer(unsafe.SliceData(memory))) + hugePage - 1) &^ (hugePage - 1)
 	runtime.GC() // which frees it; the runtime never unmaps its heap

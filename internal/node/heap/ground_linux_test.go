@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -20,12 +21,33 @@ func resident(t *testing.T, address uintptr) bool {
 	return state&1 != 0
 }
 
+// ranAlone runs a test in a process in which no other test has touched memory, unless this is that process.
+func ranAlone(t *testing.T) bool {
+	alone := "-test.run=^" + t.Name() + "$"
+	if slices.Equal(os.Args[1:], []string{alone}) {
+		return false
+	}
+	if output, err := exec.CommandContext(t.Context(), os.Args[0], alone).CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+	return true
+}
+
+// B2103.
+func TestAGroundThatBeginsInUsedMemoryIsNotTouched(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
+	const size, used = 512 << 20, 16 << 20
+	runtime.KeepAlive(bytes.Repeat([]byte{7}, used))
+	runtime.GC()
+	if g := newGround(size); resident(t, g.base+size/2) || g.used >= size {
+		t.Errorf("before any use it is resident, or is not free: %d bytes are in use", g.used)
+	}
+}
+
 func TestMemoryIsTouchedOnlyAheadOfGrowth(t *testing.T) {
-	// It needs a process in which no other test has touched memory.
-	if alone := "-test.run=^" + t.Name() + "$"; !slices.Equal(os.Args[1:], []string{alone}) {
-		if output, err := exec.CommandContext(t.Context(), os.Args[0], alone).CombinedOutput(); err != nil {
-			t.Errorf("%v\n%s", err, output)
-		}
+	if ranAlone(t) {
 		return
 	}
 	const size, grown = 512 << 20, 16 << 20
