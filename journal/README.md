@@ -2,6 +2,7 @@
 
 The journal says why Steadyhand is built as it is. Each entry has one problem, the options, what was measured, and what went wrong. Its figures are of its own time.
 If you are new, read the first page of [the architecture](../docs/internals/architecture.md), which describes the code as it is now, and then the ten entries below. [The full index](#the-full-index) follows them.
+[What is left](what-is-left.md) lists the goals that were missed.
 
 ## The ten decisions that matter most
 
