@@ -2,6 +2,7 @@
 
 **No lost write and no wrong answer was found at `a861fa26`,** in 13 runs with 958,845 requests and 887 faults. Twelve runs were clean. One raised [an alarm](#the-alarm) about a late expiry, which was within the promise.
 Thirteen more runs, with other seeds, were clean at `35c081d3`, which lacks only the fix of B2101. They had 1,562,841 requests and 852 faults.
+Two fixes came later, so [the check was repeated](#after-the-last-two-fixes), with no alarm.
 A model that wrote none of the product's code did this check, and every verdict is model-labelled.
 
 ## How
@@ -66,6 +67,25 @@ Every change of the product's code from `4e01c469` to `a861fa26` was read, and n
 - **The heap's larger ground** might have been zeroed at a start. Forty idle starts each peaked at 50 or 51 MiB.
 - **The commit after a truncation** drops its own error. Nothing relies on that commit, but it is an exception to "a replica that fails to sync exits".
 - **[B2101](bugs/b2101-rebuilt-disk-taken-for-old.md)** loosened a rule of safety, which the model still had in its old form. The model now has the new one, and that file has the searches.
+
+## After the last two fixes
+
+Another model that wrote none of the code ran the same recorder, with the same seeds and limits, at a load average of 113 to 185. **Every run was clean, with no alarm.**
+
+| Commit | Adds | Runs | Requests | Faults |
+|---|---|---|---|---|
+| `955912f9` | [B2102](bugs/b2102-overtaken-message-taken-for-a-conflict.md) | All 13, in which 34 swaps finished | 1,407,736 | 1,083 |
+| `faf46ea5` | [B2103](bugs/b2103-ground-cleared-at-start.md) | Two: five voters with standbys, zones and the tier, and three with old and empty disks | 233,745 | 285 |
+
+These counts of faults are all the recorder's tallies but lost pages, which makes 1,039 for the runs at `a861fa26`. A seed does not fix the timing, so the clean runs do not explain [the alarm](#the-alarm) away.
+No replica logged a conflict of histories, so the runs show only that B2102's fix harms nothing else. Its own test passes, and fails with the fix taken out.
+
+A reading of the two fixes found no hole:
+
+- **B2102 accepts nothing new.** Its branch refuses the message, and the sender is marked absent as before. It clears no conflict, and the check for an outgrown replica comes before it.
+- **It hides no lasting conflict.** Only a report without a conflict is kept. A process's applied index never falls, since a donor refuses a copy to one that is ahead of it. Its lineage carries the same index, during a copy too. So no message that was sent after that report can take the branch. Nor can one from another process, or a greeting.
+- **It cannot panic.** An unknown sender returns earlier, and the report is read through a getter that allows nil.
+- **B2103 exposes no stale bytes.** The uncleared memory holds no pointers, is never read, and is freed at once. The forty idle starts above had missed this bug.
 
 ## Not checked
 

@@ -9,4 +9,4 @@ Its lineage could no longer be traced, and it counted as the peer's present one.
 
 **What remains.** A late message from an earlier process can still raise the same false alarm, until the peer's next report. It cannot be told from the first message of a process on an old disk.
 
-**Test.** `sim.TestAMessageThatManySwapsOvertookShowsNoConflict` is that seed, so a change of timing may take it elsewhere. This fix came after [the final check](../final-check.md), and had no second reader.
+**Test.** `sim.TestAMessageThatManySwapsOvertookShowsNoConflict` is that seed, so a change of timing may take it elsewhere. A model that did not write the fix read it and [repeated the final check](../final-check.md#after-the-last-two-fixes), and found no fault.

@@ -7,4 +7,4 @@ Whether it does depends on what the start had freed by then.
 
 **Fix.** The allocation is a `strings.Builder`'s, which is never cleared.
 
-**Test.** `heap.TestAGroundThatBeginsInUsedMemoryIsNotTouched` failed 9 runs of 20 without the fix, and none of 80 with it. The fix came after [the final check](../final-check.md), and the lab's runs were not repeated.
+**Test.** `heap.TestAGroundThatBeginsInUsedMemoryIsNotTouched` failed 9 runs of 20 without the fix, and none of 80 with it. A model that did not write the fix read it and repeated two runs of [the final check](../final-check.md#after-the-last-two-fixes), which were clean, but the lab's runs were not repeated.
