@@ -758,3 +758,10 @@ They cover "Fresh seeds" and the two sections above. **Two checks are looser, an
 | Not listed: the lab waits for standbys to catch up before its load, and its delay lines run in their own processes | **These change the conditions of the lab's runs,** so figures from before and after do not compare. The `standbys` scenario no longer begins with a standby that is behind. No limit changed. |
 | Not listed: B2173's expected failure is an assertion, and the test of `--put-back` expects a new message | Stricter, and as strict. |
 | Not listed: renamed identifiers, one of them in a planted bug, and moved constants | As strict. [The final check](final-check.md#the-last-changes) says how that was compared. |
+
+## A lease's remaining time, in the differential test
+
+`differential.TestRandomSequences` failed once in CI, because `TimeToLive` counted 3 s as used of a lease that was under 2.4 s old. The test allowed the run's age, rounded up.
+The lease clock moves in ticks of 500 ms, so a lease is dated from the tick before its grant, and promise 6 says that the answer can differ from etcd's by a second.
+The test now allows that second. **It is looser by that much, and the change had no second reader.** The cause is from reading, and was not reproduced.
+`store.TestALeaseLastsAsLongAsTimeToLiveSays` still pins the value by the lease clock, from both sides.

@@ -30,5 +30,5 @@ This lists the goals of this version that were missed, or never checked. [Known 
 
 - The simulator excuses a voter's disk that is older than 32 marks ([B1950](bugs/b1950-old-disk-taken-for-a-second-cluster.md)), and an unreleased promise was narrowed to match.
 - B1914's workload and the scenario of a scarce disk are eased.
-- The checks of a late expiry and of a watch from a compacted revision now allow what the guarantees allow, which is more than before.
+- The checks of a late expiry, of a watch from a compacted revision and of a lease's remaining time now allow what the guarantees allow, which is more than before.
 - The lab's delay lines now share the replicas' cores. That raised its healthy p99, and so loosened its relative limits.

@@ -144,7 +144,8 @@ func (p *pair) normalize(resp proto.Message) {
 	switch r := resp.(type) {
 	case *pb.LeaseTimeToLiveResponse:
 		slices.SortFunc(r.Keys, bytes.Compare)
-		if used := r.GrantedTTL - r.TTL; r.TTL > 0 && used >= 0 && used <= int64(time.Since(p.started).Seconds())+1 {
+		// One second is for rounding down. The other is docs/guarantees.md's: a lease is dated from the tick before its grant.
+		if used := r.GrantedTTL - r.TTL; r.TTL > 0 && used >= 0 && used <= int64(time.Since(p.started).Seconds())+2 {
 			r.TTL = r.GrantedTTL
 		}
 	case *pb.LeaseLeasesResponse:
