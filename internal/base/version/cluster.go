@@ -11,12 +11,14 @@ const (
 	LeaseHolders = 2
 	// Third mends several rules, which journal/rolling-upgrades.md lists.
 	Third = 3
-	// Fourth is not released yet, so it may still gain rules. docs/upgrades.md lists them.
+	// Fourth brings standbys, quotas and sealed tokens. CHANGELOG.md lists its rules under 0.6.0.
 	Fourth = 4
+	// Fifth is not released yet, so it may still gain rules. docs/upgrades.md lists them.
+	Fifth = 5
 
 	// Oldest is the oldest at which this program can serve beside an older one. It replays the logs of any version,
 	// and a cluster that was stopped at an earlier version moves to this one as soon as it has a leader.
-	Oldest = Third
+	Oldest = Fourth
 )
 
 // The formats of the state that the cluster versions write.

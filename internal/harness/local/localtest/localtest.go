@@ -41,7 +41,7 @@ func Main(m *testing.M) {
 }
 
 // LastRelease is the commit from which an upgrade must roll, and to which it must roll back.
-const LastRelease = "dd9a6d4a"
+const LastRelease = "6af32f7c"
 
 // A Program is one of the builds of steadyhand that tests run.
 type Program string
