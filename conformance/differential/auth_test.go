@@ -59,10 +59,7 @@ func (s *authSide) do(ctx context.Context, user string, c authCall) string {
 		_ = stream.CloseSend()
 	}
 	if err := stream.RecvMsg(resp); err != nil {
-		if strings.HasSuffix(err.Error(), "password was given for no password user") { // etcd's, which tells that the user exists
-			err = rpctypes.ErrGRPCAuthFailed
-		}
-		return fmt.Sprint(status.Code(err), ": ", status.Convert(err).Message())
+		return refusalText(err)
 	}
 	switch r := resp.(type) {
 	case *pb.AuthenticateResponse:
@@ -83,6 +80,10 @@ func (s *authSide) do(ctx context.Context, user string, c authCall) string {
 	}
 	resp.ProtoReflect().Clear(resp.ProtoReflect().Descriptor().Fields().ByName("header"))
 	return "ok " + prototext.MarshalOptions{}.Format(resp)
+}
+
+func refusalText(err error) string {
+	return fmt.Sprint(status.Code(err), ": ", status.Convert(err).Message())
 }
 
 var authUsers = []string{"root", "ann", "ben"}
@@ -195,6 +196,9 @@ func TestAuth(t *testing.T) {
 			c = d.administration()
 		}
 		want, got := etcd.do(t.Context(), user, c), steady.do(t.Context(), user, c)
+		if strings.HasSuffix(want, "password was given for no password user") { // That tells a stranger that the user exists.
+			want = refusalText(rpctypes.ErrGRPCAuthFailed)
+		}
 		if got != want {
 			t.Fatalf("step %d, %s calls %s %v:\n      etcd: %s\nSteadyhand: %s", step, user, c.method, c.req, want, got)
 		}

@@ -73,12 +73,12 @@ func runSequence(p *pair, seed uint64, way target.Client) {
 func step(p *pair, g *generator) {
 	switch {
 	case g.oneIn(25):
-		r := g.watch()
+		r, asked := g.watch(), time.Now()
 		p.createWatch(r)
 		// The ID of a watch that is about to end may or may not be free for the next.
 		if r.StartRevision > 0 && r.StartRevision < g.compacted {
 			p.drainWatches()
-			p.allowForAMove(r, g.compacted)
+			p.allowForAMove(r, g.compacted, asked)
 			p.compareRecords()
 		}
 	case g.oneIn(100) || len(p.etcd.watcher.open) > maxOpenWatches:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"testing"
@@ -47,7 +48,7 @@ type side struct {
 type pair struct {
 	t               *testing.T
 	etcd, steady    *side
-	logs            func() string // of Steadyhand's replicas
+	logs            func() []string // of Steadyhand's replicas
 	started         time.Time
 	revision        int64
 	latestStart     int64          // of any watch
@@ -144,8 +145,9 @@ func (p *pair) normalize(resp proto.Message) {
 	switch r := resp.(type) {
 	case *pb.LeaseTimeToLiveResponse:
 		slices.SortFunc(r.Keys, bytes.Compare)
-		// One second is for rounding down. The other is docs/guarantees.md's: a lease is dated from the tick before its grant.
-		if used := r.GrantedTTL - r.TTL; r.TTL > 0 && used >= 0 && used <= int64(time.Since(p.started).Seconds())+2 {
+		// A lease is dated from the tick before its grant, and ticks are at most 500 ms apart. What is left is rounded down.
+		oldest := time.Since(p.started) + 500*time.Millisecond
+		if used := r.GrantedTTL - r.TTL; r.TTL > 0 && used >= 0 && used <= int64(math.Ceil(oldest.Seconds())) {
 			r.TTL = r.GrantedTTL
 		}
 	case *pb.LeaseLeasesResponse:
@@ -231,16 +233,14 @@ func (p *pair) compareRecords() {
 	clear(p.replayingPrev)
 }
 
-var trouble = regexp.MustCompile(`msg="replica is slow"|stance="cut off"`)
-
 // allowForAMove is for the newest watch, which starts before the compacted revision and has been drained. etcd has ended it.
-// If a busy machine has made a replica slow, Steadyhand may take it for a watch that has moved, as docs/history.md says.
+// If a busy machine had just made a replica slow when it was asked for, Steadyhand may take it for a watch that has moved, as docs/history.md says.
 // It must then get every event from its start, and those are taken from etcd's watch 0.
-func (p *pair) allowForAMove(r *pb.WatchCreateRequest, compacted int64) {
+func (p *pair) allowForAMove(r *pb.WatchCreateRequest, compacted int64, asked time.Time) {
 	p.t.Helper()
 	id := p.steady.watcher.created.WatchId
 	ending := p.etcd.watcher.record[id]
-	if p.steady.watcher.open[id] == nil || len(ending) == 0 || !trouble.MatchString(p.logs()) {
+	if p.steady.watcher.open[id] == nil || len(ending) == 0 || !slices.ContainsFunc(p.logs(), troubledSince(asked.Add(-movesLast))) {
 		return
 	}
 	if err := p.steady.watcher.cancel(id); err != nil {

@@ -45,7 +45,8 @@ func newEtcdctl(t *testing.T) tool {
 		t.Fatal("building etcdctl: ", err)
 	}
 	endpoints, logs := target.SteadyhandWithLogs(t, target.Options{})
-	return tool{t: t, endpoints: endpoints, logs: logs, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}
+	allLogs := func() string { return strings.Join(logs(), "") }
+	return tool{t: t, endpoints: endpoints, logs: allLogs, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}
 }
 
 // require skips the test if a command fails for want of a package, except in continuous integration.

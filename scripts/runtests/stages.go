@@ -181,7 +181,7 @@ func quickSim(j *job) { j.goTest(".", simulator, "-run=^TestSeeds", "-short") }
 const wholeNodes = "./internal/harness/wholenode"
 
 // A seed takes 5 to 15 s of one core, by how busy the machine is.
-func wholeNode(j *job) { j.goTest(".", "-count=1", wholeNodes, "-fresh", "-seeds=16") }
+func wholeNode(j *job) { j.goTest(".", "-count=1", wholeNodes, "-fresh", "-seeds=20") }
 
 func quickWholeNode(j *job) { j.goTest(".", wholeNodes) }
 

@@ -47,11 +47,11 @@ func Steadyhand(t *testing.T, opts Options) []string {
 	return endpoints
 }
 
-// SteadyhandWithLogs is Steadyhand, with a way to read what the replicas have logged so far.
-func SteadyhandWithLogs(t *testing.T, opts Options) (endpoints []string, logs func() string) {
+// SteadyhandWithLogs is Steadyhand, with a way to read what each replica has logged so far.
+func SteadyhandWithLogs(t *testing.T, opts Options) (endpoints []string, logs func() []string) {
 	t.Helper()
 	if *control {
-		return Etcd(t, opts), func() string { return "" }
+		return Etcd(t, opts), func() []string { return nil }
 	}
 	flags := []string{"--log-level=debug"}
 	if opts.CheapPasswords {
@@ -61,7 +61,7 @@ func SteadyhandWithLogs(t *testing.T, opts Options) (endpoints []string, logs fu
 		flags = append(flags, "--watch-progress-notify-interval", opts.ProgressInterval.String())
 	}
 	c := localtest.Start(t, 3, flags...)
-	return c.Endpoints(), c.Logs
+	return c.Endpoints(), func() []string { return []string{c.Log(0), c.Log(1), c.Log(2)} }
 }
 
 // Etcd starts a new single etcd server in this process and returns its endpoint.

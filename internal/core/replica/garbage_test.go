@@ -37,7 +37,7 @@ func TestAPutAllocatesLittleButItsRecordAtItsFrontend(t *testing.T) {
 			s.waitFor("the answers", allAnswered)
 		})
 	}
-	if each := (allocations(many) - allocations(few)) / (many - few); each >= 2 {
+	if each := (allocations(many) - allocations(few)) / (many - few); each >= 1.5 { // Its record at its frontend is one.
 		t.Errorf("each further put allocates %.2f objects on the three replicas", each)
 	}
 }

@@ -2,6 +2,7 @@ package wholenode
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"sync"
 	"testing"
@@ -22,34 +23,42 @@ const longestExpiryLag = 5 * time.Second
 type expiryLags struct {
 	mu       sync.Mutex
 	allowed  map[int64]time.Duration // by lease
-	latest   map[int]int64           // the lease of each client whose allowance follows the ticks
+	latest   map[int]followedLease   // by client
 	troubles []trouble
+}
+
+type followedLease struct {
+	id      int64
+	relayed bool // its renewals are etcd's, which a relay or a forwarding replica may pass on
 }
 
 // A trouble lasts from the start of a round of faults until every server serves again.
 type trouble struct{ from, to time.Duration }
 
 func newExpiryLags() *expiryLags {
-	return &expiryLags{allowed: map[int64]time.Duration{}, latest: map[int]int64{}}
+	return &expiryLags{allowed: map[int64]time.Duration{}, latest: map[int]followedLease{}}
 }
 
-func (e *expiryLags) allowLongest(lease int64) {
+// follow gives a lease the longest lag of any tick from now until the client's next lease.
+// A relayed lease gets longestExpiryLag instead, if there is trouble in that time.
+func (e *expiryLags) follow(client int, lease int64, relayed bool, now time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.allowed[lease] = longestExpiryLag
-}
-
-// allowAsTicked gives a lease the longest lag of any tick from now until the client's next lease.
-func (e *expiryLags) allowAsTicked(client int, lease int64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.latest[client] = lease
+	e.latest[client] = followedLease{lease, relayed}
+	if relayed && e.troubled(now) > 0 {
+		e.allowed[lease] = longestExpiryLag
+	}
 }
 
 func (e *expiryLags) troubleBegins(now time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.troubles = append(e.troubles, trouble{now, math.MaxInt64})
+	for _, lease := range e.latest {
+		if lease.relayed {
+			e.allowed[lease.id] = longestExpiryLag
+		}
+	}
 }
 
 func (e *expiryLags) troubleEnds(now time.Duration) {
@@ -58,17 +67,22 @@ func (e *expiryLags) troubleEnds(now time.Duration) {
 	e.troubles[len(e.troubles)-1].to = now
 }
 
-// ticked is told the lag in a leader's tick, and returns an error if that puts off a lease for no reason. Trouble counts for
-// callTimeout, which is longer than the longest lag together with the 2.5 s for which a replica remembers a wait.
+// troubled returns how much of the last callTimeout had faults. That is longer than the
+// longest lag together with the 2.5 s for which a replica remembers a wait.
+func (e *expiryLags) troubled(now time.Duration) (sum time.Duration) {
+	for _, t := range e.troubles {
+		sum += max(min(t.to, now)-max(t.from, now-callTimeout), 0)
+	}
+	return sum
+}
+
+// ticked is told the lag in a leader's tick, and returns an error if that puts off a lease for no reason.
 func (e *expiryLags) ticked(lag, now time.Duration) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	var troubled time.Duration
-	for _, t := range e.troubles {
-		troubled += max(min(t.to, now)-max(t.from, now-callTimeout), 0)
-	}
+	troubled := e.troubled(now)
 	for _, lease := range e.latest {
-		e.allowed[lease] = max(e.allowed[lease], min(lag, troubled, longestExpiryLag))
+		e.allowed[lease.id] = max(e.allowed[lease.id], min(lag, troubled, longestExpiryLag))
 	}
 	// A slow commit is allowed for twice over. A lease ends about a second late with no lag, which leaves half of the grace.
 	if len(e.latest) > 0 && lag > 2*troubled+checker.ExpiryGrace/2 {
@@ -82,7 +96,7 @@ func TestALeaseIsAllowedOnlyTheLagThatTicksAndFaultsBothShow(t *testing.T) {
 	e, lease := newExpiryLags(), int64(0)
 	want := func(what string, lag, now, allowed time.Duration, fails bool) {
 		lease++
-		e.allowAsTicked(0, lease)
+		e.follow(0, lease, false, now)
 		if err := e.ticked(lag, now); e.allowed[lease] != allowed || (err != nil) != fails {
 			t.Errorf("%s, a tick with a lag of %v allows %v and returns %v; want %v, and failure: %v", what, lag, e.allowed[lease], err, allowed, fails)
 		}
@@ -98,5 +112,19 @@ func TestALeaseIsAllowedOnlyTheLagThatTicksAndFaultsBothShow(t *testing.T) {
 	want("long after it", 2*s, 20*s, 0, true)
 	if e.allowed[1] != 0 {
 		t.Errorf("a lease that had ended was allowed %v by later ticks", e.allowed[1])
+	}
+}
+
+func TestARelayedLeaseIsAllowedTheLongestLagOnlyAroundAFault(t *testing.T) {
+	const s = time.Second
+	e := newExpiryLags()
+	e.follow(0, 1, true, s)
+	e.follow(0, 2, true, 4*s)
+	e.troubleBegins(5 * s)
+	e.follow(0, 3, true, 7*s)
+	e.troubleEnds(8 * s)
+	e.follow(0, 4, true, 8*s+callTimeout)
+	if want := map[int64]time.Duration{2: longestExpiryLag, 3: longestExpiryLag}; !maps.Equal(e.allowed, want) {
+		t.Errorf("got %v, want %v", e.allowed, want)
 	}
 }

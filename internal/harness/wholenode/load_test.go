@@ -107,8 +107,7 @@ func (u *user) makeCall() {
 	case dice < 14:
 		_, _ = u.read(registers, endOfKeys)
 	case dice < 15:
-		key := keyIn(registers, resources)
-		_, _ = u.read(key, key+1, clientv3.WithSerializable())
+		_, _ = u.read(registers, resources, clientv3.WithSerializable())
 	default:
 		key := keyIn(registers, resources)
 		_, _ = u.read(key, key+1)
@@ -134,11 +133,7 @@ func (u *user) abandonLeases(ctx context.Context) {
 			continue
 		}
 		if lease := u.grant(abandonedTTL); lease != 0 {
-			if u.native && u.mild {
-				u.expiry.allowAsTicked(u.index, int64(lease))
-			} else {
-				u.expiry.allowLongest(int64(lease))
-			}
+			u.expiry.follow(u.index, int64(lease), !u.native, u.now())
 			_, _ = u.put(key, lease)
 			for n := rand.N(4); n > 0 && sleep(ctx, abandonedTTL/2); n-- {
 				u.renew(lease)
