@@ -74,4 +74,4 @@ adopting the roster already covers it, so that line was deleted.
 | 2 | Each new lease records its holder: the user, and the client's address as its relay or replica saw it. That takes about 60 bytes of the memory budget. [`steadyhand top`](../docs/monitoring.md#why-was-a-request-slow) shows them. | 11 |
 | 3 | Roles lose any permission with an empty key, which only an old import from etcd can have left. On small disks, the leader lowers the limit on kept results. The oldest results that are kept for retries go first. A Lock that fails can delete its key without a credential, and a key that misses its turn is evicted. A recent stall ends no lease. A long line for a lock costs less to join. Replicas tell each other which passwords were right. A forwarded renewal counts once, however many keys its lease has. The list of members carries what a restarted majority needs to go on, whatever changes it has missed. | 12 |
 
-Version 4 has state format 13, and [the manual](../docs/upgrades.md#what-version-4-changes) lists its rules.
+Version 4 has state format 13, and [the changelog](../CHANGELOG.md#060) lists its rules.

@@ -27,6 +27,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -497,15 +499,21 @@ func readLog(ctx context.Context, conn *grpc.ClientConn, req *api.LogRequest) (f
 
 func TestTheSecretOfTokensNeverLeavesAReplica(t *testing.T) {
 	t.Parallel()
-	c := localtest.StartWith(t, local.Config{Binary: localtest.PreviousBinary(t), Replicas: 1})
+	// A cluster that leaves version 3 logs its first secret, at a place from which an archiver may be following.
+	c := localtest.StartWith(t, local.Config{Binary: localtest.OutdatedBinary(t), Replicas: 1})
+	putValue(t, c, 0, "v")
+	c.Kill(0)
+	stopped := store.New()
+	defer stopped.Close()
+	readFolder(t, c.DataDir(0), replica.Machine(stopped))
+	index, _ := stopped.Applied()
 	c.Install(0, localtest.Binary(t))
-	ctx := patient(t)
-	must(t, c.Roll(ctx, 0))
-	conn := connectGRPC(t, c.Endpoints()[0])
-	start, _, err := readLog(ctx, conn, new(api.LogRequest))
+	must(t, c.Restart(0))
+	awaitStatus(t, c, 0, "at version 4.")
+	ctx, conn := patient(t), connectGRPC(t, c.Endpoints()[0])
+	now, _, err := readLog(ctx, conn, new(api.LogRequest))
 	must(t, err)
-	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c))
-	_, entries, err := readLog(ctx, conn, &api.LogRequest{History: start.Source.History, After: start.After})
+	_, entries, err := readLog(ctx, conn, &api.LogRequest{History: now.Source.History, After: &api.LogPosition{Index: index, Hash: stopped.Hash()}})
 	must(t, err)
 	finalized := false
 	for _, logged := range entries {

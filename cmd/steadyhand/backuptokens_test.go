@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -28,14 +29,10 @@ func TestNoTokenCanBeMadeFromABackup(t *testing.T) {
 	says(t, "in a restored cluster", putWith(t, c, token), badToken)
 }
 
-func TestTheFinalizeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed(t *testing.T) {
+func TestAnUpgradeFromVersionThreeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed(t *testing.T) {
 	t.Parallel()
-	c, root := withPasswords(t, local.Config{Binary: localtest.PreviousBinary(t), Replicas: 3})
+	c, root := withPasswords(t, local.Config{Binary: localtest.OutdatedBinary(t), Replicas: 3})
 	ctx := patient(t)
-	for i := range 3 {
-		c.Install(i, localtest.Binary(t))
-		must(t, c.Roll(ctx, i))
-	}
 	relay, err := c.StartRelay("relay")
 	must(t, err)
 	t.Cleanup(relay.Close)
@@ -70,7 +67,11 @@ func TestTheFinalizeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed(t *test
 	token, _ := tokenFromBackup(t, c)
 	says(t, "at version 3, as its programs require", putWith(t, c, token), "")
 
-	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c), "--user=root:secret")
+	for i := range 3 {
+		c.Kill(i)
+		c.Install(i, localtest.Binary(t))
+	}
+	must(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2), c.WaitServing(ctx)))
 	must(t, failure(root.Put(ctx, "watched", "v")))
 	says(t, "at version 4", putWith(t, c, token), badToken)
 	for _, check := range checks {

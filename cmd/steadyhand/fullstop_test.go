@@ -13,14 +13,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-const rollsOnlyFromThird = "older program at cluster version 2, and an upgrade rolls only from version 3"
+const rollsOnlyFromFourth = "older program at cluster version 3, and an upgrade rolls only from version 4"
 
 // The recorded cluster has users, so a caller who has not logged in is told its members' IDs, and not their names.
-const recordedR2, recordedR3 = "61bd530b24959d85", "490d60fd75c24e4d"
+const recordedR2, recordedR3 = "16fbf587f7aea851", "1e2c6a7e3c2dd55d"
 
-// startUnfinalized runs the last release on folders that are still at cluster version 2.
+// startUnfinalized runs the last release on folders that are still at cluster version 3.
 func startUnfinalized(t *testing.T) (c *local.Cluster, requireContents func()) {
-	const archive = "cae2f07e-of-3"
+	const archive = "dd9a6d4a-of-3"
 	dir := unpack(t, archive)
 	c = startProgramOnOldFolders(t, localtest.ReleasedBinary(t), archive, dir, 3)
 	must(t, c.WaitServing(patient(t)))
@@ -33,11 +33,11 @@ func startUnfinalized(t *testing.T) (c *local.Cluster, requireContents func()) {
 	}
 }
 
-// B1347 to B1349. Such a cluster may have a member of a still older program, which counts a moved member twice.
+// B1347 to B1349, B1891. Such a cluster may have a member of a still older program, whose rules for restarts can lose a write.
 func TestAnUnfinalizedClusterRollsOnlyOnceItIsFinalized(t *testing.T) {
 	c, requireContents := startUnfinalized(t)
 	c.Install(0, localtest.Binary(t))
-	mustNotStart(t, c, 0, rollsOnlyFromThird)
+	mustNotStart(t, c, 0, rollsOnlyFromFourth)
 
 	// Its peers may be out of reach while it starts.
 	must(t, errors.Join(c.Pause(1), c.Pause(2)))
@@ -45,7 +45,7 @@ func TestAnUnfinalizedClusterRollsOnlyOnceItIsFinalized(t *testing.T) {
 	awaitWaiting(t, c, 0, recordedR2+", "+recordedR3+" cannot be reached")
 	must(t, errors.Join(c.Resume(1), c.Resume(2)))
 	eventually(t, func() error {
-		if err := c.Crashed(); err == nil || !strings.Contains(err.Error(), rollsOnlyFromThird) {
+		if err := c.Crashed(); err == nil || !strings.Contains(err.Error(), rollsOnlyFromFourth) {
 			return errors.Join(errors.New("it has not refused"), err)
 		}
 		return nil
@@ -65,7 +65,7 @@ func TestAnUnfinalizedClusterRollsOnlyOnceItIsFinalized(t *testing.T) {
 func TestAnUnfinalizedClusterThatIsStoppedWaitsForEveryMemberAndMovesOn(t *testing.T) {
 	c, requireContents := startUnfinalized(t)
 	for i := range 3 {
-		c.Kill(i) // Their records stay, and would let a majority go on at version 3.
+		c.Kill(i) // Their records stay, and would let a majority go on at version 4.
 		c.Install(i, localtest.Binary(t))
 	}
 	must(t, errors.Join(c.Restart(0), c.Restart(1)))

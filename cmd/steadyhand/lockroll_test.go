@@ -145,27 +145,22 @@ func TestLinesOutlastARollFromTheLastReleaseAndBackAndTheFinalize(t *testing.T) 
 			awaitTurns()
 		}
 	}
-	requireAborted := func(earlierAt, laterAt string) {
+	requireOutlives := func(earlierAt, laterAt string) {
 		t.Helper()
-		for _, unlocks := range []bool{false, true} {
-			if err := outliveLaterCall(t, cli, earlierAt, laterAt, unlocks); status.Code(err) != codes.Aborted {
-				t.Errorf("at version 3, with unlocks=%t, the earlier call ended with %v", unlocks, err)
-			}
-		}
+		must(t, outliveLaterCall(t, cli, earlierAt, laterAt, false))
+		requireExpired(t, outliveLaterCall(t, cli, earlierAt, laterAt, true))
 	}
-	requireAborted(newRelay, at[1])
+	requireOutlives(newRelay, at[1])
 	roll(current, 0)
-	requireAborted(at[0], at[1])
+	requireOutlives(at[0], at[1])
 	roll(current, 1, 2)
 	roll(old, 2, 1, 0)
 	roll(current, 0, 1, 2)
-	requireAborted(at[0], oldRelay)
-	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c))
+	requireOutlives(at[0], oldRelay)
+	mustSay(t, "to 5", "upgrade", "finalize", endpointsFlag(c))
 	awaitTurns()
-	for _, pair := range [][2]string{{at[0], oldRelay}, {newRelay, at[1]}} {
-		must(t, outliveLaterCall(t, cli, pair[0], pair[1], false))
-		requireExpired(t, outliveLaterCall(t, cli, pair[0], pair[1], true))
-	}
+	requireOutlives(at[0], oldRelay)
+	requireOutlives(newRelay, at[1])
 	must(t, outliveLaterCall(t, cli, oldRelay, newRelay, false))
 	finish()
 	for _, relay := range relays {
@@ -180,13 +175,13 @@ func TestLinesOutlastARollFromTheLastReleaseAndBackAndTheFinalize(t *testing.T) 
 }
 
 // Nothing has recorded that withdrawal, which must not pass for a client's delete once others are recorded.
-func TestAWithdrawalFromBeforeTheFinalizeIsNotTakenForAnExpiredSession(t *testing.T) {
+func TestAWithdrawalFromBeforeVersionFourIsNotTakenForAnExpiredSession(t *testing.T) {
 	t.Parallel()
-	c := localtest.StartWith(t, local.Config{Replicas: 1, Binary: localtest.ReleasedBinary(t)})
+	c := localtest.StartWith(t, local.Config{Replicas: 1, Binary: localtest.OutdatedBinary(t)})
+	_, resume := withdrawnWaiter(t, c)
 	c.Install(0, localtest.Binary(t))
 	must(t, c.Roll(patient(t), 0))
-	_, resume := withdrawnWaiter(t, c)
-	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c))
+	awaitStatus(t, c, 0, "at version 4.")
 	if err := resume(); status.Code(err) != codes.Aborted {
 		t.Errorf("the call ended with %v", err)
 	}

@@ -151,22 +151,6 @@ func TestAWaiterOutlastsAStepThatIsTurnedAway(t *testing.T) {
 	}
 }
 
-// At cluster version 3 nothing records a withdrawal, so a waiter cannot tell it from an Unlock.
-func TestBeforeTheUpgradeIsFinalizedNoWaiterJoinsAgainAfterADelete(t *testing.T) {
-	t.Parallel()
-	c := localtest.StartWith(t, local.Config{Replicas: 1, Binary: localtest.PreviousBinary(t)})
-	c.Install(0, localtest.Binary(t))
-	must(t, c.Roll(patient(t), 0))
-	cli := connect(t, c.Endpoints()...)
-	key, resume := withdrawnWaiter(t, c)
-	must(t, failure(cli.Delete(patient(t), key)))
-	must(t, failure(cli.Delete(patient(t), "l/holder")))
-	if err := resume(); status.Code(err) != codes.Aborted {
-		t.Errorf("the call ended with %v", err)
-	}
-	awaitContenders(t, cli, 0)
-}
-
 func TestWaitersAtAFrozenRelayOutlastARestartOfEveryReplica(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, 3)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
@@ -135,8 +136,10 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 			st, path := backedUp(t, "--endpoints", endpoint)
 			_, held := st.LeaseView().Holder(int64(lease.ID))
 			said, err := exec.CommandContext(patient(t), older, "snapshot", "verify", path).CombinedOutput()
-			if !held || (err != nil) != finalized || strings.Contains(string(said), "has format 13") != finalized {
-				t.Fatalf("finalized: %t, holder: %t, and the older program says: %v\n%s", finalized, held, err, said)
+			isNewFormat := finalized && version.StateOf(version.Newest) > version.StateOf(version.Oldest)
+			if !held || (st.ClusterVersion() == version.Newest) != finalized ||
+				(err != nil) != isNewFormat || strings.Contains(string(said), fmt.Sprint("has format ", version.State)) != isNewFormat {
+				t.Fatalf("finalized: %t, version: %d, holder: %t, and the older program says: %v\n%s", finalized, st.ClusterVersion(), held, err, said)
 			}
 		}
 	}
@@ -144,15 +147,15 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 
 	roll(newer, 0)
 	mustRefuse(t, "too old on r2, r3", finalize...)
-	awaitStatus(t, c, 0, "(cluster versions 1 to 3): r2, r3.", "(cluster versions 3 to 4): r1.", "at version 3.\n")
+	awaitStatus(t, c, 0, "(cluster versions 3 to 4): r2, r3.", "(cluster versions 4 to 5): r1.", "at version 4.\n")
 	roll(newer, 1, 2)
 	requireFormat(false)
 	(&oldCluster{Cluster: c, t: t, cli: connect(t, c.Endpoints()...)}).fillUntilCheckpoint() // for the older program to start from
 	roll(older, 2, 1, 0)
 	roll(newer, 0, 1, 2)
-	awaitStatus(t, c, 0, "at version 3. Every member can run a newer one")
-	mustSay(t, "from version 3 to 4", finalize...)
-	mustSay(t, "at version 4 already", finalize...)
+	awaitStatus(t, c, 0, "at version 4. Every member can run a newer one")
+	mustSay(t, "from version 4 to 5", finalize...)
+	mustSay(t, "at version 5 already", finalize...)
 	roll(newer, 0)
 	requireFormat(true)
 	for _, finish := range loads {
@@ -183,7 +186,7 @@ func mustNotStart(t *testing.T, c *local.Cluster, i int, want string, flags ...s
 }
 
 func TestAnOlderProgramStaysOutOfAFinalizedCluster(t *testing.T) {
-	const why = "the cluster is at version 4, and this program runs none beyond 3"
+	const why = "the cluster is at version 5, and this program runs none beyond 4"
 	older, newer := localtest.PreviousBinary(t), localtest.Binary(t)
 	c := localtest.StartWith(t, local.Config{Binary: older, Replicas: 3})
 	check := plant(t, c)
@@ -198,7 +201,7 @@ func TestAnOlderProgramStaysOutOfAFinalizedCluster(t *testing.T) {
 	for i := range 3 {
 		upgrade(i)
 	}
-	mustSay(t, "to 4", "upgrade", "finalize", endpointsFlag(c))
+	mustSay(t, "to 5", "upgrade", "finalize", endpointsFlag(c))
 	check()
 
 	// Its flags name nobody to ask, so only its log can tell it.
@@ -235,7 +238,7 @@ func TestOnlyRootFinalizesAndEveryWayInNamesTheHolder(t *testing.T) {
 	did(admin.UserGrantRole(patient(t), "root", "root"))
 	did(admin.AuthEnable(patient(t)))
 	mustRefuse(t, "permission denied", "upgrade", "finalize", endpointsFlag(c), "--user=worker:secret")
-	mustSay(t, "at version 4 already", "upgrade", "finalize", "--endpoints", relay.Endpoint(), "--user=root:secret")
+	mustSay(t, "at version 5 already", "upgrade", "finalize", "--endpoints", relay.Endpoint(), "--user=root:secret")
 
 	var leases []int64
 	for _, endpoint := range []string{c.Endpoints()[0], relay.Endpoint()} {

@@ -129,7 +129,7 @@ func checkOldFoldersServe(t *testing.T, archive, dir string, replicas int) {
 		must(t, c.Restart(i))
 	}
 	check()
-	mustSay(t, "from version 3 to 4", "upgrade", "finalize", endpointsFlag(c), "--user=root:old root")
+	mustSay(t, "from version 4 to 5", "upgrade", "finalize", endpointsFlag(c), "--user=root:old root")
 	check()
 	_, err := connectAsOldRoot(t, c.Endpoints()...).Put(patient(t), "new", "write")
 	must(t, err)
@@ -198,7 +198,7 @@ func TestWhatAnOlderProgramStoredOpensWhole(t *testing.T) {
 	}
 	for _, archive := range []string{
 		"9e4ca84-of-1", "9e4ca84-of-3", "db2dd87-of-1", "db2dd87-of-3", "e153f93-of-1", "e153f93-of-3", "e153f93-skip-checkpointed",
-		"cae2f07e-of-1", "cae2f07e-of-3", "dd9a6d4a-of-1", "dd9a6d4a-of-3",
+		"cae2f07e-of-1", "cae2f07e-of-3", "dd9a6d4a-of-1", "dd9a6d4a-of-3", "6af32f7c-of-1", "6af32f7c-of-3",
 	} {
 		t.Run(archive, func(t *testing.T) {
 			dir := unpack(t, archive)

@@ -33,7 +33,7 @@ var (
 	}}
 	plainProgram = &buildStep{"program", func(j *job) { buildPrograms(j, false, localtest.Current) }}
 	racePrograms = &buildStep{"race programs", func(j *job) {
-		buildPrograms(j, canRace(), localtest.Current, localtest.Previous, localtest.Released)
+		buildPrograms(j, canRace(), localtest.Current, localtest.Previous, localtest.Released, localtest.Outdated)
 	}}
 	fuzzers = &buildStep{"fuzzers", func(j *job) { j.run(".", "scripts/fuzz", "--build", filepath.Join(j.scratch, "fuzz")) }}
 	release = &buildStep{"release", func(j *job) {

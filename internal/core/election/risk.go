@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
@@ -30,9 +29,6 @@ func (d *Driver) AcceptRisk(v group.View, credential []byte, exactBump int64) er
 	}
 	if err := d.cfg.Judge.RefuseRisk(v, credential); err != nil {
 		return err
-	}
-	if exactBump != 0 && v.ClusterVersion() < version.Fourth {
-		return fmt.Errorf("an exact bump needs cluster version %d, and this replica's data is not at that version", version.Fourth)
 	}
 	d.riskUntil, d.riskBump = v.Now+riskLasts, exactBump
 	d.cfg.Log.Warn("an operator accepted the risk of losing writes")
@@ -116,7 +112,7 @@ func (d *Driver) agreedBump(v group.View) int64 {
 // ExactBump is what this replica logs for the jump of the view's epoch. It is 0 unless that epoch began with its own campaign.
 // So if it stops before the jump commits, the next leader jumps to the clock, which is always safe.
 func (d *Driver) ExactBump(v group.View) int64 {
-	if v.Epoch() != lineage.Epoch(d.unanimous.term) || v.ClusterVersion() < version.Fourth {
+	if v.Epoch() != lineage.Epoch(d.unanimous.term) {
 		return 0
 	}
 	return d.unanimous.exactBump

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -166,7 +165,7 @@ func (d *Driver) BeginUnanimous(v group.View, plan Plan) {
 		term: campaign.Term, needed: len(plan.voters), electors: []uint64{v.Incarnation()},
 		newcomers: d.cfg.Process.Newcomers(v, campaign), riskUntil: plan.riskUntil, exactBump: plan.exactBump, present: plan.voters,
 	}
-	if v.ClusterVersion() >= version.Fourth && !campaign.AtRisk {
+	if !campaign.AtRisk {
 		d.unanimous.newVoters = rejoin.NewVoters(v)
 	}
 }

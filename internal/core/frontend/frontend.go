@@ -27,7 +27,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
-	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -128,14 +127,6 @@ func New(cfg Config) *Frontend {
 func (f *Frontend) Submit(v View, request *service.Call, kind store.Kind, cameAt time.Duration) {
 	f.view = v
 	f.tally.Received++
-	if err := members.CheckVersion(request.Command.Op, v.Roster); err != nil {
-		if v.Serving && v.Roster.Version > members.Founders {
-			request.Done(service.Answer{Err: err, Index: v.Applied})
-		} else { // This replica has yet to learn the cluster version.
-			f.refuse(request, api.ErrNotServing)
-		}
-		return
-	}
 	if request.Repeat && kind == store.Write && f.lookUp(request, cameAt) {
 		return
 	}

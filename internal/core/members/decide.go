@@ -20,7 +20,8 @@ var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request 
 
 // Changes reports whether op asks for a change of the roster.
 func Changes(op api.Op) bool {
-	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE || op == api.Op_OP_FINALIZE_UPGRADE || needsStandbys(op)
+	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE ||
+		op == api.Op_OP_FINALIZE_UPGRADE || op == api.Op_OP_STANDBY_ADD || op == api.Op_OP_SWAP
 }
 
 // A View is what the leader knows of the members just now.
@@ -124,9 +125,6 @@ func parse(op api.Op, body []byte) (r request, err error) {
 func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision, err error) {
 	r, err := parse(op, body)
 	if err != nil {
-		return d, err
-	}
-	if err := CheckVersion(op, roster); err != nil {
 		return d, err
 	}
 	if op == api.Op_OP_FINALIZE_UPGRADE {

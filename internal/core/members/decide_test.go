@@ -78,16 +78,12 @@ func TestDecide(t *testing.T) {
 	}
 }
 
-func TestAStandbyNeedsVersionFour(t *testing.T) {
+func TestAStandbyIsALearnerThatWantsNoVote(t *testing.T) {
 	roster, view := cluster("VVV")
 	request := encode(&pb.MemberAddRequest{PeerURLs: urls(20)})
 	d, err := Decide(roster, api.Op_OP_STANDBY_ADD, request, view)
 	if added := d.Roster.GetMembers(); err != nil || !added[3].Standby || !added[3].Learner || added[3].WantsVote {
-		t.Errorf("at version 4: %v, %v", added, err)
-	}
-	roster.ClusterVersion = version.Third
-	if _, err := Decide(roster, api.Op_OP_STANDBY_ADD, request, view); !errors.Is(err, errNoStandbysYet) {
-		t.Errorf("at version 3: %v", err)
+		t.Errorf("got %v, %v", added, err)
 	}
 }
 

@@ -143,15 +143,15 @@ func (pl *Planner) Complete(v group.View, c *wire.Change) {
 		if restored := v.Store.SwapSettings; c.Roster.Swaps == nil && restored != nil {
 			c.Roster.Swaps = &api.Swaps{Settings: restored}
 		}
-		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, pl.LeastNextVersion(v))
+		c.Roster.ClusterVersion = max(c.Roster.ClusterVersion, pl.leastNextVersion(v))
 	}
 }
 
 // Proposed is told the index of the change that has just been proposed.
 func (pl *Planner) Proposed(index uint64) { pl.term.index = index }
 
-// LeastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
-func (pl *Planner) LeastNextVersion(v group.View) uint32 {
+// leastNextVersion is the cluster version of the next roster that this leader logs, unless that finalizes an upgrade.
+func (pl *Planner) leastNextVersion(v group.View) uint32 {
 	least := max(v.ClusterVersion(), version.Oldest)
 	if v.Roster().Version == members.Founders {
 		return max(least, members.SharedVersion(v.Roster(), pl.membersView(v)))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -51,7 +50,7 @@ func (pl *Planner) upkeep(v group.View) *wire.Change {
 	for _, m := range next.Members {
 		if said := pl.introductionOf(v, m); said != nil {
 			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
-			m.Zone = zoneToLog(v, said)
+			m.Zone = said.Zone
 		}
 		if caughtUp(m) {
 			m.MissedSwaps, due = 0, true
@@ -69,7 +68,7 @@ func (pl *Planner) upkeep(v group.View) *wire.Change {
 // Introduction returns what the roster should say of this replica, if it is a member and the roster says otherwise.
 // Every replica puts that in its reports.
 func (pl *Planner) Introduction(v group.View) *wire.Member {
-	if v.Self() == nil || introduced(v, v.Self(), pl.cfg.Self) {
+	if v.Self() == nil || introduced(v.Self(), pl.cfg.Self) {
 		return nil
 	}
 	return pl.cfg.Self
@@ -81,21 +80,13 @@ func (pl *Planner) introductionOf(v group.View, m *wire.Member) *wire.Member {
 	if p := v.Peer(m.Id); p != nil {
 		said = p.Report.Introduction
 	}
-	if said == nil || introduced(v, m, said) || said.SizeVT() > members.MaxMemberBytes {
+	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
 		return nil
 	}
 	return said
 }
 
 // introduced reports whether a roster's entry has what the member says of itself.
-func introduced(v group.View, m, said *wire.Member) bool {
-	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags && zoneToLog(v, said) == m.Zone
-}
-
-// zoneToLog is empty until every member's program keeps zones.
-func zoneToLog(v group.View, said *wire.Member) string {
-	if v.ClusterVersion() < version.Fourth {
-		return ""
-	}
-	return said.Zone
+func introduced(m, said *wire.Member) bool {
+	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags && said.Zone == m.Zone
 }

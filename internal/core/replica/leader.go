@@ -131,7 +131,7 @@ func (r *Replica) nextEntryAt() time.Duration {
 func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
-	r.disks.LimitEntry(r.view(), e, r.putsWait())
+	r.disks.LimitEntry(e, r.putsWait())
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision
@@ -141,7 +141,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	if e.ClockMicros = clockForJump(r.view(), r.cfg.TimeOfDay, r.log); e.ClockMicros != 0 {
 		e.ExactBump = r.election.ExactBump(r.view())
 	}
-	if !r.summary.HasTokenSecret && r.cfg.TokenSecret != nil && max(r.view().ClusterVersion(), e.Change.GetRoster().GetClusterVersion()) >= version.Fourth {
+	if !r.summary.HasTokenSecret && r.cfg.TokenSecret != nil {
 		e.TokenSecret = r.cfg.TokenSecret()
 	}
 	if e.Rejoins != nil || e.Change != nil {
@@ -192,7 +192,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	}
 	tick.HistoryBytes, tick.QuotaBytes, tick.TrimTo = r.disks.HistoryLimit(), r.limits.QuotaBytes, r.readers.trimTo(v)
 	if !r.summary.Lineage.Named() {
-		tick.HistoryName, tick.OwnClusterId = r.incarnation, r.reconfig.LeastNextVersion(r.view()) >= version.Fourth
+		tick.HistoryName, tick.OwnClusterId = r.incarnation, true
 	}
 	return tick
 }

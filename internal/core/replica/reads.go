@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/group"
@@ -35,7 +34,7 @@ func (r *Replica) askIndex(round uint64, needsClock bool) {
 // quorumRequestTerm returns the term whose leader's heartbeat this replica would answer now, or zero.
 func (r *Replica) quorumRequestTerm() uint64 {
 	term := r.raft.Term()
-	if !r.rejoin.Admitted() || r.replacement.Fenced(term, r.now) || r.view().ClusterVersion() < version.Fourth {
+	if !r.rejoin.Admitted() || r.replacement.Fenced(term, r.now) {
 		return 0
 	}
 	return term

@@ -304,7 +304,7 @@ func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
 	if m.ToBoot == 0 {
 		m.ToBoot = p.Incarnation
 	}
-	r.rejoin.Stamp(v, p, m)
+	r.rejoin.Stamp(p, m)
 	r.router.Send(p.ID, lane, m)
 }
 

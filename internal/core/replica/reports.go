@@ -2,12 +2,10 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -63,10 +61,7 @@ func (r *Replica) overloaded() bool {
 // the window is the time that clients have to leave, before this replica gets its entries late.
 func (r *Replica) delays() gossip.Delays {
 	delay := r.walQueue.Delay(r.now)
-	var load time.Duration
-	if r.view().ClusterVersion() >= version.Fourth {
-		load = min(r.disk.Explains(r.walQueue.DelayedBytes(r.now), r.now), delay)
-	}
+	load := min(r.disk.Explains(r.walQueue.DelayedBytes(r.now), r.now), delay)
 	return gossip.Delays{
 		Disk: delay, DiskLoad: load, State: r.stateLoopQueue.delay(r.now),
 		DiskBacklogged: r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > raftnode.WindowAppends/4*3,

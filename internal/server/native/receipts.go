@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 )
 
 // credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
@@ -48,13 +47,9 @@ func (s *Server) checkReceipt(token, receipt []byte) (_ api.Scope, ok bool) {
 // An expired JWT can create a watch only with a receipt for that range.
 //
 // A member has checked its own clients. A relay leaves this to the replicas, to which it shows the receipts that it has.
-// Receipts name ranges from cluster version 4 on.
 func (c *conn) checkWatch(request *pb.WatchRequest, credential, receipt []byte) *pb.WatchRequest {
 	create, backend := request.GetCreateRequest(), c.server.backend
 	if _, isRelay := backend.(service.ReceiptKeeper); create == nil || isRelay || c.member != 0 || !service.IsExpiredJWT(credential) {
-		return request
-	}
-	if status, _ := backend.Status(); status.ClusterVersion < version.Fourth {
 		return request
 	}
 	if shown, ok := c.server.checkReceipt(credential, receipt); ok {

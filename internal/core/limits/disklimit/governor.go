@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
@@ -59,9 +58,7 @@ func (g *Governor) Describe(v group.View, report *wire.Report) {
 	report.DiskHolds = g.cfg.Checkpoints.DiskHolds()
 	report.NoRoomForBase = g.cfg.Checkpoints.NoRoomForBase()
 	report.LogRoom = g.logRoom()
-	if v.ClusterVersion() >= version.Fourth {
-		report.WritingBase, report.LogRate = g.cfg.Checkpoints.WritingBase(), int64(g.cfg.Owner.LogRate(v.Now))
-	}
+	report.WritingBase, report.LogRate = g.cfg.Checkpoints.WritingBase(), int64(g.cfg.Owner.LogRate(v.Now))
 	report.RefusingPuts = g.term.limiter.limit.NoPuts
 }
 
@@ -111,13 +108,11 @@ func (g *Governor) Decide(v group.View, cannotLead bool) (announce bool) {
 }
 
 // LimitEntry puts the leader's decision in an entry. putsWait is what PutsWait returns.
-func (g *Governor) LimitEntry(v group.View, e *wire.Entry, putsWait bool) {
+func (g *Governor) LimitEntry(e *wire.Entry, putsWait bool) {
 	limit := g.term.limiter.limit
 	e.NoSpace = e.NoSpace || limit.NoGrowth
 	e.NoPuts = limit.NoPuts && !putsWait
-	if v.ClusterVersion() >= version.Third {
-		e.KeptResultBytes = limit.KeptBytes
-	}
+	e.KeptResultBytes = limit.KeptBytes
 }
 
 // QuorumLogRate is the bytes a second that the logs of a quorum can take beside their checkpoints, as in diskowner.Owner.LogRate.

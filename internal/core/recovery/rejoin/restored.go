@@ -3,7 +3,6 @@ package rejoin
 import (
 	"slices"
 
-	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 )
@@ -38,10 +37,10 @@ func (h *heardProcesses) note(incarnation, index uint64) {
 }
 
 // Stamp gives a message this process's progress, and what it has heard of the recipient's. The message must name its recipient's incarnation.
-func (p *Process) Stamp(v group.View, peer *group.Peer, m *wire.Message) {
+func (p *Process) Stamp(peer *group.Peer, m *wire.Message) {
 	m.Progress = p.Progress()
 	p.sentIndex = max(p.sentIndex, m.Progress.GetIndex())
-	if known := p.heard.Of(peer).find(m.ToBoot); known != nil && v.ClusterVersion() >= version.Fourth {
+	if known := p.heard.Of(peer).find(m.ToBoot); known != nil {
 		m.HeardIndex = known.index
 	}
 }

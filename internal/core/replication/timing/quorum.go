@@ -25,7 +25,7 @@ type QuorumWait struct {
 // unknown is the Took of a wait that nobody has accounted for. All of it then counts as the quorum's.
 const unknown = time.Duration(math.MaxInt64)
 
-// WaitIn returns the account that a leader's message carries. A leader of cluster version 3 gives none.
+// WaitIn returns the account that a leader's message carries.
 func WaitIn(m *wire.Message) QuorumWait {
 	if m.QuorumUs == 0 {
 		return QuorumWait{Took: unknown}

@@ -43,6 +43,9 @@ func Main(m *testing.M) {
 // LastRelease is the commit from which an upgrade must roll, and to which it must roll back.
 const LastRelease = "6af32f7c"
 
+// outdatedRelease is the one before LastRelease. An upgrade from it needs a full stop.
+const outdatedRelease = "dd9a6d4a"
+
 // A Program is one of the builds of steadyhand that tests run.
 type Program string
 
@@ -50,6 +53,7 @@ const (
 	Current  Program = "current"  // the working tree, with assertions
 	Previous Program = "previous" // the same, without the newest cluster version
 	Released Program = "released" // LastRelease
+	Outdated Program = "outdated" // the release before that
 )
 
 // PrebuiltVariable is the environment variable that may name a folder which Build has filled. Test
@@ -60,6 +64,7 @@ var (
 	current  = sync.OnceValues(Current.obtain)
 	previous = sync.OnceValues(Previous.obtain)
 	released = sync.OnceValues(Released.obtain)
+	outdated = sync.OnceValues(Outdated.obtain)
 )
 
 // obtain returns the program's path. It has the race detector if this process does, since beside
@@ -88,11 +93,11 @@ func (p Program) Build(dir string, race bool) error {
 	switch p {
 	case Previous:
 		option = "-tags=assertions,previous"
-	case Released:
-		repository := source
+	case Released, Outdated:
+		repository, commit := source, map[Program]string{Released: LastRelease, Outdated: outdatedRelease}[p]
 		// The folder is new each time, and -trimpath keeps its name out of the keys of Go's cache.
 		source, option = filepath.Join(filepath.Dir(binary), "source"), "-trimpath"
-		if err := exportRelease(repository, source); err != nil {
+		if err := exportRelease(repository, commit, source); err != nil {
 			return err
 		}
 	}
@@ -108,19 +113,19 @@ func mainModule() (dir string, err error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// exportRelease writes the files of LastRelease to dir.
-func exportRelease(repository, dir string) error {
+// exportRelease writes the files of a commit to dir.
+func exportRelease(repository, commit, dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := run(repository, "git", "archive", "-o", dir+".tar", LastRelease); err != nil {
+	if err := run(repository, "git", "archive", "-o", dir+".tar", commit); err != nil {
 		return fmt.Errorf("%w: %w", ErrNoHistory, err)
 	}
 	return run(dir, "tar", "-xf", dir+".tar")
 }
 
-// ErrNoHistory is why Released cannot be built in a copy of the source without that commit.
-var ErrNoHistory = errors.New("the last release is built from the repository's history")
+// ErrNoHistory is why a release cannot be built in a copy of the source without that commit.
+var ErrNoHistory = errors.New("earlier releases are built from the repository's history")
 
 func run(dir, program string, args ...string) error {
 	cmd := exec.Command(program, args...)
@@ -152,6 +157,12 @@ func PreviousBinary(t testing.TB) string {
 func ReleasedBinary(t testing.TB) string {
 	t.Helper()
 	return built(t, released)
+}
+
+// OutdatedBinary is like ReleasedBinary, for the release before LastRelease.
+func OutdatedBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, outdated)
 }
 
 func built(t testing.TB, build func() (string, error)) string {
