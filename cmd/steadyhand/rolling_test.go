@@ -136,9 +136,7 @@ func TestRollingForwardBackAndForwardAndFinalizingFailsNoCommand(t *testing.T) {
 			st, path := backedUp(t, "--endpoints", endpoint)
 			_, held := st.LeaseView().Holder(int64(lease.ID))
 			said, err := exec.CommandContext(patient(t), older, "snapshot", "verify", path).CombinedOutput()
-			isNewFormat := finalized && version.StateOf(version.Newest) > version.StateOf(version.Oldest)
-			if !held || (st.ClusterVersion() == version.Newest) != finalized ||
-				(err != nil) != isNewFormat || strings.Contains(string(said), fmt.Sprint("has format ", version.State)) != isNewFormat {
+			if !held || (st.ClusterVersion() == version.Newest) != finalized || (err != nil) != finalized || strings.Contains(string(said), "has format 14") != finalized {
 				t.Fatalf("finalized: %t, version: %d, holder: %t, and the older program says: %v\n%s", finalized, st.ClusterVersion(), held, err, said)
 			}
 		}

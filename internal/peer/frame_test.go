@@ -102,7 +102,8 @@ func TestAGreetingNeedsARangeThatOverlaps(t *testing.T) {
 	for offered, accepted := range map[version.Range]bool{
 		{}: false,
 		{Oldest: version.First, Newest: version.LeaseHolders}:    false,
-		{Oldest: version.First, Newest: version.Third}:           true,
+		{Oldest: version.First, Newest: version.Third}:           false,
+		{Oldest: version.Third, Newest: version.Fourth}:          true,
 		{Oldest: version.Oldest, Newest: version.Oldest}:         true,
 		{Oldest: version.Newest, Newest: version.Newest + 1}:     true,
 		{Oldest: version.Newest + 1, Newest: version.Newest + 2}: false,

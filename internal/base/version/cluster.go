@@ -21,17 +21,21 @@ const (
 	Oldest = Fourth
 )
 
-// The formats of the state that the cluster versions write.
+// The formats of the state that the cluster versions write. Each has its own, even if only the number differs:
+// an older program refuses a format that it does not know, but would take a checkpoint of a newer cluster version for damaged.
 const (
 	FirstState   = 10 // the first that has jumps, stamps of renewals, withdrawable keys and sealed histories
 	HoldersState = 11
 	ThirdState   = 12
 	FourthState  = 13
+	FifthState   = 14
 )
 
 // StateOf returns the format of the state that a cluster version writes.
 func StateOf(cluster uint32) uint8 {
 	switch {
+	case cluster >= Fifth:
+		return FifthState
 	case cluster >= Fourth:
 		return FourthState
 	case cluster >= Third:

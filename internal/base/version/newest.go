@@ -6,4 +6,4 @@ package version
 const Newest = Fifth
 
 // State is the format of the chunks in checkpoints, catch-ups and backups: see StateOf.
-const State = FourthState
+const State = FifthState

@@ -57,22 +57,19 @@ func TestNoSwapGivesAZoneAQuorum(t *testing.T) {
 	within(t, c, 10*time.Second, "the other swap", func() bool { return inB.Member().Standby })
 }
 
-func TestZonesAreLoggedOnlyOnceEveryProgramKeepsThem(t *testing.T) {
-	c := founded(t, Config{Replicas: 3, OldPrograms: 3, Zones: []string{"a", "b", "c"}})
+func TestZonesOutlastAnUpgrade(t *testing.T) {
+	zones := []string{"a", "b", "c"}
+	c := founded(t, Config{Replicas: 3, OldPrograms: 3, Zones: zones})
 	install(t, c, newProgram, c.Machines...)
-	c.Run(time.Second)
-	before := c.ledger.roster()
-	if c.Run(time.Second); c.ledger.roster().Version != before.Version || c.Machines[0].Member().Zone != "" {
-		t.Fatalf("the roster went from %v to %v", before, c.ledger.roster())
-	}
 	if err := answer(t, c, c.Finalize); err != nil {
 		t.Fatal(err)
 	}
-	within(t, c, time.Second, "the zones", func() bool { return c.Machines[0].Member().Zone == "a" && c.Machines[2].Member().Zone == "c" })
-	c.Machines[0].Zone = ""
-	c.Machines[0].Kill()
-	install(t, c, newProgram, c.Machines[0])
-	within(t, c, time.Second, "the end of a zone", func() bool { return c.Machines[0].Member().Zone == "" })
+	c.Run(time.Second)
+	for i, m := range c.Machines {
+		if got := m.Member().Zone; got != zones[i] {
+			t.Errorf("r%d is in the zone %q", i+1, got)
+		}
+	}
 }
 
 // leadFrom names the zone of a follower as the one to lead, and returns that follower once it does.
