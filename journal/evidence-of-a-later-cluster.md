@@ -39,6 +39,7 @@ A mark on one disk of three is a minority, so it stops nothing by itself. But an
 ## What no rule can do
 
 Each proof gives two runs that a replica cannot tell apart. It must serve in the first, so it serves in the second.
+The first and the third assume that a cluster may grow with its flags unchanged. [It no longer may](outgrowing.md).
 
 **An old sole voter, with no record, its first flags and no call.** In the first run a cluster of one loses power at time t, and boots later. In the second it grows after t, the founder's disk goes
 back to t, and it boots cut off. The disk, flags, memory, clock and messages are the same. The only way out is to refuse the first, which makes every reboot of a cluster of one need an operator.

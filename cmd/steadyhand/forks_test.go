@@ -54,14 +54,16 @@ func TestARebootedFoundersOldDiskWaitsForALateCall(t *testing.T) {
 	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))
 	must(t, c.Restart(0))
 	must(t, c.WaitServing(patient(t), 0))
-	growToThree(t, c)
+	growToThree(t, restartIn(t, c, 0, "existing"))
 
-	must(t, errors.Join(c.Pause(1), c.Pause(2), c.Wipe(0), os.CopyFS(c.DataDir(0), os.DirFS(old)), c.Restart(0)))
+	// It has its first flags, as in a cluster that grew under release 0.6.0.
+	must(t, errors.Join(c.Pause(1), c.Pause(2), c.Wipe(0), os.CopyFS(c.DataDir(0), os.DirFS(old)), c.RestartWith(0, "--initial-cluster-state", "new")))
 	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 	defer cancel()
 	if c.WaitServing(ctx, 0) == nil {
 		t.Fatal("the old disk serves")
 	}
 	must(t, errors.Join(c.Resume(1), c.Resume(2)))
-	requireValue(t, c, "v", 0, 1, 2)
+	eventually(t, func() error { return logged(c.Log(0), "start it with --initial-cluster-state existing") }) // once it has caught up
+	requireValue(t, restartIn(t, c, 0, "existing"), "v", 0, 1, 2)
 }

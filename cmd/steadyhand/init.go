@@ -12,7 +12,7 @@ func init() {
 	cmd.Use = "init"
 	cmd.Short = "Prepare the data folder of a new cluster's founder, once"
 	cmd.Long = "Prepare the data folder of a new cluster's founder. It takes serve's flags, variables and file.\n" +
-		"A sole member needs it if it has a peer address beyond loopback. Any other founder may use it.\n\n" +
+		"Each of one or two founders needs it, if it has a peer address beyond loopback. Any other founder may use it.\n\n" +
 		"Run it once, as the user that runs serve, and never from a script that runs at every start:\n" +
 		"after the loss of the disk, that would found a second cluster."
 	root.AddCommand(cmd)

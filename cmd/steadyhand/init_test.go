@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,18 +19,32 @@ import (
 
 func byInit(int) []string { return []string{"init"} }
 
-// reachableFounder returns a cluster of one that seems to advertise an address for other machines. That is
-// 127.0.0.1 with a zone, which a replica does not take for loopback.
-func reachableFounder(t *testing.T) *local.Cluster {
-	c := localtest.StartWith(t, local.Config{
-		Replicas: 1,
-		PeerRelay: func(address string) (string, error) {
-			return strings.Replace(address, "127.0.0.1", "[::ffff:127.0.0.1%25lo]", 1), nil
-		},
+// seemsRemote returns an address that seems to be one for other machines. That is 127.0.0.1 with a zone, which a replica does not take for loopback.
+func seemsRemote(address string) (string, error) {
+	return strings.Replace(address, "127.0.0.1", "[::ffff:127.0.0.1%25lo]", 1), nil
+}
+
+// reachableFounders returns a cluster whose founders have such addresses, and were prepared by `init`.
+func reachableFounders(t *testing.T, founders int) *local.Cluster {
+	return localtest.StartWith(t, local.Config{
+		Replicas: founders, PeerRelay: seemsRemote,
 		Prepare: func(_ int, identity []string) error {
 			return exec.Command(localtest.Binary(t), append([]string{"init"}, identity...)...).Run()
 		},
 	})
+}
+
+// restartIn restarts replica i with an --initial-cluster-state, and waits until it serves.
+func restartIn(t *testing.T, c *local.Cluster, i int, state string) *local.Cluster {
+	t.Helper()
+	must(t, c.RestartWith(i, "--initial-cluster-state", state))
+	must(t, c.WaitServing(patient(t), i))
+	return c
+}
+
+// reachableFounder returns such a cluster of one.
+func reachableFounder(t *testing.T) *local.Cluster {
+	c := reachableFounders(t, 1)
 	must(t, c.Wipe(0))
 	must(t, c.Restart(0))
 	awaitRefusal(t, c, 0, "steadyhand init")
@@ -46,12 +62,12 @@ func initArgs(c *local.Cluster) []string {
 }
 
 func TestAnEmptiedSoleFounderThatNobodyCallsDoesNotServe(t *testing.T) {
-	c := growToThree(t, reachableFounder(t))
+	c := growToThree(t, restartIn(t, reachableFounder(t), 0, "existing"))
 	was := inspect(t, c, 0)
 	must(t, c.Pause(1))
 	must(t, c.Pause(2))
 	must(t, c.Wipe(0))
-	must(t, c.Restart(0))
+	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
 	awaitRefusal(t, c, 0, "steadyhand init")
 
 	// Nor if it was called once, and stopped before any data came.
@@ -61,7 +77,7 @@ func TestAnEmptiedSoleFounderThatNobodyCallsDoesNotServe(t *testing.T) {
 	awaitRefusal(t, c, 0, "cannot found a cluster")
 
 	must(t, c.Wipe(0))
-	must(t, c.Restart(0))
+	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
 	must(t, c.Resume(1))
 	must(t, c.Resume(2))
 	requireValue(t, c, "v", 0, 1, 2)
@@ -94,7 +110,7 @@ func TestTheMarkOfInitDoesNotOutliveTheLog(t *testing.T) {
 }
 
 func TestInitEndsTheWaitForAnEarlierClusterWhereverItRuns(t *testing.T) {
-	c, justMade := growToThree(t, reachableFounder(t)), t.TempDir()
+	c, justMade := growToThree(t, restartIn(t, reachableFounder(t), 0, "existing")), t.TempDir()
 	for i := range 3 {
 		c.Kill(i)
 	}
@@ -103,45 +119,131 @@ func TestInitEndsTheWaitForAnEarlierClusterWhereverItRuns(t *testing.T) {
 		t.Fatal(stderr)
 	}
 	must(t, os.CopyFS(justMade, os.DirFS(c.DataDir(0))))
-	must(t, c.Restart(0))
-	must(t, c.WaitServing(patient(t), 0))
+	restartIn(t, c, 0, "new")
 
 	// A copy of that folder is no second init.
-	growToThree(t, c)
+	growToThree(t, restartIn(t, c, 0, "existing"))
 	for _, i := range []int{0, 3, 4} {
 		c.Kill(i)
 	}
 	must(t, os.RemoveAll(c.DataDir(0)))
 	must(t, os.CopyFS(c.DataDir(0), os.DirFS(justMade)))
-	must(t, c.Restart(0))
+	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
 	awaitRefusal(t, c, 0, "whose writes no voter present has")
 }
 
-// B1534.
-func TestALoneContainerFoundsButGrowsOnlyOnceItWouldNotFoundAgain(t *testing.T) {
+// B2301.
+func TestALoneContainerNeedsInit(t *testing.T) {
 	c := localtest.Start(t, 1)
 	must(t, c.Wipe(0))
 	must(t, c.RestartWith(0, onAllAddresses))
-	must(t, c.WaitServing(patient(t)))
-	putValue(t, c, 0, "v")
+	awaitRefusal(t, c, 0, "steadyhand init")
+}
 
-	add := []string{"member", "add", "b", "--peer-urls", "http://[::ffff:127.0.0.1%25lo]:1", "--endpoints", c.Endpoints()[0]}
-	mustRefuse(t, "would found a second cluster", add...)
-	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
-	must(t, c.WaitServing(patient(t)))
-	if _, stderr, code := steadyhand(t, add...); code != 0 {
-		t.Fatal(stderr)
+// B2301.
+func TestTwoEmptiedFoundersOfFiveFoundNothing(t *testing.T) {
+	t.Parallel()
+	c := reachableFounders(t, 2)
+	growAsTold(t, c, 2, 5)
+	must(t, errors.Join(c.Pause(2), c.Pause(3), c.Pause(4), c.Wipe(0), c.Wipe(1), c.Restart(0), c.Restart(1)))
+	awaitRefusal(t, c, 0, "steadyhand init")
+	awaitRefusal(t, c, 1, "steadyhand init")
+	must(t, errors.Join(c.Resume(2), c.Resume(3), c.Resume(4)))
+	requireValue(t, c, "v", 0, 1)
+}
+
+func TestTheSecondOfTwoFoundersCanStillBePreparedOnceItHasBeenCalled(t *testing.T) {
+	t.Parallel()
+	c := reachableFounders(t, 2)
+	flags := []string{"init", "--initial-cluster", c.Name(0) + "=" + c.PeerURL(0) + "," + c.Name(1) + "=" + c.PeerURL(1)}
+	must(t, errors.Join(c.Wipe(0), c.Wipe(1), c.Restart(1)))
+	for i := range 2 {
+		c.Kill(i)
+		if _, stderr, code := steadyhand(t, append(flags, "--name", c.Name(i), "--data-dir", c.DataDir(i))...); code != 0 {
+			t.Fatal(stderr)
+		}
+		if must(t, c.Restart(i)); i == 0 {
+			awaitRefusal(t, c, 1, "it has yet to be founded")
+		}
 	}
+	must(t, c.WaitServing(patient(t)))
+}
+
+var stepsToGrow = regexp.MustCompile(`restart (.*) with (--.*), keep that`)
+
+// growAsTold adds voters and writes a value. If an addition is refused, it does as the refusal says. It returns how often that was.
+func growAsTold(t *testing.T, c *local.Cluster, from, to int) (refusals int) {
+	t.Helper()
+	for size := from; size < to; size++ {
+		i := spare(t, c)
+		add := []string{"member", "add", c.Name(i), "--peer-urls", c.PeerURL(i), "--endpoints", c.Endpoints()[0], "--timeout", patience.String()}
+		out, stderr, _ := steadyhand(t, add...)
+		if steps := stepsToGrow.FindStringSubmatch(stderr); steps != nil {
+			refusals++
+			for member := range size {
+				if slices.Contains(strings.Split(steps[1], ", then "), c.Name(member)) {
+					must(t, c.RestartWith(member, strings.Fields(steps[2])...))
+					must(t, c.WaitServing(patient(t), member))
+				}
+			}
+			out, stderr, _ = steadyhand(t, add...)
+		}
+		if !joiningFlags.MatchString(out) {
+			t.Fatal(stderr)
+		}
+		must(t, c.RestartWith(i, strings.Fields(joiningFlags.FindString(out))...))
+		must(t, c.WaitServing(patient(t), i))
+		awaitVoters(t, c, 0, size+1)
+	}
+	putValue(t, c, 0, "v")
+	return refusals
+}
+
+// B2301.
+func TestThreeEmptiedFoundersOfSevenFoundNothing(t *testing.T) {
+	t.Parallel()
+	c := localtest.StartWith(t, local.Config{Replicas: 3, PeerRelay: seemsRemote})
+	if refusals := growAsTold(t, c, 3, 7); refusals != 1 {
+		t.Errorf("%d additions were refused", refusals)
+	}
+	for i := 3; i < 7; i++ {
+		must(t, c.Pause(i))
+	}
+	must(t, errors.Join(c.Wipe(0), c.Wipe(1), c.Wipe(2), c.Restart(0), c.Restart(1), c.Restart(2)))
+	awaitRefusal(t, c, 0, "waiting to be called")
+	for i := 3; i < 7; i++ {
+		must(t, c.Resume(i))
+	}
+	requireValue(t, c, "v", 0, 1, 2)
+}
+
+// B2302.
+func TestASoleFounderGrowsOnlyWithFlagsThatStopItsOldDisk(t *testing.T) {
+	t.Parallel()
+	c, old := reachableFounder(t), t.TempDir()
+	c.PowerOff(0)
+	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))
+	must(t, c.Restart(0))
+	must(t, c.WaitServing(patient(t), 0))
+	if refusals := growAsTold(t, c, 1, 3); refusals != 1 {
+		t.Errorf("%d additions were refused", refusals)
+	}
+
+	must(t, errors.Join(c.Pause(1), c.Pause(2), c.Wipe(0), os.CopyFS(c.DataDir(0), os.DirFS(old)), c.Restart(0)))
+	awaitRefusal(t, c, 0, "may be from before the cluster grew")
+	must(t, errors.Join(c.Resume(1), c.Resume(2)))
+	requireValue(t, c, "v", 0, 1, 2)
+
+	// Nor may those flags be taken back.
 	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
-	eventually(t, func() error { return logged(c.Log(0), "would found a second cluster") })
-	eventually(t, func() error { // B1910
+	eventually(t, func() error { return logged(c.Log(0), "would go on as a second cluster") })
+	eventually(t, func() error {
 		if c.Crashed() == nil {
-			return errors.New("it runs on, with flags that would found again")
+			return errors.New("it runs on, with its first flags")
 		}
 		return nil
 	})
-	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
-	must(t, c.WaitServing(patient(t)))
+	restartIn(t, c, 0, "existing")
 }
 
 // B1910. Its flags do not fit the cluster that calls, so it may not join either.

@@ -29,7 +29,7 @@ import (
 func init() { root.AddCommand(serveCommand(node.Run)) }
 
 const serveHelp = `Run one replica. With no flags it is a cluster of one, on this machine.
-A cluster of one with a peer address beyond loopback is founded by "steadyhand init".
+A cluster of one or two with a peer address beyond loopback is founded by "steadyhand init".
 The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.
 
 This starts one replica of three:
@@ -54,7 +54,6 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cfg.StateGiven = cmd.Flags().Changed("initial-cluster-state")
 			if err := settleFounding(&cfg, clusterState, standbys); err != nil {
 				return err
 			}
@@ -90,7 +89,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f := cmd.Flags()
 	defer etcdflags.Complete(f) // last, since it supplies only what is missing
 	memberFlags(f, &cfg)
-	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
+	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added, or whose cluster is to grow; an existing one never founds a cluster")
 	f.StringSliceVar(&standbys, "initial-standbys", nil, "the names of replicas that share these flags, but are not founders, and wait for \"member add --standby\"")
 	budgetFlags(f, &wishes)
 	retentionFlags(f, &retentionMode, &retention)
@@ -125,7 +124,7 @@ func settleFounding(cfg *node.Config, state string, standbys []string) error {
 	for _, url := range cfg.InitialAdvertisePeerURLs {
 		cfg.InitialCluster += "," + cfg.Name + "=" + url
 	}
-	cfg.Existing, cfg.StateGiven = true, true
+	cfg.Existing = true
 	return nil
 }
 

@@ -107,9 +107,7 @@ func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
 	kind, err := n.cfg.Budget.Requests.Check(call.Command.Op, call.Command.Body)
 	if err == nil && status.Serving {
-		if err = n.refuseOpenPort(call.Command); err == nil {
-			err = n.refuseGrowth(call.Command)
-		}
+		err = n.refuseOpenPort(call.Command)
 	}
 	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
 		call.Room = nil

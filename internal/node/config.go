@@ -40,8 +40,6 @@ type Config struct {
 	// Existing says that the cluster has been founded, so that the members, or the data folder,
 	// say who this replica is.
 	Existing bool
-	// StateGiven says that --initial-cluster-state was given, and so has not been dropped with the other initial-* flags.
-	StateGiven bool
 	// RuntimeDir is a folder in memory, for the record by which a restart is told from an old disk. Empty means none.
 	RuntimeDir string
 

@@ -1,26 +1,30 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
-// B1534.
-func TestWhichSoleMembersNeedInit(t *testing.T) {
+// B2301.
+func TestWhichFoundersNeedInit(t *testing.T) {
 	for _, c := range []struct {
-		listens, advertises, forClients string
-		needsInit                       bool
+		listens, advertises, others string
+		needsInit                   bool
 	}{
-		{"localhost", "", "10.0.0.1", false},
-		{"0.0.0.0", "", "0.0.0.0", false},
-		{"[::]", "", "localhost", false},
-		{"0.0.0.0", "localhost", "etcd", false},
-		{"0.0.0.0", "", "10.0.0.1", true}, // It may be one of five, whose initial-* flags have been dropped.
-		{"10.0.0.1", "", "localhost", true},
-		{"0.0.0.0", "etcd", "localhost", true},
-		{"localhost", "localhost 10.0.0.1", "localhost", true},
+		{"localhost", "", "", false},
+		{"0.0.0.0", "", "", true},
+		{"[::]", "", "", true},
+		{"0.0.0.0", "localhost", "", true},
+		{"10.0.0.1", "", "", true},
+		{"0.0.0.0", "etcd", "", true},
+		{"localhost", "localhost 10.0.0.1", "", true},
+		{"localhost", "localhost", "127.0.0.2", false},
+		{"10.0.0.1", "10.0.0.1", "10.0.0.2", true},
+		{"10.0.0.1", "10.0.0.1", "10.0.0.2 10.0.0.3", false},
 	} {
 		urls := func(hosts string) (urls []string) {
 			for host := range strings.FieldsSeq(hosts) {
@@ -28,7 +32,10 @@ func TestWhichSoleMembersNeedInit(t *testing.T) {
 			}
 			return urls
 		}
-		cfg := Config{Name: DefaultName, ListenPeerURLs: urls(c.listens), InitialAdvertisePeerURLs: urls(c.advertises), AdvertiseClientURLs: urls(c.forClients)}
+		cfg := Config{Name: DefaultName, ListenPeerURLs: urls(c.listens), InitialAdvertisePeerURLs: urls(c.advertises)}
+		for i, other := range urls(c.others) {
+			cfg.InitialCluster = cmp.Or(cfg.InitialCluster, cfg.aloneCluster()) + fmt.Sprintf(",m%d=%s", i, other)
+		}
 		flags, err := cfg.parseCluster()
 		if err != nil {
 			t.Fatal(err)
@@ -41,15 +48,13 @@ func TestWhichSoleMembersNeedInit(t *testing.T) {
 }
 
 // B1910.
-func TestAMemberThatHasDroppedItsInitialFlagsIsNoLoneContainer(t *testing.T) {
-	for _, stateGiven := range []bool{false, true} {
-		cfg := Config{Name: "a", StateGiven: stateGiven, ListenPeerURLs: []string{"http://0.0.0.0:2380"}, AdvertiseClientURLs: []string{"http://localhost:2379"}}
-		flags, err := cfg.parseCluster()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if founds := (&setup{cfg: cfg, flags: flags}).mayFound(datadir.Identity{}); founds != stateGiven {
-			t.Errorf("with --initial-cluster-state given %v, it founds: %v", stateGiven, founds)
-		}
+func TestAMemberThatHasDroppedItsInitialFlagsFoundsNothing(t *testing.T) {
+	cfg := Config{Name: "a", ListenPeerURLs: []string{"http://0.0.0.0:2380"}, AdvertiseClientURLs: []string{"http://localhost:2379"}}
+	flags, err := cfg.parseCluster()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if (&setup{cfg: cfg, flags: flags}).mayFound(datadir.Identity{}) {
+		t.Error("it founds")
 	}
 }

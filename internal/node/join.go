@@ -36,7 +36,7 @@ const (
 
 // newSetup reads the flags. As in etcd, a mistake in the initial ones matters only until the folder has been used.
 func newSetup(cfg Config) (*setup, error) {
-	s := &setup{cfg: cfg, named: namedMembers(cfg)}
+	s := &setup{cfg: cfg, named: namedMembers(cfg), saysExisting: cfg.Existing}
 	mistake := s.readFlags()
 	if mistake == nil || !cfg.hasOwnedFolder() {
 		return s, mistake
@@ -120,12 +120,6 @@ func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 	}
 	empty := owner.MemberID == 0
 	ofFounders := owner.ClusterID == s.flags.id && members.Find(s.flags.roster, owner.MemberID) != nil
-	if empty && s.cfg.isLoneContainer(s.flags) {
-		s.founds = false
-		if c, err := s.listen(ctx); c != nil || err != nil || ctx.Err() != nil {
-			return c, err
-		}
-	}
 	s.founds = (empty || ofFounders) && s.mayFound(owner)
 	switch {
 	case s.founds || ofFounders:
@@ -181,11 +175,8 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 }
 
 func (n *node) whyUncalled() string {
-	switch {
-	case n.cfg.Existing:
+	if n.cfg.Existing {
 		return uncalled
-	case n.cfg.isLoneContainer(n.flags):
-		return "the data folder is empty: this replica founds a cluster only if none calls it within a few seconds"
 	}
 	return uninitialized
 }
@@ -214,12 +205,8 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 }
 
 // awaitCall returns who the callers say that this replica is, or nil if ctx ends first.
-// A lone container also gets nil if nobody calls at all. Even a call that it ignores shows that it may not be alone.
 func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster {
-	var decide, alone <-chan time.Time
-	if n.cfg.isLoneContainer(n.flags) {
-		alone = time.After(peer.CallsEvery + listenTime) // Its machine may have been down: see listenFirst.
-	}
+	var decide <-chan time.Time
 	remind, callers, why := time.After(0), map[uint64]*cluster{}, n.whyUncalled()
 	explain := func(reason string) {
 		if why == n.whyUncalled() {
@@ -231,14 +218,11 @@ func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-alone:
-			return nil
 		case <-remind:
 			remind = time.After(remindEvery)
 			n.log.Info(why, "peer_urls", n.flags.member().PeerUrls)
 			n.publishIdle("joining: " + why)
 		case hello := <-calls:
-			alone = nil
 			c := &cluster{id: hello.ClusterId, self: hello.To, roster: hello.Roster}
 			if err := n.checkCaller(c); err != nil {
 				explain(fmt.Sprintf("%s. It is ignoring a call from cluster %x: %v", n.whyUncalled(), c.id, err))
@@ -301,6 +285,8 @@ func (n *node) checkCaller(c *cluster) error {
 		return err
 	case m == nil:
 		return errors.New("it asks for no member")
+	case !n.cfg.Existing && c.roster.Version == members.Founders:
+		return errors.New("it has yet to be founded") // To join would leave the folder unfit for `init`.
 	case c.self == n.flags.self || m.Name == n.cfg.Name && m.Flags == n.flags.id:
 		return nil // wherever it has moved to
 	case m.Name != "" && m.Name != n.cfg.Name || !n.isAt(m):

@@ -28,6 +28,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
@@ -56,6 +57,8 @@ type setup struct {
 	founds  bool           // see mayFound
 	trusted bool           // the next run follows a confirmed one, and the data folder has been held since
 	audit   *audit.Log     // nil if there is none
+
+	saysExisting bool // cfg.Existing as it was given, since a mistake in the other initial flags sets it
 }
 
 type node struct {
@@ -66,6 +69,7 @@ type node struct {
 	cluster *cluster
 	flags   *cluster       // as in setup
 	named   []*wire.Member // the same
+	growth  members.Flags
 	keys    keys
 	started time.Time
 
@@ -179,7 +183,7 @@ func Run(ctx context.Context, cfg Config) error {
 func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, witnesses: s.newWitnesses(), started: time.Now()}
-	n.founds, n.named, n.trusted = s.founds, s.named, s.trusted
+	n.founds, n.named, n.trusted, n.growth = s.founds, s.named, s.trusted, s.growthFlags(&c)
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.clientQueue = newClientQueue(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.clientQueue.readSchedule.period = 2 * cfg.Budget.Limits.BatchSpacing
@@ -311,7 +315,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Zone: n.cfg.Zone, Roster: n.cluster.roster, Named: n.named, ListenFirst: n.listenFirst(recovered, record), Existing: !n.founds, Limits: n.cfg.Budget.Limits,
-		HeardRoster: heard, KeepRoster: rosters.keep, DiskLearnt: n.writer.learnt(), HeapHasRoom: n.heapHasRoomFor,
+		Growth: n.growth, HeardRoster: heard, KeepRoster: rosters.keep, DiskLearnt: n.writer.learnt(), HeapHasRoom: n.heapHasRoomFor,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() }, TokenSecret: newTokenSecret,

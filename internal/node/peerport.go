@@ -84,7 +84,7 @@ func (n *node) checkPeerPortAtStart(st *store.Store, recovered datadir.Recovered
 func (n *node) publishStatus(changed bool) error {
 	current := n.replica.Status()
 	if current.Serving && !n.hasServed {
-		if err := errors.Join(n.checkPeerPort(n.RecentAuth().Enabled()), n.checkSecondFounding(current.Members)); err != nil {
+		if err := errors.Join(n.checkPeerPort(n.RecentAuth().Enabled()), n.checkOutgrownFlags(current)); err != nil {
 			return err
 		}
 		n.hasServed = true

@@ -1,5 +1,7 @@
 # B1534: a lone container waited for `init`, and two or four founders exited
 
+The exception for a lone container was later withdrawn, with its tests: see [B2301](b2301-emptied-minority-founds.md).
+
 **How it showed.** One member that listens for peers on `0.0.0.0` and advertises nothing, as in Cilium's tests, never served. Hydra's clusters of two or four were refused.
 
 **Cause.** Both were on purpose. [B5](b05-second-founding.md) counted a listener beyond loopback as a sign that the member may have been joined, since `member update` can move it. An even size was refused only because it is wasteful.

@@ -1,5 +1,7 @@
 # B1910: an emptied member passed for a lone container, and founded a second cluster
 
+These three fixes were later replaced by `init` for every lone container: see [B2301](b2301-emptied-minority-founds.md).
+
 **Found by** an independent, model-labelled reading of the fix of [B1534](b1534-founders-that-etcd-starts.md). No release had it.
 
 **How it showed.** Three real members listened for peers on `0.0.0.0`, and for clients on loopback. One dropped its `initial-*` flags, as the manual allows, and was then emptied.

@@ -1407,6 +1407,7 @@ type Report struct {
 	Attestation            *RejoinMarks           `protobuf:"bytes,261,opt,name=attestation,proto3" json:"attestation,omitempty"`                                                         // for a recipient with a recorded position, if the sender has forgotten none
 	Resumed                bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`                                                                // it is confirmed by its record, and serves once an entry names it
 	KnowsAllMarks          bool                   `protobuf:"varint,263,opt,name=knows_all_marks,json=knowsAllMarks,proto3" json:"knows_all_marks,omitempty"`                             // it would give an attestation to a peer with a recorded position
+	HasRecord              bool                   `protobuf:"varint,265,opt,name=has_record,json=hasRecord,proto3" json:"has_record,omitempty"`                                           // its disk agrees with its machine's record
 	EvidenceOfLaterCluster string                 `protobuf:"bytes,264,opt,name=evidence_of_later_cluster,json=evidenceOfLaterCluster,proto3" json:"evidence_of_later_cluster,omitempty"` // in words: why it seems that the cluster has gone on beyond the voters that it knows
 	NoKnownLoss            bool                   `protobuf:"varint,10,opt,name=no_known_loss,json=noKnownLoss,proto3" json:"no_known_loss,omitempty"`                                    // its disk is not known to have lost anything
 	Importing              bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                                                             // it is replacing its state
@@ -1482,6 +1483,7 @@ type Report struct {
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"`                                        // of its state at hash_index
 	NewestVersion uint32  `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	MostVoters    uint32  `protobuf:"varint,266,opt,name=most_voters,json=mostVoters,proto3" json:"most_voters,omitempty"`           // that its flags let the cluster grow to, or zero for any number
 	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
 	Overloaded    bool    `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only where that holds back a swap or a move of the lead
@@ -1607,6 +1609,13 @@ func (x *Report) GetResumed() bool {
 func (x *Report) GetKnowsAllMarks() bool {
 	if x != nil {
 		return x.KnowsAllMarks
+	}
+	return false
+}
+
+func (x *Report) GetHasRecord() bool {
+	if x != nil {
+		return x.HasRecord
 	}
 	return false
 }
@@ -2090,6 +2099,13 @@ func (x *Report) GetNewestVersion() uint32 {
 func (x *Report) GetRosterVersion() uint64 {
 	if x != nil {
 		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *Report) GetMostVoters() uint32 {
+	if x != nil {
+		return x.MostVoters
 	}
 	return 0
 }
@@ -2955,7 +2971,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12 \n" +
 	"\vcommittable\x18\x04 \x01(\x04R\vcommittable\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb3\x17\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xf5\x17\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2971,7 +2987,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x11recorded_position\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x10recordedPosition\x12?\n" +
 	"\vattestation\x18\x85\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vattestation\x12\x19\n" +
 	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12'\n" +
-	"\x0fknows_all_marks\x18\x87\x02 \x01(\bR\rknowsAllMarks\x12:\n" +
+	"\x0fknows_all_marks\x18\x87\x02 \x01(\bR\rknowsAllMarks\x12\x1e\n" +
+	"\n" +
+	"has_record\x18\x89\x02 \x01(\bR\thasRecord\x12:\n" +
 	"\x19evidence_of_later_cluster\x18\x88\x02 \x01(\tR\x16evidenceOfLaterCluster\x12\"\n" +
 	"\rno_known_loss\x18\n" +
 	" \x01(\bR\vnoKnownLoss\x12\x1c\n" +
@@ -3060,7 +3078,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
 	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12&\n" +
 	"\x0enewest_version\x18\xef\x03 \x01(\rR\rnewestVersion\x12%\n" +
-	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
+	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12 \n" +
+	"\vmost_voters\x18\x8a\x02 \x01(\rR\n" +
+	"mostVoters\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x1f\n" +
 	"\n" +

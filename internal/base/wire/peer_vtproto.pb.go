@@ -1525,6 +1525,25 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.MostVoters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostVoters))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.HasRecord {
+		i--
+		if m.HasRecord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.EvidenceOfLaterCluster) > 0 {
 		i -= len(m.EvidenceOfLaterCluster)
 		copy(dAtA[i:], m.EvidenceOfLaterCluster)
@@ -3471,6 +3490,12 @@ func (m *Report) SizeVT() (n int) {
 	l = len(m.EvidenceOfLaterCluster)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasRecord {
+		n += 3
+	}
+	if m.MostVoters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostVoters))
 	}
 	if m.MemoryHolds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryHolds))
@@ -8656,6 +8681,45 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EvidenceOfLaterCluster = stringValue
 			iNdEx = postIndex
+		case 265:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecord = bool(v != 0)
+		case 266:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostVoters", wireType)
+			}
+			m.MostVoters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostVoters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 271:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryHolds", wireType)

@@ -32,6 +32,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/authority"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/limits/disklimit"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/rejoin"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
@@ -119,7 +120,7 @@ func (d *Driver) SeeksLeader(v group.View) bool {
 	if v.Leader != raft.None || !v.Votes() || d.cfg.Forks.Outgrown() {
 		return false
 	}
-	return len(v.Voters()) > group.FewVoters || v.Due(d.startedAt+d.cfg.ListenFirst)
+	return len(v.Voters()) > members.FewVoters || v.Due(d.startedAt+d.cfg.ListenFirst)
 }
 
 // CampaignIsDue reports whether a replica that seeks a leader should call Choose, and then Postpone.

@@ -14,10 +14,6 @@ const (
 	// It is the time within which the cluster promises to have recovered from a slow minority.
 	StalledAfter = 5 * time.Second
 
-	// FewVoters is the most voters that could be a minority of a cluster which has grown to five.
-	// So few could go on by themselves from old disks, unnoticed by the rest.
-	FewVoters = 2
-
 	// LongAgo is earlier than any event, and far enough from overflow to subtract from.
 	LongAgo = -1000 * time.Hour
 

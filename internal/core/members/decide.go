@@ -32,6 +32,10 @@ type View struct {
 	InStep func(id uint64) bool
 	// Newest is the newest cluster version that a member has last said it can run, or zero.
 	Newest func(id uint64) uint32
+	// MostVoters is what a member has last said of its flags, as in Flags.MostVoters. It is nil for a cluster on one machine.
+	MostVoters func(id uint64) uint32
+	// Informed reports whether a member is active, and has the present roster. It is needed only with MostVoters.
+	Informed func(id uint64) bool
 	// Unheard lists, for each member, those from whom it has no message but by way of a third.
 	Unheard map[uint64][]uint64
 	Rand    *rand.Rand
@@ -142,7 +146,7 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	case op == api.Op_OP_MEMBER_ADD, op == api.Op_OP_STANDBY_ADD:
 		standby := op == api.Op_OP_STANDBY_ADD
 		m = &wire.Member{Id: unusedID(next, view.Rand), PeerUrls: r.peerURLs, Learner: true, Standby: standby, WantsVote: !r.learner && !standby}
-		err = add(next, m)
+		err = add(next, m, view)
 		response = &pb.MemberAddResponse{Header: header, Member: describe(m), Members: list(next)}
 	case m == nil:
 		err = rpctypes.ErrGRPCMemberNotFound
@@ -172,11 +176,15 @@ func unusedID(r *wire.Roster, random *rand.Rand) uint64 {
 }
 
 // add cannot cost the quorum, whether or not the newcomer ever starts.
-func add(r *wire.Roster, m *wire.Member) error {
+func add(r *wire.Roster, m *wire.Member, view View) error {
 	r.Members = append(r.Members, m)
-	standing, standbys := 0, len(Standbys(r))
+	standing, joining, standbys := 0, 0, len(Standbys(r))
 	for _, other := range r.Members {
-		if other.Learner && !other.WantsVote && !other.Standby {
+		switch {
+		case !other.Learner || other.Standby:
+		case other.WantsVote:
+			joining++
+		default:
 			standing++
 		}
 	}
@@ -187,6 +195,8 @@ func add(r *wire.Roster, m *wire.Member) error {
 		return errTooManyStandbys
 	case standing > maxStandingLearners, len(r.Members)-standbys > MaxMembers-MaxStandbys:
 		return rpctypes.ErrGRPCTooManyLearners
+	case m.WantsVote:
+		return checkGrowth(r, m, joining-1, view)
 	}
 	return nil
 }
@@ -224,6 +234,11 @@ func Promote(next *wire.Roster, m *wire.Member, view View) error {
 		return rpctypes.ErrGRPCMemberNotLearner
 	case !view.InStep(m.Id):
 		return rpctypes.ErrGRPCLearnerNotReady
+	}
+	if UnderWay(next) == nil { // A swap leaves as many voters as there were.
+		if err := checkGrowth(next, m, 0, view); err != nil {
+			return err
+		}
 	}
 	if m.Learner, m.Standby, m.WantsVote = false, false, false; !hasQuorum(next, view.Active) {
 		return rpctypes.ErrGRPCUnhealthy

@@ -9,7 +9,8 @@ import (
 // Named sorts the members that a voter's flags name by what its roster knows of them.
 type Named struct {
 	// Unknown are the names that the roster cannot account for.
-	Unknown  []string
+	Unknown []string
+	// Learners includes the standbys.
 	Learners []uint64
 	// Voters counts the one whose flags these are too.
 	Voters int
@@ -22,9 +23,7 @@ type Named struct {
 func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) Named {
 	sorted, nameless := Named{Voters: 1}, 0
 	for _, n := range named {
-		same := func(m *wire.Member) bool {
-			return m.Id != self.Id && (m.Name == n.Name || slices.ContainsFunc(m.PeerUrls, func(u string) bool { return slices.Contains(n.PeerUrls, u) }))
-		}
+		same := func(m *wire.Member) bool { return m.Id != self.Id && isNamedBy(m, n) }
 		switch i := slices.IndexFunc(r.Members, same); {
 		case n.Flags != 0 && n.Flags == self.Flags:
 			return Named{Voters: 1}
@@ -45,6 +44,11 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 		sorted.Unknown = nil
 	}
 	return sorted
+}
+
+// isNamedBy reports whether an item of --initial-cluster means the member m.
+func isNamedBy(m, item *wire.Member) bool {
+	return m.Name == item.Name || slices.ContainsFunc(m.PeerUrls, func(u string) bool { return slices.Contains(item.PeerUrls, u) })
 }
 
 // Outnumbered reports whether the voters need not be a majority of the cluster that the flags show.

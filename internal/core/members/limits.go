@@ -9,6 +9,12 @@ const (
 	MaxStandbys = 4
 	// MaxMembers lets the largest cluster, of seven, replace two at once, beside its standbys.
 	MaxMembers = 9 + MaxStandbys
+	// FewVoters is the most voters that could be a minority of a cluster which has grown to five.
+	// Such voters may have gone on by themselves from old disks, and so take extra care in an election.
+	FewVoters = 2
+	// TelltaleGrowth is how many more voters it takes for a quorum of the former ones to be a minority.
+	// Flags that name so many members beyond a disk's are evidence against that disk.
+	TelltaleGrowth = 2
 	// MaxMemberBytes bounds one member's name and URLs, and so the roster.
 	MaxMemberBytes = 4 << 10
 	// maxRemoved is how many former members are remembered. An earlier one that returns is

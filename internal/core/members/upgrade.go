@@ -54,7 +54,7 @@ func AwaitsMembers(err error) bool {
 	if unready, ok := errors.AsType[*unreadyError](err); ok {
 		return len(unready.outdated) == 0
 	}
-	return errors.Is(err, rpctypes.ErrGRPCUnhealthy) || errors.Is(err, errSwapUnderWay) || errors.Is(err, errNoSlack)
+	return errors.As(err, new(*uninformedError)) || errors.Is(err, rpctypes.ErrGRPCUnhealthy) || errors.Is(err, errSwapUnderWay) || errors.Is(err, errNoSlack)
 }
 
 func finalize(roster *wire.Roster, atLeast uint32, view View) (Decision, error) {
@@ -65,6 +65,9 @@ func finalize(roster *wire.Roster, atLeast uint32, view View) (Decision, error) 
 	}
 	if to > from {
 		if err := checkReady(roster, to, view); err != nil {
+			return Decision{}, err
+		}
+		if err := checkPastGrowth(roster, view); err != nil {
 			return Decision{}, err
 		}
 	}

@@ -41,6 +41,9 @@ type Config struct {
 	Self *wire.Member
 	// Founders is the roster that this process was started with, or nil.
 	Founders *wire.Roster
+	// Flags and Named are replica.Config's Growth and Named.
+	Flags members.Flags
+	Named []*wire.Member
 	// NewestVersion is the newest cluster version that this program knows.
 	NewestVersion uint32
 	Rand          *rand.Rand
@@ -60,6 +63,9 @@ type Planner struct {
 	term term
 	slow slowTimes
 	zone leaderZone
+
+	mostVoters   uint32 // see MostVoters
+	mostVotersIn *wire.Roster
 }
 
 // term is what a leader knows in its present term.

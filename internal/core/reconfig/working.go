@@ -70,8 +70,30 @@ func (pl *Planner) membersView(v group.View) members.View {
 	for _, p := range v.Peers() {
 		unheard[p.ID] = p.Report.Unheard
 	}
-	return members.View{
+	view := members.View{
 		Active: active, InStep: inStep, Newest: newest, Unheard: unheard, Rand: pl.cfg.Rand,
 		Ready: pl.readyStandbys(v), ClockMillis: v.Store.Clock, UnixMillis: func() int64 { return pl.cfg.TimeOfDay() / 1000 },
 	}
+	if pl.cfg.Flags.Reachable {
+		view.MostVoters = func(id uint64) uint32 {
+			if p := v.Peer(id); p != nil {
+				return p.Report.MostVoters
+			} else if id == v.ID() {
+				return pl.MostVoters(v)
+			}
+			return 0
+		}
+		view.Informed = func(id uint64) bool {
+			return id == v.ID() || active(id) && v.Peer(id).Report.RosterVersion == v.Roster().Version
+		}
+	}
+	return view
+}
+
+// MostVoters is how many voters this replica's flags let the cluster have, or zero for any number. Every replica puts that in its reports.
+func (pl *Planner) MostVoters(v group.View) uint32 {
+	if roster := v.Roster(); roster != pl.mostVotersIn {
+		pl.mostVoters, pl.mostVotersIn = pl.cfg.Flags.MostVoters(roster, v.ID(), pl.cfg.Named), roster
+	}
+	return pl.mostVoters
 }

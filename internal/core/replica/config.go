@@ -37,7 +37,9 @@ type Config struct {
 	KeepRoster func([]byte)
 	// Named is the other members that the flags name, as the founders' roster would have them.
 	Named []*wire.Member
-	// ListenFirst is how long one of at most group.FewVoters waits before it campaigns. Their disks
+	// Growth is what the flags would let this replica do with an old or empty disk.
+	Growth members.Flags
+	// ListenFirst is how long one of at most members.FewVoters waits before it campaigns. Their disks
 	// may be from before others were added, and only those can tell them so.
 	ListenFirst time.Duration
 	// Existing says that the cluster has been founded, so that this replica never helps to found it.

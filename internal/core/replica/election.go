@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/election"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/forks"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -107,7 +108,7 @@ func (r *Replica) tagElection(entries []*raftpb.Entry) {
 	v := r.view()
 	electors := r.election.Electors(v)
 	i := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.raft.Term() })
-	if i < 0 || electors == nil && len(v.Voters()) > group.FewVoters {
+	if i < 0 || electors == nil && len(v.Voters()) > members.FewVoters {
 		return
 	}
 	first := &wire.Entry{Tag: forks.Tag(v, entries[i].GetIndex())}

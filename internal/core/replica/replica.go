@@ -160,7 +160,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.forks = forks.New(cfg.Log)
 	r.rejoin = rejoin.New(rejoin.Config{
 		TrustDisk: cfg.TrustDisk, Continues: cfg.Continues, Record: cfg.Record, KeepRecord: cfg.KeepRecord,
-		Named: cfg.Named, Roster: cfg.Roster, Forks: r.forks, Log: cfg.Log,
+		Named: cfg.Named, Flags: cfg.Growth, Roster: cfg.Roster, Forks: r.forks, Log: cfg.Log,
 	}, now)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
@@ -195,7 +195,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.reconfig = reconfig.New(reconfig.Config{
 		Self: &wire.Member{Name: cfg.Name, Zone: cfg.Zone, ClientUrls: cfg.ClientURLs, Flags: cfg.Flags}, Founders: cfg.Roster,
 		NewestVersion: r.newestVersion, Rand: cfg.Rand, Routes: r.routes, Progress: r.raft.Progress, NextIndex: r.nextIndex,
-		TimeOfDay: cfg.TimeOfDay,
+		TimeOfDay: cfg.TimeOfDay, Flags: cfg.Growth, Named: cfg.Named,
 	})
 	r.gate = serving.New(serving.Config{
 		Process: r.rejoin, Forks: r.forks, Election: r.election, Handover: r.handover,

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
@@ -71,6 +72,7 @@ type Machine struct {
 	withholds, ignores withholding   // of what it sends, and what it is sent
 
 	listenFirst time.Duration // as in replica.Config
+	growth      members.Flags // the same
 
 	record   []byte // in its memory
 	promises promises
@@ -137,7 +139,7 @@ func (m *Machine) start(continues bool) {
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Zone: m.Zone, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits,
 		TrustDisk: c.cfg.TrustDisk, Continues: continues,
-		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, ListenFirst: m.listenFirst,
+		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, Growth: m.growth, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay, TokenSecret: c.newTokenSecret,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(), Scrub: p.scrubber(),

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,7 +40,22 @@ func (p *Process) EvidenceOfLaterCluster(v group.View) string {
 	case recordIsAhead, p.record.wentBack && len(v.Voters()) == 1:
 		return wentBackReason + ", and no voter that it knows of has what it lacks; put the newer one back"
 	}
-	return p.evidenceInFlags(v)
+	return cmp.Or(p.evidenceInFlags(v), p.evidenceOfFewVoters(v))
+}
+
+// evidenceOfFewVoters is the part for one or two voters that have all rebooted. Their cluster may have grown around them with no change
+// of their flags but the one that a sole voter needs for that (members.Flags). One record shows that it has not, since a change takes them all.
+func (p *Process) evidenceOfFewVoters(v group.View) string {
+	remembers := func(peer *group.Peer) bool { return peer.Admitted() || peer.Report.HasRecord }
+	switch voters := len(v.Voters()); {
+	case !p.cfg.Flags.Reachable || p.record.kept || v.CountVoters(remembers) > 0:
+	case voters == 1 && p.cfg.Flags.Existing:
+		return "this sole voter has rebooted, and with --initial-cluster-state existing its data folder may be from before the cluster grew; " +
+			"if the cluster has no other voter, start it without that flag"
+	case voters == members.FewVoters && p.cfg.Forks.Lineage(v).Named():
+		return "both voters have rebooted, and their data folders may be from before the cluster grew; if it has no other voter, nothing can be lost"
+	}
+	return ""
 }
 
 // evidenceInFlags is Doubt's part for flags that show a larger cluster than the roster.
@@ -52,7 +68,7 @@ func (p *Process) evidenceInFlags(v group.View) string {
 		}
 	}
 	switch {
-	case !named.Outnumbered() && len(named.Unknown)+len(absent) < telltaleGrowth:
+	case !named.Outnumbered() && len(named.Unknown)+len(absent) < members.TelltaleGrowth:
 		return ""
 	case named.Unknown == nil:
 		return "--initial-cluster names the learners " + strings.Join(absent, ", ") + ", which cannot be reached, and may be voters by now"
@@ -78,7 +94,7 @@ func (p *Process) named(v group.View) members.Named {
 // voter asks for itself, by the same roster. The one that started last then has word from after the last disk was lost.
 func evidenceOfSwaps(v group.View) string {
 	switch {
-	case len(v.Voters()) <= group.FewVoters:
+	case len(v.Voters()) <= members.FewVoters:
 		return ""
 	case v.Self().GetStandby() && !v.RosterIsRecent(): // Its leader may be gone already.
 		return "the log has changes of the voters that it has yet to apply"
@@ -250,6 +266,6 @@ func (p *Process) KnownLoss(v group.View, voters []*group.Peer) string {
 
 // NoteLaterRoster is told that a later roster exists. Among few voters every change takes them all, so a log without it has gone back.
 func (p *Process) NoteLaterRoster(v group.View) Decision {
-	needed := v.Votes() && len(v.Voters()) <= group.FewVoters && p.cfg.Forks.Lineage(v).Named()
+	needed := v.Votes() && len(v.Voters()) <= members.FewVoters && p.cfg.Forks.Lineage(v).Named()
 	return Decision{MarkDiskOld: needed && !p.Admitted() && !v.HasUnappliedChange(v.Roster().Version)}
 }

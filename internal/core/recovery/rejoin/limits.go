@@ -18,6 +18,3 @@ const (
 	// It allows them to notice a dead leader and elect another.
 	stillAfter = 2 * group.LeaderTimeout
 )
-
-// telltaleGrowth is how many more voters it takes for a quorum of the former ones to be a minority.
-const telltaleGrowth = 2

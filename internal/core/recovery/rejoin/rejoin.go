@@ -45,6 +45,7 @@ type Config struct {
 	Record               []byte
 	KeepRecord           func([]byte) (failed bool)
 	Named                []*wire.Member
+	Flags                members.Flags
 	Roster               *wire.Roster
 
 	Forks *forks.Guard
@@ -150,6 +151,7 @@ func (p *Process) Describe(v group.View, report *wire.Report, diskShowsNoLoss bo
 	report.Resumed = p.standing.resumed
 	report.NoKnownLoss = diskShowsNoLoss && !p.lostEntries(v)
 	report.RecordedPosition = p.recordedPosition(v)
+	report.HasRecord = p.record.kept && !p.Admitted()
 	report.EvidenceOfLaterCluster = p.EvidenceOfLaterCluster(v)
 	report.KnowsAllMarks = p.KnowsAllMarks(v)
 }

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/cgroup"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/network"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
@@ -86,8 +87,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err == nil && c.Secure {
 		err = c.makeKeys()
 	}
-	if err == nil && c.Scenario.Replicas == 1 {
-		err = c.replicas[0].initFolder()
+	for i := 0; err == nil && c.Scenario.Replicas <= members.FewVoters && i < c.Scenario.Replicas; i++ {
+		err = c.replicas[i].initFolder()
 	}
 	for i := 0; i < c.Scenario.Replicas && err == nil; i++ {
 		r := c.replicas[i]

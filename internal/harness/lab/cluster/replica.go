@@ -85,7 +85,7 @@ func (r *replica) memoryDir() string {
 	return fmt.Sprintf("/dev/shm/steadyhand-lab-%.8x", sha256.Sum256([]byte(r.volume.Data)))
 }
 
-// initFolder lets a sole member found its cluster. A server that has no command serve is not Steadyhand, and needs nothing.
+// initFolder lets one of few members found its cluster. A server that has no command serve is not Steadyhand, and needs nothing.
 func (r *replica) initFolder() error {
 	argv := r.argv()
 	command := slices.Index(r.cluster.Server, "serve")
