@@ -1,11 +1,14 @@
 package salvage
 
 import (
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -39,5 +42,26 @@ func TestAWriteThatOnlyTheOmittedCommandMadeFailIsListed(t *testing.T) {
 		}
 		first.Close()
 		st.Close()
+	}
+}
+
+// B2317
+func TestAWriteThatAPrefixsQuotaRefusedIsListed(t *testing.T) {
+	first, st := newFirstRun(), store.New()
+	defer first.Close()
+	defer st.Close()
+	first.logEntry(0, &wire.Entry{Change: &wire.Change{Roster: &wire.Roster{Version: 1, Members: []*wire.Member{{Id: 1}}, ClusterVersion: version.Fourth}}})
+	first.log(0, command(api.Op_OP_QUOTA_SET, &api.Quota{Prefix: []byte("team/"), Keys: 1}))
+	first.log(0)
+	first.log(0, put("team/winner", 0))
+	first.log(1, put("team/refused", 0))
+	first.log(2)
+	first.log(0)
+	report := first.salvage(t, st, first.places[1])
+	if get(t, first.Store, "team/refused") != nil || get(t, st, "team/refused") == nil {
+		t.Error("the write should fail at first, and run in the salvage")
+	}
+	if len(report.mayDiffer) != 1 || !strings.Contains(report.mayDiffer[0].Note, "refused before") {
+		t.Errorf("the salvage lists %v", report.mayDiffer)
 	}
 }

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -36,7 +39,8 @@ type replay struct {
 	lastGuess store.Place    // since a leader's revision was last compared
 	overshot  bool
 
-	missingBytes int64 // the most that the omitted commands, and those that rest on them, took of the quota
+	missingBytes int64         // the most that the omitted commands, and those that rest on them, took of the quota
+	quotas       *quota.Report // only their prefixes are kept up to date
 }
 
 // maxPasses is how many passes may overshoot before no more is guessed of later writes.
@@ -106,7 +110,7 @@ func (r *replay) apply(raw *raftpb.Entry) {
 		s := step{place: here, op: c.GetOp(), footprint: footprintOf(c), omitted: r.noteOmission(here), err: result.Err, rules: e.GetRules()}
 		s.identity, s.rationed = identity{c.GetSession(), c.GetSequence()}, result.Excess > 0
 		r.noteEnded(&s, before)
-		s.refusable = s.refusable || r.store.Quota()-r.store.Bytes() < r.missingBytes
+		s.refusable = s.refusable || r.store.Quota()-r.store.Bytes() < r.missingBytes || r.sharesQuota(s)
 		if s.omitted || r.tracer.mayBeUndone(s) {
 			r.missingBytes += int64(len(c.GetBody()))
 		}
@@ -127,6 +131,20 @@ func (r *replay) apply(raw *raftpb.Entry) {
 	for r.store.CollectGarbage(tidyBudget) {
 	}
 	r.compareRevision(here.Index)
+}
+
+// sharesQuota reports whether a step writes under a prefix with a quota, of which the first run may have used more.
+func (r *replay) sharesQuota(s step) bool {
+	if r.quotas == nil || quota.IsCommand(s.op) {
+		r.quotas = r.store.LeaseView().Quotas()
+	}
+	return slices.ContainsFunc(r.quotas.Quotas, func(q quota.Standing) bool {
+		if q.Prefix == "" || q.WarnOnly || !slices.ContainsFunc(s.writes, func(w keyRange) bool { return strings.HasPrefix(w.key, q.Prefix) }) {
+			return false
+		}
+		under := keyRange{q.Prefix, clientv3.GetPrefixRangeEnd(q.Prefix)}
+		return r.tracer.touched.overlaps(under) || r.tracer.tainted.overlaps(under)
+	})
 }
 
 // noteEnded gives a step that ends leases the keys that have gone since a revision.

@@ -43,15 +43,19 @@ func newFirstRun() *firstRun { return &firstRun{Store: store.New(), revisions: [
 
 // log applies an entry that was proposed while so many others were in flight.
 func (r *firstRun) log(inFlight int, commands ...*api.Command) {
-	index, applied := uint64(len(r.entries)+1), max(len(r.entries)-inFlight, 0)
 	e := &wire.Entry{
-		Rules: version.Rules, LeaderApplied: uint64(applied), LeaderRevision: r.revisions[applied], MaxCost: r.maxCost,
 		Batches: []*wire.Batch{{Incarnation: 1, Commands: commands, CostAllowance: store.OrdinaryAllowance}},
 		Tick:    &wire.Tick{FromMs: r.Clock(), ElapsedMs: 400, QuotaBytes: r.quotaBytes, HistoryBytes: r.historyBytes},
 	}
 	if len(commands) == 0 {
 		e.Batches = nil
 	}
+	r.logEntry(inFlight, e)
+}
+
+func (r *firstRun) logEntry(inFlight int, e *wire.Entry) {
+	index, applied := uint64(len(r.entries)+1), max(len(r.entries)-inFlight, 0)
+	e.Rules, e.LeaderApplied, e.LeaderRevision, e.MaxCost = version.Rules, uint64(applied), r.revisions[applied], r.maxCost
 	data, _ := e.MarshalVT()
 	r.entries = append(r.entries, &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data})
 	r.Apply(index, 1, e, func(_ *wire.Batch, i int, _ store.Result) {
