@@ -27,7 +27,8 @@ type LogPosition struct {
 	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Revision int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Hash     uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"` // of the whole replicated state
-	// When one replica applied the entry, by its own clock. The entry had been committed by then.
+	// From a replica, when it applied the entry, which may be long after the commit. An archive has instead when the leader
+	// proposed the entry, if the entry says so.
 	UnixMicros    int64 `protobuf:"varint,4,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -223,7 +224,9 @@ type LogPiece struct {
 	CurrentUnixMicros int64          `protobuf:"varint,3,opt,name=current_unix_micros,json=currentUnixMicros,proto3" json:"current_unix_micros,omitempty"`
 	Entries           []*LoggedEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Authentication is on. The entries may then hold the tickets of locks, each of which deletes its key without a credential.
-	AuthEnabled   bool `protobuf:"varint,5,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	AuthEnabled bool `protobuf:"varint,5,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	// With current_unix_micros: the replica's lineage after the last entry, as in a Status.
+	Lineage       []byte `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +296,13 @@ func (x *LogPiece) GetAuthEnabled() bool {
 	return false
 }
 
+func (x *LogPiece) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // A LogSource says whose log a stream has.
 type LogSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,12 +366,13 @@ func (x *LogSource) GetAncestry() []uint64 {
 
 // An ArchiveReport tells a replica what to show in its status and metrics.
 type ArchiveReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Newest        *LogPosition           `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                            // the newest restorable moment; absent before the first
-	FlushEvery    int64                  `protobuf:"varint,3,opt,name=flush_every,json=flushEvery,proto3" json:"flush_every,omitempty"` // in nanoseconds
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	History        uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Newest         *LogPosition           `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                                        // the newest restorable moment; absent before the first
+	FlushEvery     int64                  `protobuf:"varint,3,opt,name=flush_every,json=flushEvery,proto3" json:"flush_every,omitempty"`             // in nanoseconds
+	BackupsFailing bool                   `protobuf:"varint,4,opt,name=backups_failing,json=backupsFailing,proto3" json:"backups_failing,omitempty"` // no attempt at a backup has succeeded for a minute
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveReport) Reset() {
@@ -415,14 +426,22 @@ func (x *ArchiveReport) GetFlushEvery() int64 {
 	return 0
 }
 
+func (x *ArchiveReport) GetBackupsFailing() bool {
+	if x != nil {
+		return x.BackupsFailing
+	}
+	return false
+}
+
 // ArchiveVitals are what a replica makes of those reports.
 type ArchiveVitals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Newest        *LogPosition           `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
-	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // of that moment, or else of the first report, in nanoseconds
-	Overdue       bool                   `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Newest         *LogPosition           `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	Age            int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // of that moment, or else of the first report, in nanoseconds
+	Overdue        bool                   `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	BackupsFailing bool                   `protobuf:"varint,4,opt,name=backups_failing,json=backupsFailing,proto3" json:"backups_failing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveVitals) Reset() {
@@ -476,12 +495,20 @@ func (x *ArchiveVitals) GetOverdue() bool {
 	return false
 }
 
+func (x *ArchiveVitals) GetBackupsFailing() bool {
+	if x != nil {
+		return x.BackupsFailing
+	}
+	return false
+}
+
 // An ArchiveReportResponse says how suitable the replica is as a source of the log.
 type ArchiveReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HasQuorum     bool                   `protobuf:"varint,1,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
 	Slow          bool                   `protobuf:"varint,2,opt,name=slow,proto3" json:"slow,omitempty"`
 	Leader        bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Notice        []byte                 `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"` // a Notice, with just what a Directory needs to follow the members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +564,13 @@ func (x *ArchiveReportResponse) GetLeader() bool {
 	return false
 }
 
+func (x *ArchiveReportResponse) GetNotice() []byte {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
 var File_api_archive_proto protoreflect.FileDescriptor
 
 const file_api_archive_proto_rawDesc = "" +
@@ -557,32 +591,36 @@ const file_api_archive_proto_rawDesc = "" +
 	"\n" +
 	"LogRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x121\n" +
-	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\"\xfa\x01\n" +
+	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\"\x94\x02\n" +
 	"\bLogPiece\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.steadyhand.api.LogSourceR\x06source\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x05after\x12.\n" +
 	"\x13current_unix_micros\x18\x03 \x01(\x03R\x11currentUnixMicros\x125\n" +
 	"\aentries\x18\x04 \x03(\v2\x1b.steadyhand.api.LoggedEntryR\aentries\x12!\n" +
-	"\fauth_enabled\x18\x05 \x01(\bR\vauthEnabled\"`\n" +
+	"\fauth_enabled\x18\x05 \x01(\bR\vauthEnabled\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\fR\alineage\"`\n" +
 	"\tLogSource\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x1a\n" +
-	"\bancestry\x18\x03 \x03(\x06R\bancestry\"\x7f\n" +
+	"\bancestry\x18\x03 \x03(\x06R\bancestry\"\xa8\x01\n" +
 	"\rArchiveReport\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x123\n" +
 	"\x06newest\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x06newest\x12\x1f\n" +
 	"\vflush_every\x18\x03 \x01(\x03R\n" +
-	"flushEvery\"p\n" +
+	"flushEvery\x12'\n" +
+	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\"\x99\x01\n" +
 	"\rArchiveVitals\x123\n" +
 	"\x06newest\x18\x01 \x01(\v2\x1b.steadyhand.api.LogPositionR\x06newest\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\aoverdue\x18\x03 \x01(\bR\aoverdue\"b\n" +
+	"\aoverdue\x18\x03 \x01(\bR\aoverdue\x12'\n" +
+	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\"z\n" +
 	"\x15ArchiveReportResponse\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x12\n" +
 	"\x04slow\x18\x02 \x01(\bR\x04slow\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\bR\x06leaderB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x06leader\x18\x03 \x01(\bR\x06leader\x12\x16\n" +
+	"\x06notice\x18\x04 \x01(\fR\x06noticeB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_archive_proto_rawDescOnce sync.Once

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/internal/backup/archive"
 	"github.com/quarrystone/steadyhand/internal/backup/bucket"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 )
 
 func init() {
@@ -28,15 +30,38 @@ func registerRecipients(cmd *cobra.Command, recipients *[]string) {
 	cmd.Flags().StringArrayVar(recipients, "encrypt-to", nil, "encrypt to this public key, which age-keygen prints; if it is repeated, any of the private keys can decrypt")
 }
 
-func registerIdentity(cmd *cobra.Command, file *string) {
-	cmd.Flags().StringVar(file, "identity", "", "decrypt with the private key in this file, as age-keygen writes it")
+// identityFlags say how a command decrypts what it reads.
+type identityFlags struct {
+	file             string
+	allowUnencrypted bool
 }
 
-func openArchive(url string, recipients []string, identityFile string) (a archive.Archive, err error) {
-	if a.Keys, err = bucket.NewKeys(recipients, identityFile); err == nil {
-		a.Bucket, err = bucket.Open(url, os.Getenv)
+func (f *identityFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.file, "identity", "", "decrypt with the private key in this file, as age-keygen writes it")
+	cmd.Flags().BoolVar(&f.allowUnencrypted, "allow-unencrypted", false, "with --identity, also accept what is not encrypted")
+}
+
+func (f *identityFlags) keys() (bucket.Keys, error) {
+	keys, err := bucket.NewKeys(nil, f.file)
+	keys.AllowUnencrypted = f.allowUnencrypted
+	return keys, err
+}
+
+// reloading returns a function that gives the flags with their TLS files as they are now, which it rereads until ctx ends.
+func reloading(ctx context.Context, flags clusterFlags, log *slog.Logger) (func() *clusterFlags, error) {
+	if flags.tls == nil || flags.files.InsecureSkipVerify { // etcd's library rereads a client's own certificate.
+		return func() *clusterFlags { return &flags }, nil
 	}
-	return a, err
+	keys, err := secure.Load(secure.Settings{TrustedCAFile: flags.files.TrustedCAFile, CertFile: flags.files.CertFile, KeyFile: flags.files.KeyFile}, log)
+	if err != nil {
+		return nil, err
+	}
+	go keys.Watch(ctx)
+	return func() *clusterFlags {
+		present := flags
+		present.tls = keys.ClientConfig()
+		return &present
+	}, nil
 }
 
 func archiveCommand() *cobra.Command {
@@ -44,7 +69,7 @@ func archiveCommand() *cobra.Command {
 	var to string
 	var recipients []string
 	var allowUnencrypted bool
-	s := saver{stderr: io.Discard}
+	var cluster clusterFlags
 	cmd := &cobra.Command{
 		Use:   "archive --to URL",
 		Short: "Keep backups and the log between them, so that any moment can be restored",
@@ -60,25 +85,34 @@ With authentication on, it needs the root role and --encrypt-to. See docs/backup
 			if min(archiver.FlushEvery, archiver.BackupEvery, archiver.Keep) < 10*time.Millisecond {
 				return errors.New("--flush-interval, --backup-interval and --keep must be at least 10ms")
 			}
-			if err := s.target.check(); err != nil {
+			if err := cluster.check(); err != nil {
 				return err
 			}
-			if archiver.Archive, err = openArchive(to, recipients, ""); err != nil {
+			if archiver.Keys, err = bucket.NewKeys(recipients, ""); err != nil {
 				return err
 			}
-			if s.target.mixed(cmd.Context()) {
+			if archiver.Bucket, err = bucket.Open(to, os.Getenv); err != nil {
+				return err
+			}
+			if cluster.mixed(cmd.Context()) {
 				return errMixed
 			}
-			archiver.Cluster, archiver.Log = s.target.config(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			archiver.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			present, err := reloading(cmd.Context(), cluster, archiver.Log)
+			if err != nil {
+				return err
+			}
+			archiver.Cluster = func() clientv3.Config { return present().config() }
 			archiver.RefusesAuth = len(recipients) == 0 && !allowUnencrypted
 			archiver.Backup = func(ctx context.Context, endpoint string, w io.Writer) (snapshot.Summary, error) {
+				s := saver{target: *present(), stderr: io.Discard}
 				saved, err := s.fetch(ctx, endpoint, w)
 				return saved.Summary, err
 			}
 			return archiver.Run(cmd.Context())
 		},
 	}
-	s.target.register(cmd, time.Second)
+	cluster.register(cmd, time.Second)
 	registerRecipients(cmd, &recipients)
 	flags := cmd.Flags()
 	flags.StringVar(&to, "to", "", "a folder, or s3://BUCKET/PREFIX")

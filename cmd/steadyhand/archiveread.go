@@ -3,10 +3,13 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -15,23 +18,32 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/backup/archive"
+	"github.com/quarrystone/steadyhand/internal/backup/bucket"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 // archiveFlags say which archive a command reads.
-type archiveFlags struct{ from, identity string }
+type archiveFlags struct {
+	from     string
+	identity identityFlags
+}
 
 func (f *archiveFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.from, "from", "", "the archive: a folder, or s3://BUCKET/PREFIX")
 }
 
-func (f *archiveFlags) open() (archive.Archive, error) {
+func (f *archiveFlags) open() (a archive.Archive, err error) {
 	if f.from == "" {
 		return archive.Archive{}, errors.New("give the archive with --from: a folder, or s3://BUCKET/PREFIX")
 	}
-	return openArchive(f.from, nil, f.identity)
+	if a.Keys, err = f.identity.keys(); err == nil {
+		a.Bucket, err = bucket.Open(f.from, os.Getenv)
+	}
+	return a, err
 }
 
 // momentFlags say which moment of an archive a command rebuilds.
@@ -43,7 +55,7 @@ type momentFlags struct {
 
 func (f *momentFlags) register(cmd *cobra.Command) {
 	f.archiveFlags.register(cmd)
-	registerIdentity(cmd, &f.identity)
+	f.identity.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.at, "at", "", "the archive's state at this time, such as 2027-01-31T09:30:00Z (default: its newest)")
 	flags.Int64Var(&f.revision, "revision", 0, "the archive's state at this revision")
@@ -67,7 +79,7 @@ func (f *momentFlags) target(cmd *cobra.Command) (t archive.Target, err error) {
 }
 
 // load fills an empty store, unless accept refuses the cluster that the archive is of.
-func (f *momentFlags) load(cmd *cobra.Command, st *store.Store, accept func(clusterID uint64) error) (*archive.History, archive.Position, error) {
+func (f *momentFlags) load(cmd *cobra.Command, st *store.Store, accept func(*archive.Plan) error) (*archive.History, archive.Position, error) {
 	target, err := f.target(cmd)
 	if err != nil {
 		return nil, archive.Position{}, err
@@ -78,16 +90,18 @@ func (f *momentFlags) load(cmd *cobra.Command, st *store.Store, accept func(clus
 	}
 	plan, err := a.Plan(cmd.Context(), target)
 	if err == nil {
-		err = accept(plan.History.Head.ClusterID)
+		err = accept(plan)
 	}
 	if err != nil {
 		return nil, archive.Position{}, fmt.Errorf("%s: %w", f.from, err)
 	}
 	bar := newByteBar(cmd.ErrOrStderr(), "replaying", plan.Bytes())
-	defer bar.Close()
 	at, err := plan.Restore(cmd.Context(), st, bar)
-	if err != nil {
+	if bar.Close(); err != nil {
 		err = fmt.Errorf("%s: %w", f.from, cmp.Or(cmd.Context().Err(), err))
+	} else if plan.Inexact {
+		cmd.PrintErrf("Warning: this part of the archive dates each write by when one replica applied it. If that replica was behind, "+
+			"revision %d lacks writes that were acknowledged before --at. Give further restores --revision, so that all get the same state.\n", at.Revision)
 	}
 	return plan.History, at, err
 }
@@ -161,7 +175,7 @@ func archiveVerifyCommand() *cobra.Command {
 			"the hash that it had in the cluster. This takes as much memory as a replica's data.\n\n" + s3Help,
 		PostRun: func(cmd *cobra.Command, _ []string) { cmd.PrintErrln("Every moment that is listed can be restored.") },
 	}
-	registerIdentity(cmd, &f.identity)
+	f.identity.register(cmd)
 	return inspectCommand(cmd, &f, func(a archive.Archive, h *archive.History) error {
 		st, closeStore := node.NewOfflineStore()
 		defer closeStore()
@@ -174,7 +188,7 @@ func archiveVerifyCommand() *cobra.Command {
 func archiveGetCommand() *cobra.Command {
 	var f momentFlags
 	var cluster clusterFlags
-	var putBack, asJSON bool
+	var putBack, otherCluster, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "get --from URL [--at TIME] PREFIX",
 		Short: "Print the keys under a prefix as they were, or put the missing ones back",
@@ -183,7 +197,8 @@ For keys that were deleted, give a moment before the deletion, with --at or --re
 
 With --put-back, write those that the running cluster lacks instead. A key is created only if it is
 still absent, so nothing is overwritten, and the command can be repeated. Keys that had leases are
-listed and left out, so that no dead worker's lock returns.
+listed and left out, so that no dead worker's lock returns. Keys that the cluster refuses are listed
+too, and the exit code is then 1.
 
 ` + s3Help,
 		Args: cobra.ExactArgs(1),
@@ -193,7 +208,12 @@ listed and left out, so that no dead worker's lock returns.
 			}
 			st, closeStore := node.NewOfflineStore()
 			defer closeStore()
-			_, at, err := f.load(cmd, st, func(uint64) error { return nil })
+			_, at, err := f.load(cmd, st, func(plan *archive.Plan) error {
+				if !putBack || otherCluster {
+					return nil
+				}
+				return keepEndpointsOf(cmd.Context(), plan, &cluster)
+			})
 			if err != nil {
 				return err
 			}
@@ -214,6 +234,7 @@ listed and left out, so that no dead worker's lock returns.
 	f.register(cmd)
 	cluster.register(cmd, 2*time.Second)
 	cmd.Flags().BoolVar(&putBack, "put-back", false, "create the keys that the cluster at --endpoints lacks")
+	cmd.Flags().BoolVar(&otherCluster, "other-cluster", false, "let --put-back write to a cluster that is not the archive's, and was not restored from it")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON for each key, with the key and its value in base64")
 	cmd.MarkFlagsMutuallyExclusive("put-back", "json")
 	return cmd
@@ -232,8 +253,34 @@ func printKeys(to io.Writer, kvs []*mvccpb.KeyValue, asJSON bool) error {
 	return out.Flush()
 }
 
+// keepEndpointsOf drops the endpoints that do not say which cluster they are in, and fails if any is in another than the plan's.
+func keepEndpointsOf(ctx context.Context, plan *archive.Plan, cluster *clusterFlags) error {
+	var known []string
+	failures := errors.New("no endpoint has said which cluster it is in")
+	for _, a := range survey.Glance(ctx, cluster.endpoints, cluster.access(), cluster.timeout) {
+		switch ancestry := a.Status.GetAncestry(); {
+		case len(ancestry) == 0:
+			failures = errors.Join(failures, a.Err)
+		case plan.IsOf(ancestry):
+			known = append(known, a.Endpoint)
+		default:
+			return fmt.Errorf("%s is not in the cluster that was archived, or in one that was restored from it: "+
+				"check --endpoints, or give --other-cluster", a.Endpoint)
+		}
+	}
+	if cluster.endpoints = known; len(known) == 0 {
+		return failures
+	}
+	return nil
+}
+
 func putKeysBack(cmd *cobra.Command, cluster *clusterFlags, kvs []*mvccpb.KeyValue) error {
-	cli, err := cluster.connect(cmd.Context())
+	if cluster.mixed(cmd.Context()) {
+		return errMixed
+	}
+	cfg := cluster.config()
+	cfg.MaxCallSendMsgSize = math.MaxInt32 // The cluster says what is too large.
+	cli, err := client.New(cfg)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ const etcdDefaultQuota = 2 << 30
 
 func exportCommand() *cobra.Command {
 	var asJSON, keepRevisions bool
-	var identity string
+	var identity identityFlags
 	cmd := &cobra.Command{
 		Use:   "export BACKUP FILE",
 		Short: "Turn a backup into a snapshot of etcd",
@@ -53,7 +53,7 @@ func exportCommand() *cobra.Command {
 			return loaded.print(cmd, asJSON, "Wrote "+to+", for `etcdutl snapshot restore`")
 		},
 	}
-	registerIdentity(cmd, &identity)
+	identity.register(cmd)
 	cmd.Flags().BoolVar(&keepRevisions, "keep-revisions", false, keepRevisionsHelp)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrystone/steadyhand/internal/backup/archive"
 	"github.com/quarrystone/steadyhand/internal/backup/etcdimport"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -134,7 +135,7 @@ func restoreCommand() *cobra.Command {
 				if len(args) == 1 {
 					return loadBackup(cmd, args[0], moment.identity, st, accept)
 				}
-				history, at, err := moment.load(cmd, st, accept)
+				history, at, err := moment.load(cmd, st, func(plan *archive.Plan) error { return accept(plan.History.Head.ClusterID) })
 				if err != nil {
 					return backup{}, err
 				}

@@ -264,8 +264,10 @@ func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ b
 		n, err := stream.Snapshot.Read(b)
 		stalled.Stop() // this machine's disk may take its time
 		_, _ = bar.Write(b[:n])
-		_, writeErr := file.Write(b[:n])
-		return n, cmp.Or(writeErr, err)
+		if _, err := file.Write(b[:n]); err != nil {
+			return 0, err // A reader that has got all that it asked for may drop an error beside the bytes.
+		}
+		return n, err
 	}))
 	if err != nil {
 		return backup{}, err
@@ -284,7 +286,7 @@ func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
 
 func verifyCommand() *cobra.Command {
 	var asJSON bool
-	var identity string
+	var identity identityFlags
 	cmd := &cobra.Command{
 		Use:     "verify FILE",
 		Aliases: []string{"status"},
@@ -301,14 +303,14 @@ func verifyCommand() *cobra.Command {
 			return loaded.print(cmd, asJSON, args[0]+" is sound")
 		},
 	}
-	registerIdentity(cmd, &identity)
+	identity.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd
 }
 
 // loadBackup fills an empty store, unless accept refuses the cluster that the backup is of.
-func loadBackup(cmd *cobra.Command, path, identityFile string, st *store.Store, accept func(clusterID uint64) error) (b backup, err error) {
-	keys, err := bucket.NewKeys(nil, identityFile)
+func loadBackup(cmd *cobra.Command, path string, identity identityFlags, st *store.Store, accept func(clusterID uint64) error) (b backup, err error) {
+	keys, err := identity.keys()
 	if err != nil {
 		return b, err
 	}

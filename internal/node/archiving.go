@@ -56,6 +56,7 @@ func (n *node) SendLog(ctx context.Context, credential []byte, req *api.LogReque
 		}
 		if owed && read.Level {
 			piece.CurrentUnixMicros, owed = confirmedAt.UnixMicro(), false
+			piece.Lineage, _ = read.Lineage.Encode().MarshalVT() // It cannot fail.
 		}
 		req = &api.LogRequest{History: read.Source.History, After: read.After}
 		for _, e := range read.Entries {
@@ -106,9 +107,15 @@ func (n *node) NoteArchive(ctx context.Context, credential []byte, report *api.A
 	}
 	st, _ := n.Status()
 	n.archiveHealth.Note(report, time.Now())
+	notice := &api.Notice{ClusterId: st.ClusterID, HistoryId: st.HistoryID, Serving: st.Serving, Leader: st.Leader, Applied: st.Applied}
+	for _, m := range st.Members {
+		notice.Members = append(notice.Members, &api.Member{Id: m.ID, ClientUrls: m.ClientURLs, Learner: m.Learner, Standby: m.Standby})
+	}
+	encoded, err := notice.MarshalVT()
 	return &api.ArchiveReportResponse{
+		Notice:    encoded,
 		HasQuorum: st.Serving && !st.CutOff && st.Leader != 0,
 		Slow:      st.Behind || slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Slow != "" }),
 		Leader:    st.Leader == st.MemberID,
-	}, nil
+	}, err
 }

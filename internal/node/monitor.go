@@ -120,6 +120,8 @@ func (n *node) addTroubles(v *api.Vitals, status *service.Status) {
 	}
 	if v.Archive = n.archiveHealth.Vitals(status.HistoryID, time.Now()); v.Archive.GetOverdue() {
 		v.Troubles = append(slices.Clip(v.Troubles), "the archive is over a minute behind, and the archiver's log says why")
+	} else if v.Archive.GetBackupsFailing() {
+		v.Troubles = append(slices.Clip(v.Troubles), "the archiver's backups are failing, and its log says why")
 	}
 	if damage := n.describeDamage(); damage != "" {
 		v.Troubles = append(slices.Clip(v.Troubles), damage)

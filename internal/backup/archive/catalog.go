@@ -13,7 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/bucket"
@@ -50,6 +51,8 @@ type Head struct {
 	ClusterID uint64       `json:"cluster_id,string"`
 	Ancestry  api.Ancestry `json:"ancestry"`
 	Newest    Position     `json:"newest"` // zero while nothing is restorable
+	// Lineage is the cluster's, as of Newest or a little earlier. It outlasts the log, and shows whether a cluster continues this history.
+	Lineage []byte `json:"lineage,omitempty"`
 }
 
 // A Span is a stretch of a history in which every moment can be restored.
@@ -78,22 +81,19 @@ type segment struct {
 }
 
 type gap struct {
-	name string
-	from Position
+	name   string
+	from   Position
+	parted bool
 }
 
 // Histories lists the archive, with the history that ends last at the end. It needs no key.
 func (a Archive) Histories(ctx context.Context) (histories []*History, _ error) {
-	folders, err := a.Bucket.List(ctx, "")
+	ids, err := a.historyIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, folder := range folders {
-		id, err := strconv.ParseUint(strings.TrimSuffix(folder.Name, "/"), 16, 64)
-		if err != nil || folder.Name != folderOf(id) {
-			continue // The archive may share its place.
-		}
-		h, err := a.history(ctx, id)
+	for _, id := range ids {
+		h, err := a.history(ctx, id, a.listAll)
 		if err != nil {
 			return nil, err
 		}
@@ -105,13 +105,32 @@ func (a Archive) Histories(ctx context.Context) (histories []*History, _ error) 
 	return histories, nil
 }
 
+func (a Archive) historyIDs(ctx context.Context) (ids []uint64, _ error) {
+	folders, err := a.Bucket.List(ctx, "")
+	for _, folder := range folders {
+		id, malformed := strconv.ParseUint(strings.TrimSuffix(folder.Name, "/"), 16, 64)
+		if malformed == nil && folder.Name == folderOf(id) { // The archive may share its place.
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
 // history lists one history. A listing is not atomic: it can show a backup's marker and miss the backup's other objects,
 // which an archiver was deleting or writing just then. So a listing that shows damage counts only if it continues the one before.
-func (a Archive) history(ctx context.Context, id uint64) (*History, error) {
+//
+// The head is read before the listing, which then has all that the head needs, unless retention has overtaken it.
+func (a Archive) history(ctx context.Context, id uint64, list func(context.Context, *History) error) (*History, error) {
 	for earlier := (*History)(nil); ; {
-		h, err := a.listHistory(ctx, id)
-		if err != nil || h.Problems() == nil || earlier != nil && h.continues(earlier) {
-			return h, err
+		h, err := a.readHead(ctx, id)
+		if err == nil {
+			err = list(ctx, h)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if h.findSpans(); len(h.listed) == 0 && h.headErr != nil || h.Problems() == nil || earlier != nil && h.continues(earlier) {
+			return h, nil
 		}
 		earlier = h
 	}
@@ -128,31 +147,62 @@ func (h *History) continues(earlier *History) bool {
 	return maps.Equal(kept, earlier.listed)
 }
 
-// listHistory reads the head before the listing, which then has all that the head needs, unless retention has overtaken it.
-func (a Archive) listHistory(ctx context.Context, id uint64) (*History, error) {
+// readHead returns a history that has yet to be listed.
+func (a Archive) readHead(ctx context.Context, id uint64) (*History, error) {
 	h := &History{ID: id, listed: map[string]bool{}, states: map[string]int64{}}
-	body, err := a.readMarker(ctx, folderOf(id)+newestName)
+	body, err := a.readMarker(ctx, headName(id))
 	switch {
 	case errors.Is(err, ErrDamaged):
 		h.headErr = err
 	case err != nil:
 		return nil, err
 	case json.Unmarshal(body, &h.Head) != nil:
-		h.headErr = damage("%s is malformed", folderOf(id)+newestName)
+		h.headErr = damage("%s is malformed", headName(id))
 	}
-	objects, err := a.Bucket.List(ctx, folderOf(id))
-	if err != nil {
-		return nil, err
+	return h, nil
+}
+
+func (a Archive) listAll(ctx context.Context, h *History) error {
+	objects, err := a.Bucket.List(ctx, folderOf(h.ID))
+	h.addAll(objects)
+	return err
+}
+
+// listRecent makes it seem that the history begins at its newest backup. It does not list the segments before that, which are nearly all.
+func (a Archive) listRecent(ctx context.Context, h *History) error {
+	var before, after []bucket.Object
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		before, err = a.Bucket.ListBetween(ctx, folderOf(h.ID), "", beforeSegments)
+		return err
+	})
+	listing.Go(func() (err error) {
+		after, err = a.Bucket.ListBetween(ctx, folderOf(h.ID), afterSegments, "")
+		return err
+	})
+	err := listing.Wait()
+	if h.addAll(slices.Concat(before, after)); err != nil || len(h.bases) == 0 {
+		return err
 	}
+	h.bases = []base{slices.MaxFunc(h.bases, compareBases)}
+	segments, err := a.Bucket.ListBetween(ctx, folderOf(h.ID), fmt.Sprintf("%s%020d", beforeSegments, h.bases[0].at.Index+1), afterSegments)
+	h.addAll(segments)
+	return err
+}
+
+func (h *History) addAll(objects []bucket.Object) {
 	for _, o := range objects {
-		if h.Bytes += o.Bytes; strings.HasSuffix(o.Name, snapshot.PartSuffix) {
+		h.Bytes += o.Bytes
+		switch {
+		case strings.HasSuffix(o.Name, snapshot.PartSuffix):
 			h.parts = append(h.parts, o.Name)
-		} else if h.listed[o.Name] = true; !h.add(o) {
-			h.strays = append(h.strays, o.Name)
+		case strings.HasPrefix(o.Name, folderOf(h.ID)+"."): // File managers and NFS leave such files.
+		default:
+			if h.listed[o.Name] = true; !h.add(o) {
+				h.strays = append(h.strays, o.Name)
+			}
 		}
 	}
-	h.findSpans()
-	return h, nil
 }
 
 // open returns an object's stored bytes.
@@ -194,7 +244,7 @@ func (h *History) add(o bucket.Object) (known bool) {
 	kind, text, _ := strings.Cut(strings.TrimPrefix(o.Name, folderOf(h.ID)), "-")
 	at, rest, err := parsePosition(text)
 	switch {
-	case o.Name == folderOf(h.ID)+newestName:
+	case o.Name == headName(h.ID):
 	case kind == stateKind:
 		h.states[o.Name] = o.Bytes
 	case err != nil:
@@ -202,7 +252,7 @@ func (h *History) add(o bucket.Object) (known bool) {
 	case kind == baseKind || kind == startKind:
 		h.bases = append(h.bases, base{name: o.Name, state: stateName(h.ID, rest), at: at, starts: kind == startKind})
 	case kind == gapKind:
-		h.gaps = append(h.gaps, gap{o.Name, at})
+		h.gaps = append(h.gaps, gap{o.Name, at, rest == partedSuffix})
 	case kind == logKind:
 		after, err := strconv.ParseUint(rest, 10, 64)
 		if err != nil {
@@ -217,8 +267,12 @@ func (h *History) add(o bucket.Object) (known bool) {
 
 func stateName(history uint64, id string) string { return folderOf(history) + stateKind + "-" + id }
 
+func compareBases(a, b base) int {
+	return cmp.Or(cmp.Compare(a.at.Index, b.at.Index), a.at.Time.Compare(b.at.Time))
+}
+
 func (h *History) findSpans() {
-	slices.SortFunc(h.bases, func(a, b base) int { return cmp.Or(cmp.Compare(a.at.Index, b.at.Index), a.at.Time.Compare(b.at.Time)) })
+	slices.SortFunc(h.bases, compareBases)
 	slices.SortStableFunc(h.segments, func(a, b segment) int { return cmp.Compare(a.after, b.after) })
 	unused := h.segments
 	for _, b := range h.bases {
@@ -260,14 +314,13 @@ func (h *History) spanAt(index uint64) *Span {
 	return nil
 }
 
-// claims returns the positions that an archiver has said were restorable.
-func (h *History) claims() (claims []Position) {
+// claims returns the positions that an archiver has said were restorable. It leaves out those that retention has overtaken.
+func (h *History) claims() []Position {
+	claims := []Position{h.Head.Newest}
 	for _, g := range h.gaps {
-		if len(h.Spans) == 0 || g.from.Index >= h.Spans[0].First.Index { // or else it is on its way out, with the backup before it
-			claims = append(claims, g.from)
-		}
+		claims = append(claims, g.from)
 	}
-	return append(claims, h.Head.Newest)
+	return slices.DeleteFunc(claims, func(claim Position) bool { return len(h.Spans) > 0 && claim.Index < h.Spans[0].First.Index })
 }
 
 // last is the newest position that is restorable, or should be.
@@ -311,89 +364,4 @@ func (h *History) Problems() error {
 		problems = append(problems, damage("%s is no object of an archive", name))
 	}
 	return errors.Join(problems...)
-}
-
-// related reports whether two histories can be of one cluster, or of its restores. One whose ancestry is not known can be.
-func related(a, b api.Ancestry) bool { return a.MaySucceed(b) || b.MaySucceed(a) }
-
-// A Target is a moment to restore. With neither a time nor a revision, it is the newest.
-// A revision stands for the last moment that had it, since changes of users, quotas and leases take none.
-type Target struct {
-	History  uint64 // zero unless the operator has chosen one
-	Time     time.Time
-	Revision int64
-}
-
-func (t Target) isNewest() bool { return t.Time.IsZero() && t.Revision == 0 }
-
-// excludes reports whether a position is beyond the target.
-func (t Target) excludes(p Position) bool {
-	return t.Revision != 0 && p.Revision > t.Revision || !t.Time.IsZero() && p.Time.After(t.Time)
-}
-
-func (t Target) isIn(s Span) bool {
-	return !t.excludes(s.First) && t.Revision <= s.Last.Revision && !t.Time.After(s.Last.Time)
-}
-
-// ErrEmpty means that nothing at all can be restored from an archive.
-var ErrEmpty = errors.New("there is no archive here, or it has no whole backup yet")
-
-// locate returns the span that has a target. It never guesses between histories.
-func locate(histories []*History, t Target) (*History, *Span, error) {
-	histories = slices.DeleteFunc(slices.Clone(histories), func(h *History) bool {
-		return t.History != 0 && h.ID != t.History || h.headErr == nil && h.last().Index == 0
-	})
-	switch {
-	case len(histories) == 0 && t.History != 0:
-		return nil, nil, fmt.Errorf("the archive has no backup of history %x; `steadyhand archive list` shows what it has", t.History)
-	case len(histories) == 0:
-		return nil, nil, ErrEmpty
-	}
-	newest := histories[len(histories)-1]
-	for _, h := range histories {
-		if !related(h.Head.Ancestry, newest.Head.Ancestry) {
-			return nil, nil, fmt.Errorf("histories %x and %x are of different clusters: choose one with --history", h.ID, newest.ID)
-		}
-	}
-	if t.isNewest() {
-		return locateNewest(histories)
-	}
-	var found *History
-	var span *Span
-	var problems []error
-	for _, h := range histories {
-		problems = append(problems, h.Problems())
-		for i := range h.Spans {
-			if !t.isIn(h.Spans[i]) {
-				continue
-			}
-			if found != nil && found != h {
-				return nil, nil, fmt.Errorf("both histories %x and %x have that moment: choose one with --history", found.ID, h.ID)
-			}
-			found, span = h, &h.Spans[i]
-		}
-	}
-	if found == nil {
-		lacks := fmt.Errorf("the archive does not have that moment; its newest is %v, and `steadyhand archive list` shows the rest", newest.last())
-		return nil, nil, errors.Join(lacks, errors.Join(problems...))
-	}
-	return found, span, nil
-}
-
-func locateNewest(histories []*History) (*History, *Span, error) {
-	newest := histories[len(histories)-1]
-	for _, h := range histories {
-		if h.headErr != nil {
-			return nil, nil, fmt.Errorf("%w\nso its newest moment is not known: give --revision or --at, by what `steadyhand archive list` shows", h.headErr)
-		}
-	}
-	if err := newest.checkClaim(newest.last()); err != nil {
-		return nil, nil, fmt.Errorf("%w\nto restore an earlier moment, give --revision or --at", err)
-	}
-	for _, h := range histories[:len(histories)-1] {
-		if h.last().Time.After(newest.Spans[0].First.Time) {
-			return nil, nil, fmt.Errorf("histories %x and %x ran at the same time: choose one with --history", h.ID, newest.ID)
-		}
-	}
-	return newest, &newest.Spans[len(newest.Spans)-1], nil
 }

@@ -7,6 +7,7 @@
 //	start-POSITION-TIME-RANDOM the same, for a backup to which no archived log leads
 //	log-POSITION-INDEX         a segment: the entries after INDEX, up to POSITION
 //	gap-POSITION               says that this position was restorable, and that the log after it was not to be had
+//	gap-POSITION-parted        says that the cluster came back with a log that does not pass through this position
 //	newest                     the newest restorable position, and whose history this is
 //
 // Only backups and segments are encrypted. So an archiver can resume, and `archive list` works, without the private key.
@@ -42,14 +43,16 @@ import (
 //
 //	envelope  magic:8 format:4 length name body sha256:32
 //
-// The body of a segment is api.LoggedEntry messages, each after its length. That of newest is JSON, and the others have none.
+// The body of a segment is api.LoggedEntry messages, each after its length. That of newest is JSON, and
+// that of a backup's marker is bucket.Keys.Digest, or from release 0.6 nothing. A gap has none.
 const magic = "STDYHARC"
 
 const (
 	stateKind, baseKind, startKind, logKind, gapKind = "state", "base", "start", "log", "gap"
 
-	newestName = "newest"
-	timeLayout = "20060102T150405.000000Z"
+	partedSuffix = "parted"
+	newestName   = "newest"
+	timeLayout   = "20060102T150405.000000Z"
 )
 
 // ErrDamaged means that an object of the archive is missing, cut, altered or from somewhere else.
@@ -64,7 +67,7 @@ type Position struct {
 	Index    uint64 `json:"index"`
 	Revision int64  `json:"revision"`
 	Hash     uint64 `json:"hash,string"`
-	// Time is by a replica's clock, or the archiver's if that is earlier. Every write in the state had been committed by then.
+	// Time is by a replica's clock. Every write in the state had reached the leader by then.
 	Time time.Time `json:"time"`
 }
 
@@ -89,6 +92,11 @@ func (p Position) String() string {
 }
 
 func folderOf(history uint64) string { return fmt.Sprintf("%016x/", history) }
+
+func headName(history uint64) string { return folderOf(history) + newestName }
+
+// Within a history's folder, the names of segments and no others sort between these.
+const beforeSegments, afterSegments = logKind + "-", logKind + "."
 
 // nameOf names an object that stands at a position. Those of one kind sort by their indexes.
 func nameOf(history uint64, kind string, p Position, rest ...string) string {
@@ -175,15 +183,13 @@ func decodeEntry(d *wire.Decoder, data []byte) *wire.Entry {
 	return e
 }
 
-// unsealTokens overwrites the seal of each token in an entry's data. A replay goes by LoggedEntry.BadTokens instead.
-func unsealTokens(d *wire.Decoder, data []byte) {
-	defer d.Reset()
+// unsealTokens overwrites the seal of each token in the data that an entry was decoded from. A replay goes by LoggedEntry.BadTokens instead.
+func unsealTokens(e *wire.Entry) {
 	unseal := func(credential []byte) {
 		if token, ok := api.ParseToken(credential); ok && !token.IsJWT() {
 			copy(credential, api.Token{User: token.User, Expires: token.Expires}.String())
 		}
 	}
-	e := decodeEntry(d, data)
 	for _, b := range append(e.GetBatches(), e.GetChange().GetBatch()) {
 		for _, c := range b.GetCommands() {
 			unseal(c.Credential)

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -58,19 +60,24 @@ type PutBack struct {
 	// Leased are missing too, but stay so. Without its lease, a dead worker's lock would return for good.
 	Leased  []*mvccpb.KeyValue
 	Present int
+
+	refused error // of the keys that could not be looked for
 }
 
 // PlanPutBack looks which of the keys the cluster has now.
-func PlanPutBack(ctx context.Context, cluster clientv3.KV, kvs []*mvccpb.KeyValue) (p PutBack, _ error) {
-	present := make([]bool, len(kvs))
-	err := forEach(ctx, kvs, func(ctx context.Context, i int, key string) error {
+func PlanPutBack(ctx context.Context, cluster clientv3.KV, kvs []*mvccpb.KeyValue) (p PutBack, err error) {
+	counts := make([]*int64, len(kvs))
+	p.refused, err = forEach(ctx, kvs, func(ctx context.Context, i int, key string) error {
 		resp, err := cluster.Get(ctx, key, clientv3.WithCountOnly())
-		present[i] = err == nil && resp.Count > 0
+		if err == nil {
+			counts[i] = &resp.Count
+		}
 		return err
 	})
 	for i, kv := range kvs {
 		switch {
-		case present[i]:
+		case counts[i] == nil:
+		case *counts[i] > 0:
 			p.Present++
 		case kv.Lease != 0:
 			p.Leased = append(p.Leased, kv)
@@ -82,36 +89,50 @@ func PlanPutBack(ctx context.Context, cluster clientv3.KV, kvs []*mvccpb.KeyValu
 }
 
 // Do creates each missing key, in a transaction that requires it to be absent still. So it can be run again after a failure.
-// It goes on past a key that is too large for such a transaction, since that would stop every run at the same place.
+// Its error names every key that the cluster has refused.
 func (p PutBack) Do(ctx context.Context, cluster clientv3.KV) (created int, _ error) {
 	var count atomic.Int64
-	tooLarge := make([]error, len(p.Missing))
-	err := forEach(ctx, p.Missing, func(ctx context.Context, i int, key string) error {
+	refused, err := forEach(ctx, p.Missing, func(ctx context.Context, i int, key string) error {
 		absent := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 		resp, err := cluster.Txn(ctx).If(absent).Then(clientv3.OpPut(key, string(p.Missing[i].Value))).Commit()
 		if err == nil && resp.Succeeded {
 			count.Add(1)
-		} else if errors.Is(err, rpctypes.ErrRequestTooLarge) {
-			tooLarge[i], err = fmt.Errorf("key %.100q: %w", key, err), nil
 		}
 		return err
 	})
-	return int(count.Load()), errors.Join(append(tooLarge, err)...)
+	return int(count.Load()), errors.Join(p.refused, refused, err)
 }
 
-// forEach stops at the first failure. Each call has a minute, which outlasts any election.
-func forEach(ctx context.Context, kvs []*mvccpb.KeyValue, call func(ctx context.Context, i int, key string) error) error {
+// forEach goes on past the keys that the cluster refuses, since those would stop every run at the same place.
+// It stops at any other failure. Each call has a minute, which outlasts any election.
+func forEach(ctx context.Context, kvs []*mvccpb.KeyValue, call func(ctx context.Context, i int, key string) error) (refused, failure error) {
+	refusals := make([]error, len(kvs))
 	calls, running := errgroup.WithContext(ctx)
 	calls.SetLimit(keysAtOnce)
 	for i := 0; i < len(kvs) && running.Err() == nil; i++ {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(running, time.Minute)
 			defer cancel()
-			if err := call(ctx, i, string(kvs[i].Key)); err != nil {
-				return fmt.Errorf("key %.100q: %w", kvs[i].Key, err)
+			err := call(ctx, i, string(kvs[i].Key))
+			if err == nil {
+				return nil
 			}
-			return nil
+			named := fmt.Errorf("key %.100q: %w", kvs[i].Key, err)
+			if refusesKey(err) {
+				refusals[i], named = named, nil
+			}
+			return named
 		})
 	}
-	return cmp.Or(calls.Wait(), ctx.Err())
+	failure = cmp.Or(calls.Wait(), ctx.Err())
+	return errors.Join(refusals...), failure
+}
+
+// refusesKey reports whether a call failed for its key's size, quota or permissions, so that another key's may succeed.
+func refusesKey(err error) bool {
+	code := status.Code(err)
+	if etcdErr, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		code = etcdErr.Code()
+	}
+	return errors.Is(err, rpctypes.ErrRequestTooLarge) || code == codes.ResourceExhausted || code == codes.PermissionDenied
 }

@@ -3,17 +3,16 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/backup/bucket"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
@@ -30,16 +29,24 @@ type recording struct {
 	replicas    *replicas
 	source      *api.LogSource
 	from        Position
+	fromLineage []byte
 	backupAfter time.Duration           // until the first
 	feeder      atomic.Pointer[replica] // the one that follow reads
+	abandon     func(error)             // ends the recording at once
+	retention   chan<- *recording       // see retain
 
 	// mu is held while the head is written, so that it never goes back.
-	mu         sync.Mutex
-	end        Position  // of what has been stored since from
-	endLogged  time.Time // the time of that entry itself
-	restorable bool      // a backup leads to end; only takeBackup changes it
-	newestBase string    // the name of that backup's marker
-	claimed    Position  // the newest restorable moment
+	mu             sync.Mutex
+	end            Position  // of what has been stored since from
+	endLogged      time.Time // the latest time of any of those entries
+	endLineage     []byte    // as of end, or a little earlier
+	restorable     bool      // a backup leads to end; only takeBackup changes it
+	newestBase     string    // the name of that backup's marker
+	readable       bool      // the newest backup is whole, and encrypted to the present keys
+	claimed        Position  // the newest restorable moment
+	claimedLineage []byte
+	headFailing    bool
+	backupFailures failureStreak
 }
 
 // A batch is what becomes one segment. It may have no entries, and only show that time has passed. It never changes once it is passed on.
@@ -49,6 +56,8 @@ type batch struct {
 	body  []byte
 	// current is a time before which every acknowledged write is in the batch, or in an earlier one.
 	current time.Time
+	lineage []byte    // as of that time
+	latest  time.Time // of any entry so far
 }
 
 // run returns why the log could not be followed any further, once all that came has been stored.
@@ -59,6 +68,10 @@ func (r *recording) run(ctx context.Context) error {
 	storing, stopStoring := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopStoring()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(snapshot.Stall, stopStoring) })()
+	r.abandon = func(cause error) {
+		abandon(cause)
+		stopStoring()
+	}
 
 	pieces, batches, logEnded := make(chan *api.LogPiece), make(chan *batch), make(chan struct{})
 	var running sync.WaitGroup
@@ -68,13 +81,15 @@ func (r *recording) run(ctx context.Context) error {
 		defer close(logEnded)
 		for b := range batches {
 			if lost := r.checkBase(storing); lost != nil {
-				abandon(lost)
-				stopStoring()
+				r.abandon(lost)
 			}
 			r.store(storing, b)
 		}
 		if errors.Is(err, api.ErrLogGone) {
 			r.retry(storing, "recording a gap", func() error { return r.recordGap(storing) })
+		} else if errors.Is(err, errWentBack) {
+			r.retry(storing, "recording that the cluster has gone back", func() error { return r.recordGap(storing, partedSuffix) })
+			r.abandon(err)
 		}
 	})
 	running.Go(func() { r.takeBackups(ctx, logEnded) })
@@ -84,13 +99,18 @@ func (r *recording) run(ctx context.Context) error {
 	return err
 }
 
-// retry calls do until it succeeds, or ctx ends.
+// retry calls do until it succeeds, or ctx ends. It ends the recording if only new credentials can help.
 func (r *recording) retry(ctx context.Context, doing string, do func() error) {
+	var refusals failureStreak
 	for ctx.Err() == nil {
 		err := do()
 		if err == nil {
 			return
 		}
+		if refusals.note(errors.Is(err, bucket.ErrCredentials)); refusals.lasting() {
+			r.abandon(fmt.Errorf("%w: %w", errNeedsRestart, err))
+		}
+		r.askForRetention() // The bucket may be full.
 		r.Log.Error(doing+" has failed, and will be tried again", "error", err)
 		pause(ctx, retryEvery)
 	}
@@ -113,7 +133,7 @@ func (r *recording) follow(ctx context.Context, pieces chan<- *api.LogPiece) err
 		case fed:
 			r.Log.Info("leaving a replica", "reason", failures[len(failures)-1])
 		case errors.Is(err, api.ErrLogDiffers):
-			return errWentBack(positionOf(at))
+			return wentBackFrom(positionOf(at))
 		case errors.Is(err, api.ErrOtherHistory):
 			return api.ErrOtherHistory
 		case errors.Is(err, api.ErrLogGone) || isRefusal(err):
@@ -138,14 +158,13 @@ func (r *recording) followReplica(ctx context.Context, from *replica, at *api.Lo
 			at = piece.Entries[n-1].Position
 		}
 		pieces <- piece
-		// A leader is left only once the stream is level, since the followers may lack what came before.
-		if _, own, _ := from.state(); r.replicas.bestRank() < own && (own >= slow || piece.CurrentUnixMicros != 0) {
+		if r.replicas.shouldLeave(from, piece.CurrentUnixMicros != 0) {
 			return errWorse
 		}
 		return nil
 	})
 	if !errors.Is(err, errWorse) {
-		from.distrust()
+		r.replicas.distrust(from)
 	}
 	return fed, at, err
 }
@@ -156,7 +175,7 @@ func (r *recording) gather(pieces <-chan *api.LogPiece, batches chan<- *batch) {
 	ticker := time.NewTicker(r.FlushEvery)
 	defer ticker.Stop()
 	var decoder wire.Decoder
-	b, due := &batch{after: r.from.Index, last: r.from}, false
+	b, due := &batch{after: r.from.Index, last: r.from, lineage: r.fromLineage}, false
 	for {
 		in, out := pieces, batches
 		if len(b.body) >= segmentBytes {
@@ -174,19 +193,22 @@ func (r *recording) gather(pieces <-chan *api.LogPiece, batches chan<- *batch) {
 		case <-ticker.C:
 			due = true
 		case out <- b:
-			b, due = &batch{after: b.last.Index, last: b.last, body: make([]byte, 0, len(b.body)*9/8)}, false
+			b, due = &batch{after: b.last.Index, last: b.last, lineage: b.lineage, latest: b.latest, body: make([]byte, 0, len(b.body)*9/8)}, false
 		}
 	}
 }
 
 func (b *batch) add(piece *api.LogPiece, decoder *wire.Decoder) {
 	for _, e := range piece.Entries {
+		decoder.Reset()
+		decoded := decodeEntry(decoder, e.Data)
 		b.last = positionOf(e.Position).seenAt(b.last.Time) // The replicas' clocks differ, and time must not go back.
-		unsealTokens(decoder, e.Data)
+		b.latest = b.last.seenAt(b.latest).Time
+		unsealTokens(decoded)
 		b.body = appendEntry(b.body, &api.LoggedEntry{Position: b.last.encode(), Term: e.Term, BadTokens: e.BadTokens, Data: e.Data})
 	}
 	if piece.CurrentUnixMicros != 0 {
-		b.current = time.UnixMicro(piece.CurrentUnixMicros).UTC()
+		b.current, b.lineage = time.UnixMicro(piece.CurrentUnixMicros).UTC(), piece.Lineage
 	}
 }
 
@@ -216,9 +238,9 @@ func (r *recording) store(ctx context.Context, b *batch) {
 	r.mu.Lock()
 	// An entry's own time would overstate how fresh the archive is, if it came from a replica that was behind.
 	r.end = Position{b.last.Index, b.last.Revision, b.last.Hash, r.end.Time}.seenAt(b.current)
-	r.endLogged = b.last.Time
+	r.endLogged, r.endLineage = b.latest, b.lineage
 	r.mu.Unlock()
-	r.retry(ctx, "storing the log", func() error { return r.publish(ctx) })
+	r.publish(ctx)
 }
 
 func (r *recording) putSegment(ctx context.Context, b *batch) error {
@@ -236,135 +258,50 @@ func (r *recording) stored() Position {
 	return r.end
 }
 
-// publish tells the archive and the replicas of the newest restorable moment.
-func (r *recording) publish(ctx context.Context) error {
+// publish tells the archive and the replicas of the newest restorable moment. A restore finds that moment by the
+// segments' names, and the head only shows whether any are missing. So a head that cannot be replaced holds up nothing.
+func (r *recording) publish(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.restorable && r.end.Index >= r.claimed.Index {
-		r.claimed = r.end
+		r.claimed, r.claimedLineage = r.end, r.endLineage
 	}
-	if err := r.putHead(ctx, r.source.History, Head{r.source.ClusterId, r.source.Ancestry, r.claimed}); err != nil {
-		return err
+	err := r.putHead(ctx, r.source.History, r.head())
+	if err != nil && !r.headFailing && ctx.Err() == nil {
+		r.Log.Error("the object named newest cannot be replaced, so the loss of later objects would go unnoticed", "error", err)
 	}
-	if r.claimed.Index != 0 {
-		r.replicas.report.Store(&api.ArchiveReport{History: r.source.History, Newest: r.claimed.encode(), FlushEvery: int64(r.FlushEvery)})
+	r.headFailing = err != nil
+	report := &api.ArchiveReport{History: r.source.History, FlushEvery: int64(r.FlushEvery), BackupsFailing: r.backupFailures.lasting()}
+	if r.readable {
+		report.Newest = r.claimed.encode()
 	}
-	return nil
+	r.replicas.report.Store(report)
 }
 
-// recordGap says that the log stops at the newest restorable moment, if there is one.
-func (r *recording) recordGap(ctx context.Context) error {
+func (r *recording) head() Head {
+	return Head{r.source.ClusterId, r.source.Ancestry, r.claimed, r.claimedLineage}
+}
+
+// recordGap says that the log stops at the newest restorable moment, if there is one. It may add why.
+func (r *recording) recordGap(ctx context.Context, why ...string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.claimed.Index == 0 {
 		return nil
 	}
-	return r.putMarker(ctx, nameOf(r.source.History, gapKind, r.claimed), nil)
+	return r.putMarker(ctx, nameOf(r.source.History, gapKind, r.claimed, why...), nil)
 }
 
-// takeBackups begins none after the log has ended. But it finishes one that is under way, or else an archiver that can
-// never keep up with the log would have no backups either.
-func (r *recording) takeBackups(ctx context.Context, logEnded <-chan struct{}) {
-	wait, rest := r.backupAfter, retryEvery
-	for {
-		if wait > 0 {
-			select {
-			case <-logEnded:
-				return
-			case <-time.After(wait):
-			}
-		}
-		at, err := r.takeBackup(ctx, logEnded)
-		if ctx.Err() != nil {
-			return
-		}
-		if r.removeOld(ctx); err != nil {
-			r.Log.Error("a backup has failed, and will be tried again", "error", err, "in", rest)
-			wait, rest = rest, min(2*rest, time.Minute) // Each attempt may cost a replica a whole export.
-			continue
-		}
-		r.Log.Info("backup stored", "at", at)
-		wait, rest = r.BackupEvery, retryEvery
+// A failureStreak times the failures that have come in a row.
+type failureStreak struct{ since time.Time }
+
+func (s *failureStreak) note(failed bool) {
+	if !failed {
+		s.since = time.Time{}
+	} else if s.since.IsZero() {
+		s.since = time.Now()
 	}
 }
 
-// removeOld counts back from the newest moment, or from now if that is earlier. So neither a cluster that has stopped
-// nor one wrong clock takes away the past.
-func (r *recording) removeOld(ctx context.Context) {
-	r.mu.Lock()
-	newest := slices.MinFunc([]time.Time{r.claimed.Time, time.Now()}, time.Time.Compare)
-	r.mu.Unlock()
-	if newest.IsZero() {
-		return
-	}
-	if err := r.expire(ctx, r.source.History, newest.Add(-r.Keep)); err != nil && ctx.Err() == nil {
-		r.Log.Error("old objects cannot be removed", "error", err)
-	}
-}
-
-func (r *recording) takeBackup(ctx context.Context, logEnded <-chan struct{}) (at Position, err error) {
-	available, err := r.replicas.ranked(r.feeder.Load()) // The feeder's link has the log to carry.
-	if err != nil {
-		return at, err
-	}
-	from, id := available[0], time.Now().UTC().Format(timeLayout)+"-"+rand.Text()
-	err = r.Bucket.Upload(ctx, stateName(r.source.History, id), func(object io.Writer) error {
-		return r.Keys.Encrypt(object, func(w io.Writer) (err error) {
-			at, err = r.copyBackup(ctx, from, w)
-			return err
-		})
-	})
-	if err != nil {
-		from.distrust()
-		return at, err
-	}
-	joined, kind := r.awaitStored(at.Index, logEnded), startKind
-	if joined && r.restorable {
-		kind = baseKind
-	}
-	// If its replica's clock is behind, the backup would pass for an earlier moment, and retention would remove all before it.
-	r.mu.Lock()
-	at = at.seenAt(r.end.Time).seenAt(r.endLogged)
-	r.mu.Unlock()
-	marker := nameOf(r.source.History, kind, at, id)
-	r.retry(ctx, "storing a backup", func() error { return r.putMarker(ctx, marker, nil) })
-	if ctx.Err() != nil {
-		return at, ctx.Err()
-	}
-	r.mu.Lock()
-	if r.restorable, r.newestBase = joined, marker; !joined {
-		r.claimed = at
-	}
-	r.mu.Unlock()
-	r.retry(ctx, "storing a backup", func() error { return r.publish(ctx) })
-	return at, nil
-}
-
-// copyBackup returns the backup's position, with a time by the replica's clock that is after its end.
-func (r *recording) copyBackup(ctx context.Context, from *replica, w io.Writer) (Position, error) {
-	summary, err := r.Backup(ctx, from.endpoint, w)
-	if err != nil {
-		return Position{}, fmt.Errorf("%s: %w", from.endpoint, err)
-	}
-	source, now, err := from.head(ctx)
-	if err != nil {
-		return Position{}, err
-	}
-	if source.History != r.source.History {
-		return Position{}, fmt.Errorf("%s: %w", from.endpoint, api.ErrOtherHistory)
-	}
-	hash, err := strconv.ParseUint(summary.StateHash, 16, 64)
-	return Position{summary.Index, summary.Revision, hash, now.Time}, err
-}
-
-// awaitStored reports whether the stored log has come to pass through an index.
-func (r *recording) awaitStored(index uint64, logEnded <-chan struct{}) bool {
-	for ended := false; !ended && r.stored().Index < index; {
-		select {
-		case <-logEnded:
-			ended = true
-		case <-time.After(r.FlushEvery / 10):
-		}
-	}
-	return r.from.Index <= index && index <= r.stored().Index
-}
+// lasting reports whether it has gone on for longer than a restart of the store or of a replica would explain.
+func (s *failureStreak) lasting() bool { return !s.since.IsZero() && time.Since(s.since) > time.Minute }

@@ -5,20 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// This file is the archiver's side of api.ArchiveService.
+// This file finds the cluster's members, tells each how far the archive has got, and ranks them as sources.
 
 // retryEvery is the pause after a failure, and between two reports.
 const retryEvery = time.Second
@@ -35,50 +32,72 @@ const (
 	unavailable
 )
 
-// A replica is one endpoint. Its methods are safe for concurrent use.
+// A replica is one endpoint.
 type replica struct {
-	endpoint    string
-	timeout     time.Duration // for an answer, or the next piece
-	refusesAuth bool          // as in Archiver
+	archiver *Archiver
+	endpoint string
+	forget   context.CancelFunc // ends the reports to it
 
-	mu     sync.Mutex
-	client *clientv3.Client // nil until it has been reached
-	rank   rank
-	err    error // why it is unavailable
+	// These are under replicas.mu.
+	rank    rank
+	err     error       // why it is unavailable
+	serving api.History // zero unless it had a quorum at its last answer
 }
 
-// replicas keeps a connection to each endpoint, tells each how far the archive has got, and learns how well it is.
+// replicas follows the members by a Directory, as clients and relays do. Its methods are safe for concurrent use.
 type replicas struct {
-	all    []*replica
-	report atomic.Pointer[api.ArchiveReport]
+	archiver   *Archiver
+	configured []string
+	running    *sync.WaitGroup
+	report     atomic.Pointer[api.ArchiveReport]
+
+	mu        sync.Mutex
+	all       []*replica // the configured endpoints, and then those that were found
+	directory api.Directory
+	history   api.History // that the directory follows
+	quorumAt  time.Time   // when a replica of that cluster last had a quorum
 }
 
-// watchReplicas returns once each has answered or failed. The connections last until ctx ends, and then running does too.
+// watchReplicas returns once each endpoint has answered or failed. The connections last until ctx ends, and then running does too.
 func (a *Archiver) watchReplicas(ctx context.Context, running *sync.WaitGroup) *replicas {
-	rs, cfg := new(replicas), a.Cluster
+	rs := &replicas{archiver: a, configured: a.Cluster().Endpoints, running: running}
 	rs.report.Store(&api.ArchiveReport{FlushEvery: int64(a.FlushEvery)})
-	retries := backoff.DefaultConfig
-	retries.MaxDelay = retryEvery
-	cfg.Context = ctx
-	cfg.DialOptions = append(slices.Clip(cfg.DialOptions), grpc.WithConnectParams(grpc.ConnectParams{Backoff: retries, MinConnectTimeout: cfg.DialTimeout}))
 	var asked sync.WaitGroup
-	for _, endpoint := range cfg.Endpoints {
-		r := &replica{endpoint: endpoint, timeout: cfg.DialTimeout, refusesAuth: a.RefusesAuth, rank: unavailable}
-		rs.all = append(rs.all, r)
+	defer asked.Wait()
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, endpoint := range rs.configured {
 		asked.Add(1)
-		running.Go(func() {
-			r.ask(ctx, cfg, rs.report.Load())
-			asked.Done()
-			for pause(ctx, retryEvery) {
-				r.ask(ctx, cfg, rs.report.Load())
-			}
-			if client, _, _ := r.state(); client != nil {
-				client.Close()
-			}
-		})
+		rs.add(ctx, endpoint, sync.OnceFunc(asked.Done))
 	}
-	asked.Wait()
 	return rs
+}
+
+// add begins the reports to an endpoint, and calls asked after each. It needs mu.
+func (rs *replicas) add(ctx context.Context, endpoint string, asked func()) {
+	r := &replica{archiver: rs.archiver, endpoint: endpoint, rank: unavailable, err: errors.New("it has yet to answer")}
+	reporting, forget := context.WithCancel(ctx)
+	r.forget, rs.all = forget, append(rs.all, r)
+	rs.running.Go(func() {
+		var client *clientv3.Client // nil until it has been reached
+		for more := true; more; more = pause(reporting, retryEvery) {
+			var answer api.ArchiveReportResponse
+			var err error
+			if client == nil {
+				client, err = rs.archiver.connect(reporting, endpoint, func() {})
+			}
+			if err == nil {
+				asking, cancel := context.WithTimeout(reporting, rs.archiver.Cluster().DialTimeout)
+				err = client.ActiveConnection().Invoke(asking, api.ArchiveReportTo, rs.report.Load(), &answer)
+				cancel()
+			}
+			rs.hear(ctx, r, &answer, err)
+			asked()
+		}
+		if client != nil {
+			client.Close()
+		}
+	})
 }
 
 // pause reports whether ctx has outlasted it.
@@ -90,31 +109,18 @@ func pause(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (r *replica) state() (*clientv3.Client, rank, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.client, r.rank, r.err
-}
-
-func (r *replica) ask(ctx context.Context, cfg clientv3.Config, report *api.ArchiveReport) {
-	client, _, _ := r.state()
-	var answer api.ArchiveReportResponse
-	var err error
-	if cfg.Endpoints = []string{r.endpoint}; client == nil {
-		client, err = clientv3.New(cfg)
-	}
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, r.timeout)
-		defer cancel()
-		err = client.ActiveConnection().Invoke(ctx, api.ArchiveReportTo, report, &answer)
-	}
+// hear takes the answer to a report.
+func (rs *replicas) hear(ctx context.Context, r *replica, answer *api.ArchiveReportResponse, err error) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r.serving = api.History{}
 	if err == nil && !answer.HasQuorum {
 		err = errors.New("it has no quorum")
+	} else if notice := new(api.Notice); err == nil && len(answer.Notice) > 0 && notice.UnmarshalVTUnsafe(answer.Notice) == nil { // Release 0.6 sends none.
+		r.serving = notice.History()
+		err = rs.followMembers(ctx, notice)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.client, r.err = client, err
-	switch {
+	switch r.err = err; {
 	case err != nil:
 		r.rank = unavailable
 	case answer.Slow:
@@ -126,24 +132,55 @@ func (r *replica) ask(ctx context.Context, cfg clientv3.Config, report *api.Arch
 	}
 }
 
+// followMembers takes the notice of a replica that has a quorum. It refuses one of another cluster, as at a former
+// member's address, unless that cluster has taken this one's place. It needs mu.
+func (rs *replicas) followMembers(ctx context.Context, notice *api.Notice) error {
+	rival := api.Rival{History: notice.History(), Configured: len(rs.configured), Leaderless: time.Since(rs.quorumAt)}
+	for _, r := range rs.all[:len(rs.configured)] {
+		if r.serving == rival.History {
+			rival.Serving++
+		}
+	}
+	if rs.directory.Foreign(notice) && !rival.Replaces(rs.history) {
+		return errors.New("it is in another cluster")
+	}
+	if rs.history != rival.History {
+		rs.directory.MoveTo(rival.History)
+	}
+	rs.history, rs.quorumAt = rival.History, time.Now()
+	rs.directory.Hear(rs.configured, rs.archiver.Cluster().TLS != nil, notice)
+
+	before := slices.Clone(rs.all[len(rs.configured):])
+	rs.all = rs.all[:len(rs.configured)]
+	for _, endpoint := range rs.directory.Found {
+		if i := slices.IndexFunc(before, func(r *replica) bool { return r.endpoint == endpoint }); i >= 0 {
+			rs.all, before = append(rs.all, before[i]), slices.Delete(before, i, i+1)
+		} else {
+			rs.archiver.Log.Info("found a member", "endpoint", endpoint)
+			rs.add(ctx, endpoint, func() {})
+		}
+	}
+	for _, r := range before {
+		r.forget()
+	}
+	return nil
+}
+
 // distrust leaves a replica for last, until it next answers a report.
-func (r *replica) distrust() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (rs *replicas) distrust(r *replica) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	r.rank = max(r.rank, slow)
 }
 
 // ranked returns those that are available, with the best first. Among equals, last comes last. If there are none, it says why.
 func (rs *replicas) ranked(last *replica) (available []*replica, _ error) {
-	ranks := map[*replica]rank{}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	var failures []error
 	for _, r := range rs.all {
-		_, rank, err := r.state()
-		if ranks[r] = 2 * rank; r == last {
-			ranks[r]++
-		}
-		if rank == unavailable {
-			failures = append(failures, fmt.Errorf("%s: %w", r.endpoint, err))
+		if r.rank == unavailable {
+			failures = append(failures, fmt.Errorf("%s: %w", r.endpoint, r.err))
 		} else {
 			available = append(available, r)
 		}
@@ -151,68 +188,31 @@ func (rs *replicas) ranked(last *replica) (available []*replica, _ error) {
 	if len(available) == 0 {
 		return nil, errors.Join(failures...)
 	}
-	slices.SortStableFunc(available, func(a, b *replica) int { return cmp.Compare(ranks[a], ranks[b]) })
+	order := func(r *replica) rank {
+		if r == last {
+			return 2*r.rank + 1
+		}
+		return 2 * r.rank
+	}
+	slices.SortStableFunc(available, func(a, b *replica) int { return cmp.Compare(order(a), order(b)) })
 	return available, nil
 }
 
-// bestRank is that of the first of ranked.
-func (rs *replicas) bestRank() rank {
-	best := unavailable
-	for _, r := range rs.all {
-		_, rank, _ := r.state()
-		best = min(best, rank)
-	}
-	return best
+// shouldLeave reports whether another replica is a better source. A leader is left only once its stream
+// is level, since the followers may lack what came before.
+func (rs *replicas) shouldLeave(source *replica, level bool) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return (source.rank >= slow || level) && slices.ContainsFunc(rs.all, func(r *replica) bool { return r.rank < source.rank })
 }
 
-// stream passes take the pieces of the replica's log, until either fails. Take may be as slow as it likes.
-func (r *replica) stream(ctx context.Context, req *api.LogRequest, take func(*api.LogPiece) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("nothing came for %v", r.timeout)) })
-	defer silence.Stop()
-	client, _, _ := r.state()
-	stream, err := client.ActiveConnection().NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, api.ArchiveLog, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	if err == nil {
-		_ = stream.SendMsg(req) // RecvMsg says why it failed.
-		err = stream.CloseSend()
-	}
-	for err == nil {
-		piece := new(api.LogPiece)
-		if err = stream.RecvMsg(piece); err == nil && piece.AuthEnabled && r.refusesAuth {
-			err = errNeedsEncryption
-		} else if err == nil {
-			silence.Stop()
-			capTimes(piece, time.Now())
-			err = take(piece)
-			silence.Reset(r.timeout)
+// head asks the best replica that answers.
+func (rs *replicas) head(ctx context.Context) (end logEnd, _ error) {
+	available, err := rs.ranked(nil)
+	for _, r := range available {
+		if end, err = r.head(ctx); err == nil {
+			break
 		}
 	}
-	return cmp.Or(context.Cause(ctx), err)
-}
-
-// capTimes brings a piece's times back to that of its arrival. An archive's time never falls, so a clock that
-// was ahead for a moment would otherwise give its time to all that follows.
-func capTimes(piece *api.LogPiece, arrived time.Time) {
-	limit := arrived.UnixMicro()
-	piece.CurrentUnixMicros = min(piece.CurrentUnixMicros, limit)
-	if piece.After != nil {
-		piece.After.UnixMicros = min(piece.After.UnixMicros, limit)
-	}
-	for _, e := range piece.Entries {
-		e.Position.UnixMicros = min(e.Position.UnixMicros, limit)
-	}
-}
-
-// head returns whose log the replica has, and where that ends now.
-func (r *replica) head(ctx context.Context) (source *api.LogSource, at Position, _ error) {
-	enough := errors.New("enough")
-	err := r.stream(ctx, new(api.LogRequest), func(piece *api.LogPiece) error {
-		source, at = piece.Source, positionOf(piece.After).seenAt(time.UnixMicro(piece.CurrentUnixMicros))
-		return enough
-	})
-	if !errors.Is(err, enough) {
-		return nil, Position{}, fmt.Errorf("%s: %w", r.endpoint, err)
-	}
-	return source, at, nil
+	return end, err
 }

@@ -2,11 +2,13 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/bucket"
@@ -21,12 +23,16 @@ import (
 // A Plan is the objects that lead to one moment: a backup, and the segments after it.
 type Plan struct {
 	History *History
+	// Inexact is set by Restore if the state may lack writes from shortly before the target's time: see noteExcluded.
+	Inexact bool
 
-	archive  Archive
-	target   Target
-	base     base
-	segments []segment
-	end      Position // of the span
+	histories []*History // all of the archive's
+	spares    []segment  // among which to find a way round a segment that cannot be read
+	archive   Archive
+	target    Target
+	base      base
+	segments  []segment
+	end       Position // of the span
 }
 
 // Plan finds the shortest way to a target.
@@ -39,13 +45,14 @@ func (a Archive) Plan(ctx context.Context, t Target) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{History: h, archive: a, target: t, end: span.Last}
+	p := &Plan{History: h, histories: histories, archive: a, target: t, end: span.Last}
 	for _, b := range span.bases {
 		if !t.excludes(b.at) {
 			p.base = b
 		}
 	}
 	at := p.base.at
+	p.spares = slices.DeleteFunc(slices.Clone(h.segments), func(s segment) bool { return s.last.Index <= at.Index })
 	for _, s := range span.segments {
 		if t.excludes(at) {
 			break
@@ -55,6 +62,11 @@ func (a Archive) Plan(ctx context.Context, t Target) (*Plan, error) {
 		}
 	}
 	return p, nil
+}
+
+// IsOf reports whether the plan's history is that of a cluster with an ancestry, or is related to it by restores.
+func (p *Plan) IsOf(cluster api.Ancestry) bool {
+	return !slices.Contains(unrelated(p.histories, cluster), p.History)
 }
 
 // Bytes is how much Restore reads.
@@ -83,13 +95,13 @@ func (p *Plan) replay(ctx context.Context, st *store.Store, progress io.Writer) 
 		return Position{}, err
 	}
 	at := p.base.at
-	err := p.archive.readSegments(ctx, p.segments, progress, func(s segment, logged *api.LoggedEntry, e *wire.Entry) error {
+	visit := func(s segment, logged *api.LoggedEntry, e *wire.Entry) error {
 		next := positionOf(logged.Position)
 		switch {
 		case next.Index != at.Index+1: // It is before the backup, or after the target.
 			return nil
 		case p.target.excludes(next) && (p.target.Revision == 0 || at.Revision == p.target.Revision):
-			return nil
+			return p.noteExcluded(at, next)
 		case p.target.excludes(next): // The revision is amid this entry, so there is no hash for it.
 			st.Rerun(next.Index, logged.Term, e, logged.BadTokens, p.target.Revision)
 			next.Revision, next.Hash = p.target.Revision, st.Hash()
@@ -100,7 +112,15 @@ func (p *Plan) replay(ctx context.Context, st *store.Store, progress io.Writer) 
 		}
 		at = next
 		return p.check(st, at, s.Name)
-	})
+	}
+	err := p.archive.readSegments(ctx, p.segments, progress, visit)
+	for ctx.Err() == nil {
+		detour, found := p.detour(at, err)
+		if !found {
+			break
+		}
+		err = p.archive.readSegments(ctx, detour, progress, visit)
+	}
 	if err == nil && p.target.Revision != 0 && at.Revision != p.target.Revision {
 		err = damage("its log does not lead to revision %d", p.target.Revision)
 	}
@@ -108,6 +128,47 @@ func (p *Plan) replay(ctx context.Context, st *store.Store, progress io.Writer) 
 		at = p.end
 	}
 	return at, err
+}
+
+// longestLull is several times what passes between two entries of a cluster that has a leader.
+const longestLull = 2 * time.Second
+
+// noteExcluded is shown the first entry beyond the target, and the position before it.
+//
+// An entry that is dated by when its leader proposed it was not acknowledged any earlier. Any other is dated by when
+// some replica applied it, as are all that release 0.6 archived. If that replica was behind, the entry was acknowledged earlier,
+// perhaps before the target's time. A lull in the log is a sign of that, so such a time is refused.
+func (p *Plan) noteExcluded(at, next Position) error {
+	if p.target.Time.IsZero() {
+		return nil
+	}
+	if p.Inexact = true; p.target.Time.Sub(at.Time) > longestLull {
+		return fmt.Errorf("the archive cannot tell which writes came before that time: it has %v, and next an entry that a replica applied at %s, "+
+			"which may have been acknowledged at any time between; give --revision", at, next.Time.Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+// An unreadableError is a failure to get the entries of one segment.
+type unreadableError struct {
+	error
+	name string
+}
+
+func (e unreadableError) Unwrap() error { return e.error }
+
+// detour returns other segments that lead from a position to the plan's end, if a failure was that of one segment.
+// There are such where two archivers ran at once, as they do while one with a new key takes over.
+func (p *Plan) detour(from Position, failure error) (_ []segment, found bool) {
+	var unreadable unreadableError
+	if !errors.As(failure, &unreadable) {
+		return nil, false
+	}
+	p.spares = slices.DeleteFunc(p.spares, func(s segment) bool { return s.Name == unreadable.name })
+	way, end := Span{Last: from}, p.segments[len(p.segments)-1].last.Index
+	way.extend(p.spares)
+	last := slices.IndexFunc(way.segments, func(s segment) bool { return s.last.Index >= end })
+	return way.segments[:last+1], last >= 0
 }
 
 // check fails unless the store is at a position, to which an object has taken it.
@@ -152,6 +213,13 @@ type readSegment struct {
 	entries       []*api.LoggedEntry
 }
 
+func (r *readSegment) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return unreadableError{err, r.Name}
+}
+
 // readSegments gives visit each entry in turn, while other cores fetch, decrypt and check the next segments.
 func (a Archive) readSegments(ctx context.Context, segments []segment, progress io.Writer, visit func(segment, *api.LoggedEntry, *wire.Entry) error) error {
 	if len(segments) == 0 {
@@ -161,11 +229,11 @@ func (a Archive) readSegments(ctx context.Context, segments []segment, progress 
 		r.segment, segments = segments[0], segments[1:]
 		r.stored.Reset()
 		r.stored.Grow(int(min(r.Bytes, 2*segmentBytes)) + bytes.MinRead)
-		return len(segments) == 0, a.read(ctx, r.Name, &r.stored)
+		return len(segments) == 0, r.blame(a.read(ctx, r.Name, &r.stored))
 	}
 	decrypt := func(r *readSegment) error {
 		_, _ = progress.Write(r.stored.Bytes())
-		if bytes.HasPrefix(r.stored.Bytes(), []byte(magic)) {
+		if a.Keys.TakesUnencrypted() && bytes.HasPrefix(r.stored.Bytes(), []byte(magic)) {
 			r.stored, r.plain = r.plain, r.stored
 			return nil
 		}
@@ -176,7 +244,7 @@ func (a Archive) readSegments(ctx context.Context, segments []segment, progress 
 			_, err = r.plain.ReadFrom(plain)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", r.Name, err)
+			return r.blame(fmt.Errorf("%s: %w", r.Name, err))
 		}
 		return nil
 	}
@@ -185,7 +253,7 @@ func (a Archive) readSegments(ctx context.Context, segments []segment, progress 
 		if err == nil {
 			r.entries, err = r.parseEntries(body)
 		}
-		return err
+		return r.blame(err)
 	}
 	var decoder wire.Decoder
 	apply := func(r *readSegment) error {
@@ -210,7 +278,7 @@ func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progre
 			return true
 		}
 		problems = append(problems, err)
-		return ctx.Err() == nil && !errors.Is(err, bucket.ErrNoIdentity) && !errors.As(err, new(*version.FormatError))
+		return ctx.Err() == nil && !errors.Is(err, bucket.ErrNoIdentity) && !errors.Is(err, bucket.ErrNotEncrypted) && !errors.As(err, new(*version.FormatError))
 	}
 	replayed := map[string]bool{}
 	for _, p := range a.plansOfEachBackup(h) {
@@ -237,7 +305,7 @@ func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progre
 
 // hasExpired reports whether retention has gone past an index since the history was listed.
 func (a Archive) hasExpired(ctx context.Context, listed *History, index uint64) bool {
-	now, err := a.history(ctx, listed.ID)
+	now, err := a.history(ctx, listed.ID, a.listAll)
 	return err == nil && len(now.bases) > 0 && len(listed.bases) > 0 && max(index, listed.bases[0].at.Index) < now.bases[0].at.Index
 }
 
@@ -249,7 +317,11 @@ func (a Archive) plansOfEachBackup(h *History) (plans []*Plan) {
 			if i+1 < len(span.bases) {
 				until = span.bases[i+1].at.Index
 			}
-			segments := slices.DeleteFunc(slices.Clone(span.segments), func(s segment) bool { return s.last.Index <= b.at.Index || s.after >= until })
+			// Each of a span's segments ends beyond the one before.
+			reach := func(s segment, index uint64) int { return cmp.Compare(s.last.Index, index) }
+			first, _ := slices.BinarySearchFunc(span.segments, b.at.Index+1, reach)
+			last, _ := slices.BinarySearchFunc(span.segments, until, reach)
+			segments := span.segments[first:max(first, min(last+1, len(span.segments)))]
 			plans = append(plans, &Plan{History: h, archive: a, base: b, segments: segments, end: span.Last})
 		}
 	}

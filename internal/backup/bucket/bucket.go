@@ -9,6 +9,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 )
 
@@ -21,6 +23,9 @@ type Bucket interface {
 	Get(ctx context.Context, name string) (_ io.ReadCloser, size int64, _ error)
 	// List returns what is directly in a folder, which is "" or ends in a slash. So do the names of folders in it.
 	List(ctx context.Context, folder string) ([]Object, error)
+	// ListBetween is List for the objects whose names within the folder sort between two strings. An empty string sets no bound.
+	// What it costs in S3 does not depend on the other objects.
+	ListBetween(ctx context.Context, folder, after, before string) ([]Object, error)
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error
 }
@@ -41,7 +46,7 @@ func IsS3(url string) bool { return strings.HasPrefix(url, s3Scheme) }
 func Open(url string, getenv func(string) string) (Bucket, error) {
 	switch {
 	case IsS3(url):
-		return openS3(url, getenv)
+		return openS3(url, getenv, minio.DefaultTransport)
 	case url == "":
 		return nil, errors.New("give a folder, or s3://BUCKET/PREFIX")
 	case snapshot.CheckPath(url) != nil: // The rest of it may hold a password.

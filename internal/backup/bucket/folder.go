@@ -50,12 +50,19 @@ func OpenFile(path string) (_ io.ReadCloser, size int64, _ error) {
 	return file, info.Size(), nil
 }
 
-func (f folder) List(_ context.Context, dir string) (objects []Object, _ error) {
+func (f folder) List(ctx context.Context, dir string) ([]Object, error) {
+	return f.ListBetween(ctx, dir, "", "")
+}
+
+func (f folder) ListBetween(_ context.Context, dir, after, before string) (objects []Object, _ error) {
 	entries, err := os.ReadDir(f.path(dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, entry := range entries {
+		if entry.Name() <= after || before != "" && entry.Name() >= before {
+			continue
+		}
 		info, err := os.Stat(f.path(dir + entry.Name()))
 		switch {
 		case errors.Is(err, fs.ErrNotExist): // It has just been renamed or deleted.

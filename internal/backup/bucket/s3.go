@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -20,11 +21,15 @@ const (
 	// S3 takes 10,000 parts, so partBytes allows a backup of 160 GiB. One connection is slower than a backup, so partsAtOnce are sent together.
 	partBytes   = 16 << 20
 	partsAtOnce = 4
-	// stall is how long a store may take over a few parts, or a page of a listing, before it counts as hung.
-	stall = time.Minute
+	// fruitlessResumes is how often in a row a download may break without having brought a byte.
+	fruitlessResumes = 4
 )
 
-var errStalled = fmt.Errorf("the object store did not answer for %v", stall)
+// ErrCredentials means that the store does not take this process's credentials, so that no retry can help.
+var ErrCredentials = errors.New("the object store refuses the credentials")
+
+// credentialCodes are the errors of S3 that mean so.
+var credentialCodes = []string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired", minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch}
 
 // An s3 is a Bucket in any service that has S3's API. It talks only to the endpoint that it is given, with the credentials that it is given.
 type s3 struct {
@@ -32,7 +37,7 @@ type s3 struct {
 	bucket, prefix string
 }
 
-func openS3(location string, getenv func(string) string) (*s3, error) {
+func openS3(location string, getenv func(string) string, newTransport func(secure bool) (*http.Transport, error)) (*s3, error) {
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, s3Scheme), "/")
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		prefix += "/"
@@ -47,130 +52,156 @@ func openS3(location string, getenv func(string) string) (*s3, error) {
 	case id == "" || secret == "":
 		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
+	transport, err := newTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0 // It would count the time that a request spends in the socket.
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(id, secret, getenv("AWS_SESSION_TOKEN")), Secure: endpoint.Scheme == "https", Region: getenv("AWS_REGION"),
+		Transport: watchedTransport{transport},
 	})
 	return &s3{client, bucket, prefix}, err
 }
 
-// A watchdog ends a context if an operation waits too long for the store.
-type watchdog struct {
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	timer  *time.Timer
-}
-
-// watch returns one that is running.
-func watch(ctx context.Context) *watchdog {
-	ctx, cancel := context.WithCancelCause(ctx)
-	return &watchdog{ctx, cancel, time.AfterFunc(stall, func() { cancel(errStalled) })}
-}
-
-// end returns the operation's error, in terms that do not depend on the kind of Bucket.
-func (w *watchdog) end(name string, err error) error {
-	defer w.cancel(nil)
-	w.timer.Stop()
-	switch {
+// end returns an operation's error, in terms that do not depend on the kind of Bucket.
+func (s *s3) end(o *operation, name string, err error) error {
+	defer o.cancel(nil)
+	switch code := minio.ToErrorResponse(err).Code; {
 	case err == nil:
 		return nil
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	case code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case slices.Contains(credentialCodes, code):
+		err = fmt.Errorf("%w: %w", ErrCredentials, err)
 	}
-	return &fs.PathError{Op: "S3", Path: name, Err: cmp.Or(context.Cause(w.ctx), err)}
+	return &fs.PathError{Op: "S3", Path: s3Scheme + s.bucket + "/" + s.prefix + name, Err: cmp.Or(context.Cause(o.ctx), err)}
 }
 
-// timed runs the watchdog only during one read or write, since the caller may take its time between them.
-func (w *watchdog) timed(move func([]byte) (int, error), b []byte) (int, error) {
-	w.timer.Reset(stall)
-	defer w.timer.Stop()
-	return move(b)
-}
-
-func (s *s3) url(name string) string { return s3Scheme + s.bucket + "/" + s.prefix + name }
-
+// put sends an MD5 sum with each object or part, so that the store refuses one that was damaged on its way.
+// A bucket with Object Lock takes none without. The signature then need not cover the data too.
 func (s *s3) put(ctx context.Context, name string, data io.Reader, size int64) error {
-	// Every object has a checksum of its own, so the signature need not cover it.
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, data, size, minio.PutObjectOptions{
-		PartSize: partBytes, NumThreads: partsAtOnce, ConcurrentStreamParts: size < 0, DisableContentSha256: true,
+	o := newOperation(ctx)
+	_, err := s.client.PutObject(o.ctx, s.bucket, s.prefix+name, data, size, minio.PutObjectOptions{
+		PartSize: partBytes, NumThreads: partsAtOnce, ConcurrentStreamParts: true, SendContentMd5: true, DisableContentSha256: true,
 	})
-	return err
+	return s.end(o, name, err)
 }
 
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
-	w := watch(ctx)
-	return w.end(s.url(name), s.put(w.ctx, name, bytes.NewReader(data), int64(len(data))))
+	return s.put(ctx, name, bytes.NewReader(data), int64(len(data)))
 }
 
 func (s *s3) Upload(ctx context.Context, name string, write func(io.Writer) error) error {
-	w := watch(ctx)
-	w.timer.Stop()
 	in, out := io.Pipe()
 	stored := make(chan error, 1)
 	go func() {
-		err := w.end(s.url(name), s.put(w.ctx, name, in, -1))
+		err := s.put(ctx, name, in, -1)
 		in.CloseWithError(err)
 		stored <- err
 	}()
-	err := write(watchedWriter{out, w})
+	err := write(out)
 	if err != nil { // The client would take some errors, such as io.ErrUnexpectedEOF, for the object's end.
 		out.CloseWithError(errors.New("the upload was abandoned"))
 	}
 	out.Close()
-	w.timer.Reset(stall)
-	defer w.timer.Stop()
 	return cmp.Or(err, <-stored)
 }
 
-type watchedWriter struct {
-	out      io.Writer
-	watchdog *watchdog
-}
-
-func (w watchedWriter) Write(b []byte) (int, error) { return w.watchdog.timed(w.out.Write, b) }
-
 func (s *s3) Get(ctx context.Context, name string) (io.ReadCloser, int64, error) {
-	w := watch(ctx)
-	body, info, _, err := minio.Core{Client: s.client}.GetObject(w.ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	d := &download{store: s, name: name}
+	d.ctx, d.cancel = context.WithCancel(ctx)
+	if err := d.request(); err != nil {
+		d.cancel()
+		return nil, 0, err
+	}
+	return d, d.whole.Size, nil
+}
+
+// A download reads one object, and asks for the rest if its connection breaks or goes silent. Close may interrupt Read.
+type download struct {
+	store  *s3
+	name   string
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	whole  minio.ObjectInfo
+	body   io.ReadCloser
+	offset int64
+	err    error // that has ended it
+}
+
+// request makes body begin at offset.
+func (d *download) request() (err error) {
+	o := newOperation(d.ctx)
+	o.streams = true
+	var options minio.GetObjectOptions
+	if d.offset > 0 { // The rest must be of the same object.
+		options.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+		options.Set("If-Match", `"`+d.whole.ETag+`"`)
+	}
+	body, info, header, err := minio.Core{Client: d.store.client}.GetObject(o.ctx, d.store.bucket, d.store.prefix+d.name, options)
+	if err == nil && header.Get("Content-Range") == "" { // HTTP lets a server ignore a range.
+		d.whole = info
+		_, err = io.CopyN(io.Discard, body, d.offset)
+	}
 	if err != nil {
-		return nil, 0, w.end(s.url(name), err)
+		return d.store.end(o, d.name, err)
 	}
-	w.timer.Stop()
-	return watchedBody{body, w}, info.Size, nil
+	d.body = body
+	return nil
 }
 
-type watchedBody struct {
-	body     io.ReadCloser
-	watchdog *watchdog
-}
-
-func (b watchedBody) Read(into []byte) (int, error) {
-	n, err := b.watchdog.timed(b.body.Read, into)
-	if err != nil {
-		err = cmp.Or(context.Cause(b.watchdog.ctx), err)
-	}
-	return n, err
-}
-
-func (b watchedBody) Close() error {
-	defer b.watchdog.cancel(nil)
-	return b.body.Close()
-}
-
-func (s *s3) List(ctx context.Context, folder string) (objects []Object, _ error) {
-	w := watch(ctx)
-	for o := range s.client.ListObjectsIter(w.ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder}) {
-		if o.Err != nil {
-			return nil, w.end(s.url(folder), o.Err)
+func (d *download) Read(into []byte) (n int, _ error) {
+	for resumes := 0; d.err == nil && n == 0 && len(into) > 0; resumes++ {
+		n, d.err = d.body.Read(into)
+		if d.offset += int64(n); d.err == nil {
+			break
 		}
-		w.timer.Reset(stall)
-		if name := strings.TrimPrefix(o.Key, s.prefix); name != folder { // Some tools make an object for the folder itself.
-			objects = append(objects, Object{name, o.Size})
+		d.body.Close()
+		if d.offset == d.whole.Size {
+			d.err = io.EOF
+		} else if !errors.Is(d.err, io.EOF) && resumes < fruitlessResumes {
+			d.err = d.request()
 		}
 	}
-	return objects, w.end(s.url(folder), w.ctx.Err()) // A listing that is cancelled just ends.
+	if n > 0 {
+		return n, nil
+	}
+	return 0, d.err
+}
+
+func (d *download) Close() error {
+	d.cancel()
+	return nil
+}
+
+func (s *s3) List(ctx context.Context, folder string) ([]Object, error) {
+	return s.ListBetween(ctx, folder, "", "")
+}
+
+func (s *s3) ListBetween(ctx context.Context, folder, after, before string) (objects []Object, _ error) {
+	o := newOperation(ctx)
+	options := minio.ListObjectsOptions{Prefix: s.prefix + folder}
+	if after != "" {
+		options.StartAfter = options.Prefix + after
+	}
+	for object := range s.client.ListObjectsIter(o.ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, s.end(o, folder, object.Err)
+		}
+		base := strings.TrimPrefix(object.Key, options.Prefix)
+		if before != "" && base >= before {
+			break
+		}
+		if base > after { // Some tools make an object for the folder itself.
+			objects = append(objects, Object{folder + base, object.Size})
+		}
+	}
+	return objects, s.end(o, folder, o.ctx.Err()) // A listing that is cancelled just ends.
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	w := watch(ctx)
-	return w.end(s.url(name), s.client.RemoveObject(w.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+	o := newOperation(ctx)
+	return s.end(o, name, s.client.RemoveObject(o.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
 }

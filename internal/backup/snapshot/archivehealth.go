@@ -34,7 +34,7 @@ func (h *ArchiveHealth) Vitals(history uint64, now time.Time) *api.ArchiveVitals
 	if h.best == nil {
 		return nil
 	}
-	v := &api.ArchiveVitals{Age: int64(now.Sub(h.heardAt))}
+	v := &api.ArchiveVitals{Age: int64(now.Sub(h.heardAt)), BackupsFailing: h.best.BackupsFailing}
 	if h.best.Newest != nil && h.best.History == history {
 		v.Newest, v.Age = h.best.Newest, int64(now.Sub(time.UnixMicro(h.best.Newest.UnixMicros)))
 	}

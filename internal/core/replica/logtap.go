@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/catchup"
+	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/replication/lognotes"
 	"github.com/quarrystone/steadyhand/internal/core/serving"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -35,8 +36,9 @@ type LogRead struct {
 	Source      *api.LogSource
 	After       *api.LogPosition
 	Entries     []*api.LoggedEntry
-	Level       bool // no later entry has been applied
-	AuthEnabled bool // as of the last entry applied
+	Level       bool            // no later entry has been applied
+	Lineage     lineage.Lineage // as of the last entry applied
+	AuthEnabled bool            // as of the last entry applied
 }
 
 // Read passes done about a batch of the entries that a request asks for, now or as a later event. The replica must have applied
@@ -103,7 +105,7 @@ func (t LogTap) describe(req *api.LogRequest, entries []*raftpb.Entry, started t
 		index := e.GetIndex()
 		read.Entries = append(read.Entries, &api.LoggedEntry{Position: position(index), Term: e.GetTerm(), BadTokens: r.notes.BadTokens(index), Data: e.Data})
 	}
-	read.AuthEnabled = r.summary.Auth.Enabled()
+	read.Lineage, read.AuthEnabled = history, r.summary.Auth.Enabled()
 	read.Level = read.After.Index+uint64(len(entries)) == r.applied()
 	return read, nil
 }

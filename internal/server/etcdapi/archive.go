@@ -43,7 +43,9 @@ func (g *generation) sendLog(stream grpc.ServerStream) error {
 
 // encodePiece shares the entries' data, since a copy would double the garbage of a busy follower. Marshalling cannot fail.
 func encodePiece(piece *api.LogPiece) encoded {
-	head, _ := (&api.LogPiece{Source: piece.Source, After: piece.After, CurrentUnixMicros: piece.CurrentUnixMicros, AuthEnabled: piece.AuthEnabled}).MarshalVT()
+	head, _ := (&api.LogPiece{
+		Source: piece.Source, After: piece.After, CurrentUnixMicros: piece.CurrentUnixMicros, AuthEnabled: piece.AuthEnabled, Lineage: piece.Lineage,
+	}).MarshalVT()
 	parts := encoded{head}
 	entriesField := piece.ProtoReflect().Descriptor().Fields().ByName("entries")
 	dataField := entriesField.Message().Fields().ByName("data")
