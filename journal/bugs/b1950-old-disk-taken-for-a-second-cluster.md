@@ -1,5 +1,7 @@
 # B1950: after many swaps, a very old disk could stop the intact members
 
+Such a disk now catches up, and the seeds have their first check back: see [B2353](b2353-long-absent-member-refused.md).
+
 **Found by** one of 400 fresh seeds of `TestSeedsWithSwaps`, 121664540871468. No release had it.
 
 **How it showed.** After swaps and other changes of members, r5 restarted from a disk of term 1, when the cluster was in term 13. It logged that it "has gone on from an old disk as a second cluster", and the run stopped there.

@@ -429,11 +429,14 @@ type Lineage struct {
 	Voters         uint64                 `protobuf:"fixed64,202,opt,name=voters,proto3" json:"voters,omitempty"`
 	MarkIndexes    []uint64               `protobuf:"varint,203,rep,packed,name=mark_indexes,json=markIndexes,proto3" json:"mark_indexes,omitempty"`
 	MarkNames      []uint64               `protobuf:"fixed64,204,rep,packed,name=mark_names,json=markNames,proto3" json:"mark_names,omitempty"`
-	Voteless       bool                   `protobuf:"varint,205,opt,name=voteless,proto3" json:"voteless,omitempty"`
-	Pool           uint64                 `protobuf:"fixed64,240,opt,name=pool,proto3" json:"pool,omitempty"`
-	OwnClusterId   bool                   `protobuf:"varint,120,opt,name=own_cluster_id,json=ownClusterId,proto3" json:"own_cluster_id,omitempty"` // from cluster version 4: clients are given the history's ID as the cluster's
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 5, the marks of elections alone. Messages have only the latest.
+	ElectionIndexes []uint64 `protobuf:"varint,206,rep,packed,name=election_indexes,json=electionIndexes,proto3" json:"election_indexes,omitempty"`
+	ElectionNames   []uint64 `protobuf:"fixed64,207,rep,packed,name=election_names,json=electionNames,proto3" json:"election_names,omitempty"`
+	Voteless        bool     `protobuf:"varint,205,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	Pool            uint64   `protobuf:"fixed64,240,opt,name=pool,proto3" json:"pool,omitempty"`
+	OwnClusterId    bool     `protobuf:"varint,120,opt,name=own_cluster_id,json=ownClusterId,proto3" json:"own_cluster_id,omitempty"` // from cluster version 4: clients are given the history's ID as the cluster's
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -539,6 +542,20 @@ func (x *Lineage) GetMarkIndexes() []uint64 {
 func (x *Lineage) GetMarkNames() []uint64 {
 	if x != nil {
 		return x.MarkNames
+	}
+	return nil
+}
+
+func (x *Lineage) GetElectionIndexes() []uint64 {
+	if x != nil {
+		return x.ElectionIndexes
+	}
+	return nil
+}
+
+func (x *Lineage) GetElectionNames() []uint64 {
+	if x != nil {
+		return x.ElectionNames
 	}
 	return nil
 }
@@ -1516,7 +1533,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x12@\n" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12,\n" +
-	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\xb1\x03\n" +
+	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\x85\x04\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1529,7 +1546,9 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06voters\x18\xca\x01 \x01(\x06R\x06voters\x12\"\n" +
 	"\fmark_indexes\x18\xcb\x01 \x03(\x04R\vmarkIndexes\x12\x1e\n" +
 	"\n" +
-	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\x12\x1b\n" +
+	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\x12*\n" +
+	"\x10election_indexes\x18\xce\x01 \x03(\x04R\x0felectionIndexes\x12&\n" +
+	"\x0eelection_names\x18\xcf\x01 \x03(\x06R\relectionNames\x12\x1b\n" +
 	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\x12\x13\n" +
 	"\x04pool\x18\xf0\x01 \x01(\x06R\x04pool\x12$\n" +
 	"\x0eown_cluster_id\x18x \x01(\bR\fownClusterId\"V\n" +

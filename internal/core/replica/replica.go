@@ -299,7 +299,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 // send stamps a message with what every receiver checks first, and sends it to p by the present route.
 func (r *Replica) send(p *group.Peer, lane wire.Lane, m *wire.Message) {
 	v := r.view()
-	m.Boot, m.Lineage = r.incarnation, r.forks.Lineage(v).Encode()
+	m.Boot, m.Lineage = r.incarnation, r.forks.Lineage(v).Brief().Encode()
 	r.timing.Sending(m)
 	if m.ToBoot == 0 {
 		m.ToBoot = p.Incarnation

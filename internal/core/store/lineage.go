@@ -22,6 +22,13 @@ func (s *Store) extendLineage(index, term, mark uint64, tick *wire.Tick) {
 	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(tick.GetHistoryName())
 }
 
+// keepElection notes the entry that has just been applied, if it has an election's mark, or is the first since which those are kept.
+func (s *Store) keepElection(elected bool) {
+	if s.runs(version.Fifth) && (elected || !s.lineage.KeepsElections()) {
+		s.lineage = s.lineage.WithElection()
+	}
+}
+
 // splitMark returns an entry's mark, and the rest of it. A leader's first entry has nothing else, and is applied as an empty one.
 func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {
 	if e.GetTag() != 0 && e.Change == nil {

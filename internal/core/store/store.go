@@ -241,6 +241,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if change := e.GetChange(); change != nil {
 		s.applyChange(change, done)
 	}
+	s.keepElection(mark != 0 && e == nil)
 	s.takeTokenSecret(e)
 	s.request.Clear()
 	s.running = nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -202,13 +203,37 @@ func TestAVoteStaysWhileSwapsArePausedAndNeverGoesBack(t *testing.T) {
 	c.Finish()
 }
 
-// B1950. Swaps alone would let it catch up, but the pool has changed too.
-func TestAVotersDiskBeyondTheMarksIsRefusedForWhatItIs(t *testing.T) {
+// B1950.
+func TestAVeryOldDiskAfterSwapsIsNotTakenForASecondCluster(t *testing.T) {
+	if v := SeedWithSwaps(121664540871468, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
+// B2353. More than swaps has changed the members, and the cluster may have had special elections that no message tells of.
+func TestAMemberCatchesUpHoweverMuchItHasMissed(t *testing.T) {
+	for _, intact := range []bool{false, true} {
+		for _, powerCuts := range []int{0, 1, manyRestarts} {
+			t.Run(fmt.Sprintf("its disk is intact: %t, after %d power cuts", intact, powerCuts), func(t *testing.T) {
+				t.Parallel()
+				missMuch(t, intact, powerCuts)
+			})
+		}
+	}
+}
+
+func missMuch(t *testing.T, intact bool, powerCuts int) {
 	c := founded(t, Config{Replicas: 3, Spares: 3})
 	c.StartStandbys(2)
+	c.Run(time.Second)
 	old := followers(c)[0]
 	disk := old.copyDisk(old.Disk)
 	founders := members.Voters(c.ledger.roster())
+	if intact {
+		old.PowerOff()
+		setSwaps(t, c, &api.SwapRequest{From: old.id})
+		awaitStandby(t, c, old)
+	}
 	for swaps := 0; swaps <= rememberedMarks/2 || slices.Equal(members.Voters(c.ledger.roster()), founders); swaps++ {
 		others := slices.DeleteFunc(members.Voters(c.ledger.roster()), func(id uint64) bool { return id == old.id })
 		from := c.machine(others[swaps%len(others)])
@@ -216,19 +241,20 @@ func TestAVotersDiskBeyondTheMarksIsRefusedForWhatItIs(t *testing.T) {
 		awaitStandby(t, c, from)
 		c.Run(100 * ms)
 	}
-	if old.beyondTheMarks() {
-		t.Fatal("a disk that has followed the swaps may be refused")
-	}
-	standby := c.machine(members.Standbys(c.ledger.roster())[0])
-	if err := answer(t, c, func(done func(error)) { c.Remove(standby, done) }); err != nil {
+	standbys := slices.DeleteFunc(members.Standbys(c.ledger.roster()), func(id uint64) bool { return id == old.id })
+	if err := answer(t, c, func(done func(error)) { c.Remove(c.machine(standbys[0]), done) }); err != nil {
 		t.Fatal(err)
 	}
-	old.Replace(disk)
-	old.Start()
-	c.Run(500 * ms)
-	if s := old.Status(); s.Serving || !strings.Contains(s.Waiting, "has an old disk, which may be of a second cluster") {
-		t.Fatalf("%s should say why it is refused%s", old.name, c.describe())
+	running := slices.DeleteFunc(c.Members(), func(m *Machine) bool { return intact && m == old })
+	for range powerCuts {
+		c.Run(100 * ms)
+		powerCycle(running)
+		within(t, c, 5*time.Second, "a power cut", serve(running...))
 	}
-	within(t, c, 5*time.Second, "its return on an empty disk", c.Whole)
+	if !intact {
+		old.Replace(disk)
+	}
+	old.Start()
+	within(t, c, 5*time.Second, "its return", c.Whole)
 	c.Finish()
 }

@@ -95,12 +95,19 @@ func (g *Guard) Screen(v group.View, p *group.Peer, m *wire.Message) Verdict {
 	if m.Lineage == nil { // it is from a greeting, which has only a roster
 		theirs = lineage.Decode(m.Roster.GetLineage())
 	}
-	conflict := lineage.Compare(g.Lineage(v), theirs)
+	mine, newest := g.Lineage(v), v.Roster()
+	if m.Roster.GetVersion() > newest.Version {
+		newest = m.Roster
+	}
+	conflict := lineage.CompareThrough(mine, theirs, newest.Lineage)
 	if p == nil {
 		return Verdict{Accept: conflict == lineage.None}
 	}
 	if conflict == lineage.Untraced && m.Boot == p.Incarnation && theirs.Committed() < p.Report.GetApplied() {
 		return Verdict{} // A later report of the same process has overtaken it, and showed no conflict.
+	}
+	if conflict == lineage.Untraced && p.Conflict == lineage.None && m.Roster == nil && mine.KeepsElections() && mine.Committed() < theirs.Committed() {
+		return Verdict{} // Only the peer's roster can tell, and that comes once the peer has heard how far behind this replica is.
 	}
 	switch {
 	case conflict != lineage.None:
@@ -134,7 +141,7 @@ func opposesLeader(v group.View, p *group.Peer, theirs lineage.Lineage, report *
 	if leader == nil || leader == p || report.GetLeading() && report.Term > leader.Report.Term {
 		return false
 	}
-	return lineage.Compare(leader.Lineage, theirs) != lineage.None
+	return lineage.CompareThrough(leader.Lineage, theirs, v.Roster().Lineage) != lineage.None
 }
 
 func (g *Guard) setConflict(v group.View, p *group.Peer, conflict lineage.Conflict) (changed bool) {

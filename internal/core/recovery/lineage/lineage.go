@@ -204,6 +204,19 @@ func Compare(a, b Lineage) Conflict {
 	return compareTrails(a.trail, b.trail)
 }
 
+// CompareThrough is Compare for lineages that may be Brief. Where they are too far apart to tell, it asks a whole one, such as
+// a roster's. If that has come at least as far as the shorter, and conflicts with neither, they do not conflict with each other.
+func CompareThrough(a, b Lineage, whole *wire.Lineage) Conflict {
+	conflict := Compare(a, b)
+	if conflict != Untraced {
+		return conflict
+	}
+	if w := Decode(whole); w.Committed() >= min(a.Committed(), b.Committed()) && Compare(a, w) == None && Compare(w, b) == None {
+		return None
+	}
+	return Untraced
+}
+
 // Refounds reports whether l began empty, and separately from other. No operator need have meant that to
 // happen, as one must have a restore or an accepted risk.
 func (l Lineage) Refounds(other Lineage) bool {

@@ -39,6 +39,41 @@ func TestTrails(t *testing.T) {
 	}
 }
 
+// B2353.
+func TestTheMarksOfElectionsReachBeyondTheOthers(t *testing.T) {
+	elect := func(l Lineage, name uint64) Lineage { return l.Commit(l.Committed()+1, 9, name).WithElection() }
+	before := history(7, 10, 2).Commit(10, 2, 11).WithVoters([]uint64{1})
+	old := before.WithElection()
+	stray := elect(old, 22)
+	grown := remarked(old).WithVoters([]uint64{1, 2, 3})
+	roster := elect(grown, 33)
+	now := elect(roster, 44)
+	for name, c := range map[string]struct {
+		a, b, whole Lineage
+		want        Conflict
+	}{
+		"no election since":          {old, grown.Brief(), Lineage{}, None},
+		"elections since":            {old.Brief(), now, Lineage{}, None},
+		"a stray":                    {stray.Brief(), now, Lineage{}, Parted},
+		"from before they were kept": {before, now, roster, Untraced},
+		"a message alone":            {old, now.Brief(), Lineage{}, Untraced},
+		"a message and a roster":     {old, now.Brief(), roster, None},
+		"a stray and a roster":       {stray, now.Brief(), roster, Untraced},
+		"a roster that both passed":  {stray, now.Brief(), history(7, 10, 2), Untraced},
+	} {
+		a, b, whole := Decode(c.a.Encode()), Decode(c.b.Encode()), c.whole.Encode()
+		if got, back := CompareThrough(a, b, whole), CompareThrough(b, a, whole); got != c.want || back != c.want {
+			t.Errorf("%s: %q, and the other way %q", name, got, back)
+		}
+	}
+	for range 2 * maxMarks * maxMarks {
+		now = elect(now, 55)
+	}
+	if size := now.Encode().SizeVT(); size > 16<<10 {
+		t.Errorf("a roster's lineage has %d bytes", size)
+	}
+}
+
 func TestMarksAreBoundedAndLeaveTheIDAlone(t *testing.T) {
 	l := history(7, 10, 2)
 	if later := remarked(l); len(later.Encode().MarkNames) != maxMarks || later.ID() != l.ID() {

@@ -149,7 +149,7 @@ func (p *Process) saveRecord(v group.View) {
 		return
 	}
 	stored := wire.RunRecord{
-		Lineage: p.cfg.Forks.LastLineage().Encode(), RosterVersion: v.Roster().Version, HadPeers: len(v.Roster().Members) > 1,
+		Lineage: p.cfg.Forks.LastLineage().Brief().Encode(), RosterVersion: v.Roster().Version, HadPeers: len(v.Roster().Members) > 1,
 		Reached: r.reached, RejoinMarks: p.marks.known, Suspended: r.suspended, SuspendedIn: r.suspendedIn,
 		Term: r.synced.Term, Vote: r.synced.Vote, Last: markOf(r.synced.Last),
 		QueuedTerm: max(r.queued.Term, r.copiedTerm), QueuedLastTerm: max(r.queued.Last.Term, r.synced.Last.Term, r.copiedTerm),
