@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -71,11 +70,9 @@ var (
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")
 )
 
-// Inconclusive reports whether a final error speaks only for the copy of a write that got it. Another
-// replica may still have the result, or a higher limit on size, so the call waits for its other copies.
-func Inconclusive(err error) bool {
-	return errors.Is(err, ErrResultDropped) || Unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooLarge)
-}
+// Inconclusive reports whether an error says that the cluster cannot give a write's result to the copy that got it.
+// Another copy may still bring the result, so the call waits for those. See also Answer.Conclusive.
+func Inconclusive(err error) bool { return errors.Is(err, ErrResultDropped) || Unsettled(err) }
 
 // Unsettled reports whether an error refuses one copy of a write without saying whether another ran. Answer.NotRun may say.
 func Unsettled(err error) bool {

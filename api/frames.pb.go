@@ -117,7 +117,7 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 type Outcome int32
 
 const (
-	// The command's result, or an error that a retry would only repeat.
+	// The command's result, or an error that a retry at this replica would only repeat.
 	Outcome_OUTCOME_FINAL Outcome = 0
 	// This copy went no further.
 	Outcome_OUTCOME_REFUSED Outcome = 1
@@ -444,6 +444,9 @@ type Answer struct {
 	// With ErrForgotten or ErrNotOwner: no copy was applied between this one's forwarding and its refusal. If the sender's other
 	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.
 	NotRun bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
+	// With a final failure of a write: it is the write's own result, from the log, so every copy gets it. Any other
+	// failure may rest on one replica's flags, version or state, and says nothing of the write's other copies.
+	Conclusive bool `protobuf:"varint,76,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
 	// With a refusal for load: a queue had no memory left for a moment, and the replica is not overloaded.
 	Full bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
 	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
@@ -539,6 +542,13 @@ func (x *Answer) GetCongested() bool {
 func (x *Answer) GetNotRun() bool {
 	if x != nil {
 		return x.NotRun
+	}
+	return false
+}
+
+func (x *Answer) GetConclusive() bool {
+	if x != nil {
+		return x.Conclusive
 	}
 	return false
 }
@@ -1564,7 +1574,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\arelayed\x18\x9a\x01 \x01(\bR\arelayed\x12 \n" +
 	"\vwant_stages\x18\x9c\x01 \x01(\bR\n" +
 	"wantStages\x12\"\n" +
-	"\ftrace_parent\x18\x9b\x01 \x01(\tR\vtraceParent\"\xfa\x02\n" +
+	"\ftrace_parent\x18\x9b\x01 \x01(\tR\vtraceParent\"\x9a\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1573,7 +1583,10 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
 	"\tcongested\x18\a \x01(\bR\tcongested\x12\x17\n" +
-	"\anot_run\x18K \x01(\bR\x06notRun\x12\x13\n" +
+	"\anot_run\x18K \x01(\bR\x06notRun\x12\x1e\n" +
+	"\n" +
+	"conclusive\x18L \x01(\bR\n" +
+	"conclusive\x12\x13\n" +
 	"\x04full\x18\xa0\x01 \x01(\bR\x04full\x12!\n" +
 	"\vunconfirmed\x18\xc8\x01 \x01(\bR\vunconfirmed\x12\"\n" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\x12\x17\n" +

@@ -138,8 +138,8 @@ func (r *router) carryOut(c *call) error {
 	if !c.done {
 		c.err = c.Inconclusive
 	}
-	if c.err != nil && c.MayRun && errors.Is(c.err, rpctypes.ErrGRPCRequestTooLarge) {
-		return r.abandon(c, rpctypes.ErrRequestTooLarge)
+	if c.Inconclusive != nil && !api.Inconclusive(c.err) { // No copy did better than a replica's own refusal.
+		return r.abandon(c, rpctypes.Error(c.err))
 	}
 	if c.err != nil && api.Unsettled(c.err) {
 		r.sessions.retire(c.session)

@@ -376,6 +376,7 @@ func TestKeepAliveOutlivesItsReplicas(t *testing.T) {
 
 func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 	stub, tooLarge := service.Answer{Err: api.ErrResultDropped}, service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge}
+	noSpace := service.Answer{Err: rpctypes.ErrGRPCNoSpace}
 	for name, test := range map[string]struct {
 		hedge, first service.Answer // in the order of their arrival
 		want         error
@@ -389,6 +390,14 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 		"too large, then a timeout":  {tooLarge, timedOut, rpctypes.ErrRequestTooLarge, true},
 		"too large, then a stub":     {tooLarge, stub, api.ErrResultDropped, false},
 		"a stub, then a timeout":     {stub, timedOut, api.ErrResultDropped, false},
+
+		// B2300. The client knows no list of the errors that a replica may give by its own flags, version or state.
+		"too many operations, then the result": {hedge: service.Answer{Err: rpctypes.ErrGRPCTooManyOps}},
+		"a full disk, then the result":         {hedge: noSpace},
+		"a new refusal, then the result":       {hedge: service.Answer{Err: status.Error(codes.FailedPrecondition, "by a flag")}},
+		"a bad token, then the result":         {hedge: service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken}},
+		"a full disk, then a timeout":          {noSpace, timedOut, rpctypes.ErrNoSpace, true},
+		"a full disk, then the log's error":    {noSpace, service.Answer{Err: rpctypes.ErrGRPCNoSpace, Conclusive: true}, rpctypes.ErrNoSpace, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *fakeCluster) {
@@ -407,6 +416,26 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// B2300
+func TestOnlyTheLogsErrorEndsAWriteWhoseEarlierCopyMayRun(t *testing.T) {
+	for name, earlier := range map[string]func(*service.Call){"is unanswered": ignore, "has timed out": answer(timedOut)} {
+		for _, conclusive := range []bool{false, true} {
+			simulate(t, func(t *testing.T, c *fakeCluster) {
+				var first sync.Once
+				c.follow(func(call *service.Call) {
+					script := answer(service.Answer{Err: rpctypes.ErrGRPCPermissionDenied, Conclusive: conclusive})
+					first.Do(func() { script = earlier })
+					script(call)
+				})
+				_, err := c.client().Put(within(t, time.Second), "k", "v")
+				if errors.As(err, new(*UnknownOutcomeError)) == conclusive || conclusive && !errors.Is(err, rpctypes.ErrPermissionDenied) {
+					t.Errorf("the first copy %s, and the second's error is conclusive (%v): err = %v", name, conclusive, err)
+				}
+			})
+		}
 	}
 }
 

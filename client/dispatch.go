@@ -222,7 +222,7 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 	if elsewhere {
 		a.Outcome = api.Outcome_OUTCOME_REFUSED
 	}
-	c := r.reportAnswer(l, a, now)
+	c, outcome := r.reportAnswer(l, a, now)
 	switch {
 	case c == nil:
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED || elsewhere:
@@ -236,7 +236,7 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 			r.account.renewToken(c)
 		}
 		r.scheduler.reschedule(c)
-	case !routing.OutcomeOf(a).Ends():
+	case !outcome.Ends():
 		r.pool.hearIndex(l, a.Index, now)
 		r.retries.succeeded(r.clock.read(now))
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
@@ -264,7 +264,7 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 	r.windows.Of(c.kind()).Answered(&c.turn, a.Congested && r.amongBest(l), r.policy.Calm(c.kind()), r.clock.read(now))
 	r.fillWindow(c.kind(), now)
 	defer signal(c.wake)
-	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice
+	c.done, c.err, c.Inconclusive, c.origin = true, a.Failure.Err(), nil, l.notice
 	switch {
 	case c.err != nil:
 	case len(a.Body) > maxInlineBytes:
@@ -280,19 +280,28 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 	}
 }
 
-// reportAnswer tells the policy of an answer, and returns the call that was waiting for it, if any.
-func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
-	c := r.calls.byID[a.Id]
+// reportAnswer tells the policy of an answer. It returns the call that was waiting for it, if any, and what it does for that call.
+func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) (*call, routing.Outcome) {
+	c, outcome := r.calls.byID[a.Id], routing.OutcomeOf(a)
 	var waiting *routing.Call[*endpoint]
 	if c != nil && !c.done && c.route.Awaits(l.endpoint.route) {
-		waiting = &c.route
+		waiting, outcome = &c.route, r.judge(c, a)
 	}
-	r.policy.Answered(l.endpoint.route, a.Id, waiting, routing.OutcomeOf(a), r.clock.read(now))
+	r.policy.Answered(l.endpoint.route, a.Id, waiting, outcome, r.clock.read(now))
 	r.schedulePlan(now)
 	if waiting == nil {
-		return nil
+		return nil, outcome
 	}
-	return c
+	return c, outcome
+}
+
+// judge says what the answer to one of c's copies does for it. The refusal of a token that the client can replace
+// is left to logInAgain, which keeps the write's identity.
+func (r *router) judge(c *call, a *api.Answer) routing.Outcome {
+	if c.class != write || a.Failure != nil && r.account.hasPassword && refusesToken(a.Failure.Err()) {
+		return routing.OutcomeOf(a)
+	}
+	return c.Judge(a, c.route.Copies()-1)
 }
 
 // turnedDown handles an answer that calls for a retry.

@@ -207,7 +207,7 @@ func (r *router) answeredOnAbandoned(l *link, a *api.Answer, frames *api.FrameRe
 	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.pool.history) {
 		return
 	}
-	if routing.OutcomeOf(a).Ends() && !refusesToken(a.Failure.Err()) {
+	if c.MayRun = true; c.Judge(a, c.route.Copies()).Ends() {
 		r.finish(c, l, a, frames, time.Now())
 	}
 }

@@ -696,7 +696,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1420](bugs/b1420-copy-beside-a-cut-off-member.md): beside a cut-off member, new clients and relays wrote to a restored copy.
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
-- [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waits for the slow replica. Open.
+- [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waited for the slow replica.
+- [B2300](bugs/b2300-one-replicas-refusal.md): a transaction was reported as refused, and was applied.
 - [B1505](bugs/b1505-stale-backups.md): a cut-off replica gave `etcdctl` a backup that lacked acknowledged writes.
 - [B1506](bugs/b1506-backups-fail-unseen.md): scheduled backups failed while `status` said healthy, and a URL was taken for a folder.
 - [B1365](bugs/b1365-waiters-end-wrongly.md): a Lock undid an Unlock, and waits ended wrongly in three other ways.

@@ -6,13 +6,15 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// A Fate is what is known of a command from those of its copies that have ended without a result.
-// A command changes its identity only while none of them can have run.
-// The client, the relay and the simulator's callers all follow it.
+// A RetryState is what is known of a command from those of its copies that have ended without a result.
+// The client, the relay and the simulator's callers all follow its two rules:
+//
+//   - Only the log gives a write its final answer, unless no other copy can exist. See Judge.
+//   - A command changes its identity only while none of its copies can have run.
 type RetryState struct {
 	// MayRun says that one may have been applied, or may be yet.
 	MayRun bool
-	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better; see api.Inconclusive.
+	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better. With MayRun, it does not show that the write had no effect.
 	Inconclusive error
 	// Rebirths counts the times that Next has said Reissue.
 	Rebirths int
@@ -68,7 +70,18 @@ func (f *RetryState) Next(copiesOut int, ownsIdentity bool) Step {
 	return Reissue
 }
 
-// OutcomeOf says what an answer does for its call.
+// Judge says what an answer does for a write that has so many other copies out. A replica refuses a copy by its own flags,
+// version and state, and meanwhile another replica may have logged the write. So an error that is not from the log is
+// only Retry while another copy may run, and the owner passes it to Doubt.
+func (f *RetryState) Judge(a *api.Answer, othersOut int) Outcome {
+	outcome := OutcomeOf(a)
+	if outcome.Ends() && a.Failure != nil && !a.Conclusive && f.InDoubt(othersOut) {
+		return Retry
+	}
+	return outcome
+}
+
+// OutcomeOf says what an answer does for a call that may run any number of times.
 func OutcomeOf(a *api.Answer) Outcome {
 	switch {
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED:

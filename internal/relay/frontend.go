@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -371,15 +370,13 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	l.unbook(a.Id)
 	l.applied = max(l.applied, a.Index)
 	answer, c := answerOf(a), r.calls[a.Id]
-	// A refused credential says nothing of a write's other copies, which are about to be answered too.
-	premature := c != nil && c.route.Copies() > 1 && !c.changesNothing() && saysNotApplied(answer)
 	outcome := routing.OutcomeOf(a)
-	if outcome.Ends() && premature {
-		outcome = routing.Retry
-	}
 	if c == nil || !c.route.Awaits(l.voter.route) {
 		r.policy.Answered(l.voter.route, a.Id, nil, outcome, r.clock())
 		return
+	}
+	if c.mayChangeState() {
+		outcome = c.Judge(a, c.route.Copies()-1)
 	}
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
 	answer.Timing = r.timingOf(c, l, a.Stages)
@@ -413,7 +410,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 
 func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
-		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Full: a.Full,
+		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Conclusive: a.Conclusive, Full: a.Full,
 		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Unconfirmed: a.Unconfirmed, ResultBytes: int(a.ResultBytes),
 	}
 	switch a.Outcome {
@@ -439,7 +436,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	}
 	// A relay upstream says this if it stops with the call in doubt. Only a call with an identity is safe to repeat.
 	lostUpstream := errors.Is(a.Err, rpctypes.ErrGRPCTimeoutDueToConnectionLost) && c.Command.Session != 0
-	again := wantsRoom || lostUpstream || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
+	again := wantsRoom || lostUpstream || errors.Is(a.Err, api.ErrNoRoom) || (c.saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
 	timeout := cmp.Or(c.Timeout, againFor)
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
@@ -460,9 +457,18 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	}
 }
 
-// saysNotApplied reports whether clients take an answer to mean that nothing happened. etcd's see only its error.
-func saysNotApplied(a service.Answer) bool {
-	return a.Outcome == service.Refused || a.Err != nil && slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(a.Err, err) })
+// saysNotApplied reports whether clients take an answer to mean that nothing happened, though it speaks for only one copy.
+// etcd's clients see only its error.
+func (c *call) saysNotApplied(a service.Answer) bool {
+	if a.Outcome == service.Final {
+		return a.Err != nil && c.mayChangeState() && !a.Conclusive && !api.Inconclusive(a.Err)
+	}
+	return a.Outcome == service.Refused || errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests)
+}
+
+// mayChangeState is true of a write or a renewal, whether the relay or its client has given it its identity.
+func (c *call) mayChangeState() bool {
+	return (c.isWrite || c.Command.Session != 0) && !c.changesNothing()
 }
 
 // changesNothing reports whether it does not matter if a copy ran. Then a refusal can be passed on as it is, and be retried.
@@ -475,15 +481,10 @@ func (c *call) changesNothing() bool {
 	return c.isRead
 }
 
-var refusals = []error{
-	rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
-	rpctypes.ErrGRPCRequestTooLarge, rpctypes.ErrGRPCRequestTooManyRequests,
-}
-
 func (r *Relay) answer(c *call, a service.Answer) {
 	if c.forestalled(a) {
 		a.Body, a.Err = nil, rpctypes.ErrGRPCInvalidAuthToken
-	} else if c.MayRun && saysNotApplied(a) && !c.changesNothing() {
+	} else if c.MayRun && c.saysNotApplied(a) && !c.changesNothing() {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.MayRun

@@ -171,6 +171,13 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 		"too large, then a stub":     {first: tooLarge, second: api.ErrResultDropped, want: api.ErrResultDropped},
 		"a stub, then a timeout":     {api.ErrResultDropped, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, api.ErrResultDropped, service.Final},
 		"too large, then a timeout":  {tooLarge, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeoutDueToConnectionLost, service.Unknown},
+
+		// B2300
+		"too many operations, then the result": {first: rpctypes.ErrGRPCTooManyOps},
+		"a new refusal, then the result":       {first: errors.New("by a flag")},
+		"a full disk, then a timeout": {
+			rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeoutDueToConnectionLost, service.Unknown,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -183,6 +190,18 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 			})
 		})
 	}
+}
+
+// B2300
+func TestTheLogsErrorEndsAWriteThatHasAnotherCopyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := passWrite(t)
+		p.wait(100 * time.Millisecond) // so that it is hedged
+		p.answered(p.holder(), &api.Answer{Id: p.call.id, Failure: api.NewFailure(rpctypes.ErrGRPCNoSpace), Conclusive: true})
+		if p.expect(service.Final, rpctypes.ErrGRPCNoSpace); !p.answers[0].Conclusive {
+			t.Error("the relay's own client was not told that the error is conclusive")
+		}
+	})
 }
 
 func TestALentWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {

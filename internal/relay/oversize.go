@@ -22,7 +22,7 @@ func (r *Relay) nextThatFits(l *link, frames *api.FrameReader, size int) (api.Ki
 	switch {
 	case id == 0 || r.cfg.AnswerBytes == 0:
 	case size > r.cfg.AnswerBytes:
-		return replaceNext(frames, &api.Answer{Id: id, Failure: api.NewFailure(errAnswerTooLarge)})
+		return replaceNext(frames, &api.Answer{Id: id, Failure: api.NewFailure(errAnswerTooLarge), Conclusive: true})
 	case size > r.cfg.AnswerBytes/hugePart && l.main != nil: // Only other large reads wait behind it.
 		buffer := r.awaitBuffer(l, size)
 		if buffer == nil {

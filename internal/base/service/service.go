@@ -148,8 +148,8 @@ type Answer struct {
 	ReadIndex uint64
 	// Congested says that the call had to queue, so its sender should keep fewer in flight.
 	Congested bool
-	// NotRun is as in api.Answer.
-	NotRun bool
+	// NotRun and Conclusive are as in api.Answer.
+	NotRun, Conclusive bool
 	// Unconfirmed, with a token, says that no quorum has confirmed the users that it rests on.
 	Unconfirmed bool
 	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.
@@ -162,7 +162,7 @@ type Answer struct {
 type Outcome uint8
 
 const (
-	// Final is the command's result, or an error that a retry would only repeat.
+	// Final is the command's result, or an error that a retry at this replica would only repeat.
 	Final Outcome = iota
 	// Refused means that this copy went no further. It is safe to send it again, anywhere.
 	Refused

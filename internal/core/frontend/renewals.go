@@ -83,7 +83,7 @@ func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
 	f.billSet(c, set)
 	switch {
 	case set.Err != nil:
-		f.answer(c, service.Answer{Err: set.Err})
+		f.answer(c, loggedAnswer(store.Result{Err: set.Err}))
 	case set.TTLs[c.span.From] == api.RenewAlone:
 		c.inSet, c.forwarded = false, false
 		if command := c.Command; command.Born == 0 && command.Session != 0 {

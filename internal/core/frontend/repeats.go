@@ -36,7 +36,8 @@ func (f *Frontend) TakeLookup(v View, lookup state.Lookup) {
 		return
 	}
 	f.tally.Duplicates++
-	a := service.Answer{Body: lookup.Result.Body, Err: lookup.Result.Err, Index: f.view.Applied}
+	a := loggedAnswer(lookup.Result)
+	a.Index = f.view.Applied
 	if queuedAt := asked.cameAt - asked.call.Queued; asked.call.Tracing.WantsTiming(f.view.Now-queuedAt, len(a.Body)) {
 		a.Timing = new(f.cfg.Timing.LocalRead(timing.Stamps{Queued: queuedAt, Taken: asked.cameAt}, f.view.Now))
 	}

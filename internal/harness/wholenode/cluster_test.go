@@ -44,10 +44,12 @@ type machine struct {
 	name, host string
 	scheme     string
 	tls        secure.Settings
-	process    *process // nil while it is down
+	process    *process   // nil while it is down
+	upstream   []*machine // unless nil, a relay's endpoints
 
 	// A relay has none of these.
 	disk       *disk
+	txnOps     uint64   // its --max-txn-ops, unless zero
 	olderDisk  *vfs.Mem // a copy from some earlier moment
 	dataDir    string   // a real folder, for the few files that do not go through vfs
 	runtimeDir string   // a real folder in memory, with the run record
@@ -153,6 +155,9 @@ func (c *cluster) start(m *machine) {
 		if upstream.Sidecar = slices.Contains(c.sidecars, m); upstream.Sidecar {
 			upstream.Endpoints = clientURLs(c.relays)
 		}
+		if m.upstream != nil {
+			upstream.Endpoints = clientURLs(m.upstream)
+		}
 		if c.shape.TLS {
 			upstream.TLS = must(secure.Load(m.tls, cfg.Log))
 		}
@@ -187,7 +192,7 @@ func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
 		_ = real.Close() // Otherwise a killed process would keep its lock.
 		return mount
 	}
-	plan := must(budget.Share(budget.Wishes{Total: budget.Least}))
+	plan := must(budget.Share(budget.Wishes{Total: budget.Least, TxnOps: m.txnOps}))
 	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
 		plan.Limits.RetainedLogBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
 	}

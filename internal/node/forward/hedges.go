@@ -1,9 +1,7 @@
 package forward
 
 import (
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,7 +19,7 @@ import (
 // Invariants:
 //   - Both copies have one identity, so the store runs at most one.
 //   - A write is submitted again without its identity only if each of its copies is known not to have run.
-//   - Once there are two copies, an error is believed only if it came from running the write, or both end with it. Otherwise the outcome is unknown.
+//   - Once there are two copies, an error is believed only if it is conclusive, or both end with it. Otherwise the outcome is unknown.
 
 // A larger write is not worth sending twice.
 const maxHedgedBytes = 64 << 10
@@ -80,16 +78,6 @@ func (c *localCall) isLent() bool { return c.lent.session != 0 }
 // refusesIdentity reports whether a copy has not run, and never will, for a fault of its identity alone.
 func refusesIdentity(a service.Answer) bool { return a.NotRun && api.Unsettled(a.Err) }
 
-// resultErrors come only from running a write. The store keeps them, so no other copy can end differently.
-var resultErrors = []error{
-	rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge,
-	rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev,
-}
-
-func hasRun(a service.Answer) bool {
-	return a.Err == nil || slices.ContainsFunc(resultErrors, func(result error) bool { return errors.Is(a.Err, result) })
-}
-
 // A race is between the two copies of a write.
 type race struct {
 	mu    sync.Mutex
@@ -104,7 +92,7 @@ func (r *race) take(a service.Answer) (_ service.Answer, settles bool) {
 	switch {
 	case r.over:
 		return a, false
-	case hasRun(a):
+	case a.Err == nil || a.Conclusive:
 	case r.first == nil:
 		r.first = &a
 		return a, false

@@ -8,17 +8,19 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 func TestAHedgedWriteThatRanAndFailedDoesNotWaitForTheReplica(t *testing.T) {
-	for _, result := range []error{rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCCompacted} {
+	for _, result := range []error{
+		rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCCompacted,
+		rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCNoSpace, // B1406
+	} {
 		r := newRig(t)
 		var got []service.Answer
 		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(a service.Answer) { got = append(got, a) }})
 		r.setBehind(true)
-		r.peers.calls[0].Done(service.Answer{Err: status.ErrorProto(status.Convert(result).Proto())})
+		r.peers.calls[0].Done(service.Answer{Err: status.ErrorProto(status.Convert(result).Proto()), Conclusive: true})
 		if len(got) != 1 || !errors.Is(got[0].Err, result) {
 			t.Errorf("once a peer has answered %q, the client has %v", result, got)
 		}
@@ -29,13 +31,17 @@ func TestAHedgedWriteThatRanAndFailedDoesNotWaitForTheReplica(t *testing.T) {
 	}
 }
 
-func TestAHedgedWriteThatIsDeniedDoesNotWaitForTheReplica(t *testing.T) {
-	for _, result := range []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCNoSpace} {
+// B2300
+func TestAPeersOwnRefusalLeavesAHedgedWriteToTheReplica(t *testing.T) {
+	for _, refusal := range []error{rpctypes.ErrGRPCTooManyOps, rpctypes.ErrGRPCNoSpace} {
 		r := newRig(t)
-		outcome := errors.New("the client has no answer")
-		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(service.Answer) { outcome = nil }})
+		var got []service.Answer
+		r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_PUT}, Done: func(a service.Answer) { got = append(got, a) }})
 		r.setBehind(true)
-		r.peers.calls[0].Done(service.Answer{Err: result})
-		knownbug.Expect(t, "B1406", "no answer", outcome)
+		r.peers.calls[0].Done(service.Answer{Err: refusal})
+		r.replica.calls[0].Done(service.Answer{})
+		if len(got) != 1 || got[0].Err != nil {
+			t.Errorf("a peer answered %q and the write ran, and the client has %v", refusal, got)
+		}
 	}
 }

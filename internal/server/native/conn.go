@@ -499,7 +499,7 @@ func (call *call) answer(a service.Answer) {
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws, result: result,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
-		renews: service.IsRenewal(&call.command), unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes), trace: call.trace,
+		conclusive: a.Conclusive, renews: service.IsRenewal(&call.command), unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes), trace: call.trace,
 	})
 }
 

@@ -35,6 +35,7 @@ type outgoing struct {
 	resultBytes uint32
 	congested   bool
 	notRun      bool
+	conclusive  bool
 	renews      bool
 	full        bool
 	unconfirmed bool
@@ -280,7 +281,7 @@ func (e *encoder) around(o *outgoing, tail []byte) (before, after []byte) {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
 			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun, Full: o.full,
-			Unconfirmed: o.unconfirmed, ResultBytes: o.resultBytes,
+			Conclusive: o.conclusive, Unconfirmed: o.unconfirmed, ResultBytes: o.resultBytes,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		if o.trace != nil && o.trace.Relayed {
