@@ -26,23 +26,31 @@ var ErrEndpointsDisagree = status.Error(codes.FailedPrecondition, "steadyhand: t
 
 // A Poll chooses the first cluster of a client or a relay. Some of its endpoints may lead to an unrelated one, whose
 // replica has been given a departed member's address, and that may be the first to answer, or have most of them.
-// So it chooses none while they disagree, unless one cluster's members advertise every endpoint. The zero value is ready.
+// So it chooses none while they disagree, unless one cluster's members advertise every endpoint. It may choose while some
+// are silent, but goes on hearing those, and can then withdraw its choice: see silence. The zero value is ready.
 type Poll struct {
 	heard    map[string]*Notice   // the latest, by endpoint; nil if it has only failed
 	heardAt  map[string]time.Time // of those that are not nil
 	opened   time.Time            // at the first Decide
 	began    time.Time            // when one was first heard serving
 	conflict error
-	closed   bool
+	closed   bool     // it has chosen
+	silence  *silence // nil unless it has chosen, and some endpoints have yet to be heard
 }
 
-// Open reports whether the choice has yet to be made.
-func (p *Poll) Open() bool { return !p.closed }
+// Open reports whether no cluster may be used, since the choice has yet to be made or has been withdrawn.
+func (p *Poll) Open() bool { return !p.closed || p.conflict != nil }
+
+// Awaits reports whether an endpoint should be dialled now and then, although the choice has been made.
+func (p *Poll) Awaits(endpoint string) bool {
+	return p.silence != nil && slices.Contains(p.silence.endpoints, endpoint)
+}
 
 // Close ends the poll, as for a cluster that is known already.
 func (p *Poll) Close() { *p = Poll{closed: true} }
 
-// Conflict returns ErrEndpointsDisagree, with the names of two endpoints, if that applied at the last Decide.
+// Conflict returns ErrEndpointsDisagree or ErrEndpointsInDoubt, with the names of the endpoints, if either applied at the last Decide.
+// When one arises, the owner must stop using the connections that it has.
 func (p *Poll) Conflict() error { return p.conflict }
 
 // Pending reports whether a call that needs no chosen cluster should wait all the same: an endpoint serves or may yet
@@ -54,6 +62,9 @@ func (p *Poll) Pending(endpoints []string, now time.Time) bool {
 
 // Hear takes an endpoint's notice, or nil if its connection has failed. It fills in the members, if the notice leaves them out.
 func (p *Poll) Hear(endpoint string, n *Notice, now time.Time) {
+	if p.silence != nil {
+		p.silence.hear(endpoint, n)
+	}
 	if p.closed || n == nil && p.heard[endpoint] != nil {
 		return
 	}
@@ -89,6 +100,12 @@ func (p *Poll) forgetDeparted(now time.Time) {
 // is still awaited. Otherwise it returns when to ask again, or zero. It must also be asked when the endpoints are first dialled.
 // A cluster that does not serve with a leader does not count against its successor, nor after StrandedAfter against what may be that.
 func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *Notice, again time.Time) {
+	if p.silence != nil {
+		if p.conflict = p.silence.objection(endpoints); len(p.silence.endpoints) == 0 {
+			p.Close()
+		}
+		return nil, time.Time{}
+	}
 	if p.opened.IsZero() {
 		p.opened = now
 	}
@@ -98,6 +115,7 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 	p.forgetDeparted(now)
 	waited, usual := now.Sub(p.began), min(2*p.began.Sub(p.opened), pollTimeout)
 	briefest, brief := max(usual, judgedPollTimeout), max(usual, leastPollTimeout)
+	var doubt error
 	for _, endpoint := range endpoints {
 		n := p.heard[endpoint]
 		if !n.GetServing() || p.mayBeBettered(n, endpoints, waited) {
@@ -106,18 +124,38 @@ func (p *Poll) Decide(endpoints []string, enough int, now time.Time) (chosen *No
 		ayes, noes, awaited := p.count(n, endpoints, waited)
 		// Members with a verdict explain as many silent endpoints, so a slow replica soon delays new clients little.
 		mayGoOn := ayes >= awaited && (waited >= brief || awaited == 0 || waited >= briefest && awaited <= len(n.Slow))
-		if p.aloneClaimsAll(n, endpoints) || noes == 0 && (ayes >= enough || mayGoOn) {
+		if p.aloneClaimsAll(n, endpoints) || noes == 0 && ayes >= enough {
 			p.Close()
 			return n, time.Time{}
 		}
+		if noes == 0 && mayGoOn {
+			silent := p.silenceBeside(n, endpoints)
+			if doubt = silent.objection(endpoints); doubt == nil {
+				*p = Poll{closed: true, silence: silent}
+				return n, time.Time{}
+			}
+		}
 	}
-	p.conflict = p.findConflict(endpoints)
+	if p.conflict = p.findConflict(endpoints); p.conflict == nil && waited >= pollTimeout {
+		p.conflict = doubt
+	}
 	for _, limit := range []time.Duration{briefest, brief, pollTimeout, StrandedAfter} {
 		if waited < limit {
 			return nil, p.began.Add(limit)
 		}
 	}
 	return nil, time.Time{}
+}
+
+// silenceBeside returns the endpoints of which nothing shows that they are in n's cluster.
+func (p *Poll) silenceBeside(n *Notice, endpoints []string) *silence {
+	s := &silence{cluster: n, endpoints: slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool {
+		return n.ClusterId == 0 || p.heard[endpoint].GetClusterId() != 0 || p.advertiserOf(endpoint, endpoints) != nil
+	})}
+	for _, endpoint := range endpoints {
+		s.hear(endpoint, p.heard[endpoint])
+	}
+	return s
 }
 
 func (n *Notice) isLed() bool { return n.GetServing() && n.GetLeader() != 0 }

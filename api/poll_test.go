@@ -133,3 +133,73 @@ func TestAPollIsPendingOnlyWhileAnEndpointMayServe(t *testing.T) {
 		}
 	}
 }
+
+func memberAt(cluster uint64, advertised ...string) *Notice {
+	return &Notice{Serving: true, Leader: 1, ClusterId: cluster, Ancestry: []uint64{cluster}, Members: []*Member{{ClientUrls: advertised}}}
+}
+
+// settle has the first endpoint answer and the others fail, and returns the poll's choice within a minute.
+func settle(p *Poll, endpoints []string, first *Notice) (chosen *Notice) {
+	now := time.Unix(1, 0)
+	for _, endpoint := range endpoints[1:] {
+		p.Hear(endpoint, nil, now)
+	}
+	for until := now.Add(time.Minute); chosen == nil && now.Before(until); now = now.Add(time.Second) {
+		p.Hear(endpoints[0], first, now)
+		chosen, _ = p.Decide(endpoints, len(endpoints), now)
+	}
+	return chosen
+}
+
+// B2303
+func TestAPollDoubtsAClusterThatKnowsFewOfTheEndpoints(t *testing.T) {
+	two, three := []string{"a", "b"}, []string{"a", "b", "c"}
+	for name, test := range map[string]struct {
+		endpoints []string
+		first     *Notice
+		doubted   bool
+	}{
+		"one member of two":         {two, memberAt(1, "a"), true},
+		"one member of three":       {three, memberAt(1, "a", "x", "y"), true},
+		"one member has left":       {three, memberAt(1, "a", "b"), false},
+		"names are not advertised":  {three, memberAt(1, "x", "y", "z"), false},
+		"relays, which list nobody": {three, memberAt(1), false},
+	} {
+		var p Poll
+		if chosen := settle(&p, test.endpoints, test.first); (chosen == nil) != test.doubted || errors.Is(p.Conflict(), ErrEndpointsInDoubt) != test.doubted {
+			t.Errorf("%s: it chose %v, and the conflict is %v", name, chosen, p.Conflict())
+		}
+	}
+}
+
+// B2303
+func TestAPollGoesOnHearingTheEndpointsThatWereSilent(t *testing.T) {
+	endpoints, restored := []string{"a", "b"}, memberAt(3)
+	restored.Ancestry = []uint64{3, 1}
+	for name, test := range map[string]struct {
+		from   string
+		notice *Notice
+		want   error
+		awaits bool
+	}{
+		"it answers for the same cluster":      {"b", memberAt(1), nil, false},
+		"it answers for a successor":           {"b", restored, nil, false},
+		"it answers for a stranger":            {"b", memberAt(2), ErrEndpointsDisagree, true},
+		"the other is given to a stranger":     {"a", memberAt(2), nil, true},
+		"a login shows that it is a member":    {"a", memberAt(1, "a", "b"), nil, false},
+		"a login shows that only the other is": {"a", memberAt(1, "a"), ErrEndpointsInDoubt, true},
+	} {
+		var p Poll
+		if settle(&p, endpoints, memberAt(1)) == nil || !p.Awaits("b") {
+			t.Fatal("it chose nothing, or does not await the silent endpoint")
+		}
+		p.Hear(test.from, test.notice, time.Unix(100, 0))
+		p.Decide(endpoints, 2, time.Unix(1000, 0))
+		if !errors.Is(p.Conflict(), test.want) || p.Open() != (test.want != nil) || p.Awaits("b") != test.awaits {
+			t.Errorf("%s: the conflict is %v, and it is awaited: %v", name, p.Conflict(), p.Awaits("b"))
+		}
+		if p.Decide(endpoints[:1], 1, time.Unix(1000, 0)); p.Open() {
+			t.Errorf("%s: without that endpoint, the conflict is %v", name, p.Conflict())
+		}
+	}
+}

@@ -17,6 +17,8 @@
 //     rest and follows changes to them. Any other keeps to its endpoints; see [api.Directory].
 //   - A client follows its endpoints to a restored cluster, and never mixes the two histories:
 //     watches, and writes in doubt, end with [ErrHistoryChanged].
+//   - A new client whose endpoints may lead to two clusters uses neither. Its calls end with
+//     [api.ErrEndpointsDisagree] or [api.ErrEndpointsInDoubt].
 //
 // Three things differ. etcd's client buffers an unread watch without limit. Here a watch runs
 // about a megabyte ahead of its reader and then waits; if the cluster trims what it needs

@@ -44,3 +44,27 @@ func TestAClientChoosesNoClusterWhileItsEndpointsDisagree(t *testing.T) {
 		}
 	}
 }
+
+// B2303. The stranger has two endpoints that work, so the client needs no connection to its own cluster's one.
+func TestAClientDoesNotStayWithAStrangerOnceItsOwnClusterAnswers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		ours := c.replicas[4]
+		c.update(func(s *service.Status) { s.Members = nil })
+		ours.update(func(s *service.Status) { s.ClusterID = 78 })
+		ours.freeze()
+		cli := c.client(func(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[2:] })
+		put(t, cli, "k", "nothing yet tells the stranger from a tier of relays")
+		time.Sleep(time.Minute)
+		ours.thaw()
+		time.Sleep(8 * time.Second)
+		before := len(c.calls())
+		for range 3 {
+			if _, err := cli.Put(within(t, time.Second), "k", "lost"); !errors.Is(err, api.ErrEndpointsDisagree) || len(c.calls()) > before {
+				t.Fatalf("a put ended with %v", err)
+			}
+			ours.freeze()
+			time.Sleep(time.Minute)
+			ours.thaw()
+		}
+	})
+}

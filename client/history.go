@@ -51,6 +51,10 @@ func (r *router) decidePoll(now time.Time) time.Time {
 	if err := p.poll.Conflict(); agreed && err != nil {
 		p.cli.GetLogger().Warn("no cluster can be chosen", zap.Error(err))
 		p.changed = true
+		p.dropServing()
+	}
+	for _, e := range p.endpoints {
+		p.policy.Seek(e.route, p.poll.Awaits(e.name))
 	}
 	if chosen == nil {
 		if !again.IsZero() { // The first to serve has not settled it.
@@ -68,6 +72,15 @@ func (r *router) decidePoll(now time.Time) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// dropServing closes the links that are in use, once the poll has withdrawn its choice. Their successors wait for the poll.
+func (p *pool) dropServing() {
+	for _, l := range slices.Clone(p.links) {
+		if l.notice.GetServing() {
+			p.reset(l)
+		}
+	}
 }
 
 // awaitPoll holds a gRPC call while the poll is pending, with r.mu released. Until then the call could name no cluster, and a stranger would run it.

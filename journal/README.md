@@ -697,6 +697,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waited for the slow replica.
+- [B2303](bugs/b2303-settling-on-a-stranger.md): a new client or relay wrote to a stranger's cluster, and stayed there.
 - [B2300](bugs/b2300-one-replicas-refusal.md): a transaction was reported as refused, and was applied.
 - [B1505](bugs/b1505-stale-backups.md): a cut-off replica gave `etcdctl` a backup that lacked acknowledged writes.
 - [B1506](bugs/b1506-backups-fail-unseen.md): scheduled backups failed while `status` said healthy, and a URL was taken for a folder.

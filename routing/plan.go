@@ -121,6 +121,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.judge(now)
 	r.replenish(&plan, min(r.needed(), want), now)
 	r.rebalance(&plan, want, now)
+	r.seek(&plan, now)
 	r.pending(r.extraUntil, now)
 	r.passProbeTurn(now)
 	for _, e := range r.endpoints {
@@ -271,7 +272,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 		return
 	}
 	for _, e := range r.endpoints {
-		if e.phase == dialing && now >= e.dialedAt+dialWait {
+		if e.phase == dialing && !e.sought && now >= e.dialedAt+dialWait {
 			e.redialAt = now + r.jitter(maxRedialDelay)
 			r.disconnect(e)
 			plan.Close = append(plan.Close, e)
@@ -372,6 +373,15 @@ func (r *Router[T]) dial(plan *Plan[T], e *Endpoint[T], paid bool, now time.Dura
 		r.payForDial(now)
 	}
 	plan.Dial = append(plan.Dial, e)
+}
+
+// seek dials the endpoints that the owner wants to hear from. Once one has been heard, trim closes a connection.
+func (r *Router[T]) seek(plan *Plan[T], now time.Duration) {
+	for _, e := range r.endpoints {
+		if e.sought && e.phase == disconnected && !r.pending(max(e.redialAt, e.dialedAt+scale(minRebalanceDelay, r.tolerance)), now) {
+			r.dial(plan, e, false, now)
+		}
+	}
 }
 
 // rebalance now and then dials an endpoint that this client prefers to one that it has, so that a fleet spreads

@@ -84,6 +84,7 @@ type Endpoint[T any] struct {
 	surplus         bool // it is to be closed once it has answered what it was sent
 	kept            bool // see Keep
 	alias           bool // see AddAlias
+	sought          bool // see Seek
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
 	reading         reading
@@ -208,6 +209,9 @@ func (r *Router[T]) Keep(e *Endpoint[T], keep bool) {
 	}
 	e.kept = keep
 }
+
+// Seek says whether the owner wants to hear from e, even if it needs no further connection. It is then dialled every few seconds.
+func (r *Router[T]) Seek(e *Endpoint[T], sought bool) { e.sought = sought && !e.alias }
 
 // Noticed records a notice. The first on a connection completes its dial.
 func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {

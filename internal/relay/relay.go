@@ -277,7 +277,9 @@ func (r *Relay) publish() {
 		CutOff:   r.policy.Best() >= routing.Leaderless,
 		Shedding: r.tally.currentCondition().Shedding,
 	}
-	if r.poll.Conflict() != nil {
+	if err := r.poll.Conflict(); errors.Is(err, api.ErrEndpointsInDoubt) {
+		s.Waiting = "half or more of this relay's endpoints are silent, and are not members of the cluster that answers; its log names them"
+	} else if err != nil {
 		s.Waiting = "this relay's endpoints lead to different clusters; its log names them"
 	}
 	if l := r.bestInformed(); l != nil {

@@ -459,7 +459,8 @@ func TestARelayLeavesAForgottenMemberAndTellsItsClients(t *testing.T) {
 	empty := backUp(t, c)
 	restored := localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", empty} })
 	restored.Kill(0)
-	url, _ := startRelayTo(t, []string{c.Endpoints()[0], restored.Endpoints()[0]})
+	// Under the name that it advertises, the member would be half of a list whose other half its cluster does not know, and be doubted.
+	url, _ := startRelayTo(t, []string{strings.Replace(c.Endpoints()[0], "127.0.0.1", "localhost", 1), restored.Endpoints()[0]})
 	ctx, cli := patient(t), connect(t, client.New, url, "")
 	watch := cli.Watch(ctx, "k", clientv3.WithRev(1))
 	before, err := cli.Put(ctx, "k", "old")

@@ -122,6 +122,10 @@ func (r *Relay) decidePoll() {
 	chosen, again := r.poll.Decide(r.cfg.Endpoints, enough, r.now) // It is asked again at each tick.
 	if err := r.poll.Conflict(); agreed && err != nil {
 		r.cfg.Log.Warn("no cluster can be chosen", "error", err)
+		r.dropServing()
+	}
+	for _, v := range r.voters {
+		r.policy.Seek(v.route, r.poll.Awaits(v.url))
 	}
 	if chosen == nil {
 		if !again.IsZero() { // The first to serve has not settled it.
@@ -138,6 +142,16 @@ func (r *Relay) decidePoll() {
 			if err := r.noticed(l, l.polled); err != nil {
 				r.fail(l, err)
 			}
+		}
+	}
+}
+
+// dropServing closes the links that are in use, once the poll has withdrawn its choice. Their successors wait for the poll.
+func (r *Relay) dropServing() {
+	for _, v := range r.voters {
+		if v.link != nil && v.link.notice.GetServing() {
+			r.policy.Reset(v.route)
+			r.drop(v, nil)
 		}
 	}
 }

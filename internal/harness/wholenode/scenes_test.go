@@ -72,10 +72,15 @@ func (s *scene) end() {
 	}
 }
 
-// client returns a new client, which has made a few calls and so knows the usual latency.
-func (s *scene) client(kind clientKind) *clientv3.Client {
+func (s *scene) newClient(kind clientKind) *clientv3.Client {
 	cli := s.connect(len(s.clients), kind, "")
 	s.clients = append(s.clients, cli)
+	return cli
+}
+
+// client returns a new client, which has made a few calls and so knows the usual latency.
+func (s *scene) client(kind clientKind) *clientv3.Client {
+	cli := s.newClient(kind)
 	for range 20 {
 		must(cli.Put(s.within(callTimeout), "warm", ""))
 		must(cli.Get(s.within(callTimeout), "warm"))
