@@ -30,8 +30,10 @@ type collector struct {
 	tidiedSeq   uint64                 // records before this one have lost their predecessors
 	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
 	markerBytes int64
-	forgotten   position // the newest marker that has been dropped
-	heldSeq     uint64   // it stops here, for watchers; 0 if nowhere
+	forgotten   position         // the newest marker that has been dropped
+	heldSeq     uint64           // it stops here, for watchers; 0 if nowhere
+	replaced    []replacedValues // in order, from about tidiedSeq
+	trimmed     trimmedRevision
 	defrag      defragmenter
 }
 
@@ -140,7 +142,7 @@ func (c *collector) tidyLimit() int64 {
 		var held int64
 		s.table.bySeq.Ascend(c.tidiedSeq, func(_ uint64, at ref) bool {
 			if r := s.table.record(at); r.Rev >= oldest.long.oldest { // else Tidy is merely behind
-				held = s.compactedAfter(r.Seq, r.Spent)
+				held = c.compactedAfter(r.Seq, r.Spent)
 			}
 			return false
 		})
@@ -149,6 +151,9 @@ func (c *collector) tidyLimit() int64 {
 			return oldest.long.oldest
 		}
 		oldest.overtake()
+	}
+	if c.sparesTrimmed() {
+		return s.compacted - 1
 	}
 	return s.compacted
 }

@@ -19,6 +19,9 @@ const (
 // Compacted is the oldest revision that can be read, or -1 if none has been compacted.
 func (s *Store) Compacted() int64 { return s.compacted }
 
+// CompactedByClient is the highest revision that a client has compacted. Trimming may have gone further.
+func (s *Store) CompactedByClient() int64 { return s.explicit }
+
 // compact runs a client's request. It succeeds even if trimming got there first, so that a
 // client which compacts on a schedule sees what it would from etcd.
 func (s *Store) compact(rev int64) error {

@@ -282,27 +282,8 @@ func (s *Store) advanceDeletions() {
 	}
 	if d.due == 0 {
 		s.settleDeletion()
-		s.lateCosts = slices.DeleteFunc(s.lateCosts, func(c lateCost) bool { return c.chargedTo < s.gc.tidiedSeq })
-		s.lateCosts = append(s.lateCosts, lateCost{first: d.first, chargedTo: s.nextSeq, bytes: d.bytes})
+		s.gc.noteReplaced(s.nextSeq, d.bytes)
 	}
-}
-
-// A lateCost is the size of a deletion's values, which the history charges to the first record after it is settled.
-type lateCost struct {
-	first, chargedTo uint64 // the numbers of its first marker, and of that record
-	bytes            int64
-}
-
-// compactedAfter returns how much compacted history was written after the record with a number, whose
-// own running cost is spent. It leaves out the values of earlier deletions, however late they were charged.
-func (s *Store) compactedAfter(seq uint64, spent int64) int64 {
-	bytes := s.compactedSpent - spent
-	for _, c := range s.lateCosts {
-		if c.first < seq && seq < c.chargedTo && c.chargedTo < s.historySeq {
-			bytes -= c.bytes
-		}
-	}
-	return bytes
 }
 
 // settleDeletion moves the keys of the oldest deletion, whose markers are written, from the present

@@ -41,6 +41,23 @@ func (c Change) previous() *record {
 	return r
 }
 
+// LacksPrevious reports whether the key had a value before this revision, and compaction has taken it.
+func (c Change) LacksPrevious() bool {
+	if c.r.Create == c.r.Rev {
+		return false
+	}
+	for r := c.r; ; r = c.t.record(r.Prev) {
+		switch {
+		case r.Create == r.Rev && r.PrevRev != r.Rev:
+			return false
+		case r.Prev == 0 || c.t.record(r.Prev).Rev != r.PrevRev:
+			return true
+		case r.PrevRev != r.Rev:
+			return false
+		}
+	}
+}
+
 func (c Change) sizes(prevKV bool) (event int, previous *record) {
 	event = intSize(boolInt(c.Deleted())) + nestedSize(c.t.kvSize(c.r, whole))
 	if prevKV {
@@ -57,8 +74,8 @@ func (c Change) EventSize(prevKV bool) int {
 	return nestedSize(size)
 }
 
-// AppendEvent appends the change as one of a WatchResponse's events. The previous value can
-// be relied on only if the change is after the compacted revision or not yet Tidied.
+// AppendEvent appends the change as one of a WatchResponse's events. It has no previous value
+// if the change LacksPrevious.
 func (c Change) AppendEvent(b []byte, prevKV bool) []byte {
 	size, previous := c.sizes(prevKV)
 	b = appendInt(appendNested(b, 11, size), 1, boolInt(c.Deleted()))
@@ -77,14 +94,14 @@ func (s *Store) Tidied() uint64 { return s.gc.tidiedSeq }
 
 // Hold asks Tidy to stop at a position, which must be the first of its revision and not yet Tidied.
 // It replaces the previous hold. It is refused once more has been written after that revision than
-// the history and slow readers may keep together. The revision's own size does not count, since a
-// deletion takes no more memory while it is held than its keys did before.
+// the history and slow readers may keep together. Neither the revision's own size counts nor any value
+// that was deleted, since that takes no more memory while it is held than it did before.
 func (s *Store) Hold(position uint64) (granted bool) {
 	s.gc.heldSeq = 0
 	if first, ok := s.table.bySeq.Get(position); ok && position < s.historySeq {
 		last := s.seqAfter(s.table.record(first).Rev) - 1
 		spent, _ := s.table.spentThrough(last)
-		if s.compactedAfter(last, spent) > s.gc.heldLimit() {
+		if s.gc.compactedAfter(last, spent) > s.gc.heldLimit() {
 			return false
 		}
 	}

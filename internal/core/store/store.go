@@ -88,7 +88,6 @@ type Store struct {
 	retention mvcc.Retention
 	responses responses
 	limits    MemoryLimits
-	lateCosts []lateCost
 	awaited   func(*api.Command) bool
 	renewed   func(*wire.Batch, []Renewed)
 

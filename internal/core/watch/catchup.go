@@ -254,20 +254,21 @@ func (l *lane) replay(w *watcher, changes []store.Change, through int64) (cost i
 		w.next = max(w.next, through+1)
 		return 0
 	}
-	compacted := h.store.Compacted()
-	if w.lag.held != 0 {
-		compacted = 0
+	bare := h.bareThrough(w, changes)
+	if bare > max(h.excusedThrough(w), 0) {
+		l.endWithoutPrevious(w, bare)
+		return 0
 	}
-	count, size := measureBatch(changes, w.view, compacted, w.stream.stepLimit())
+	count, size := measureBatch(changes, w.view, bare, w.stream.stepLimit())
 	if count == 0 {
 		w.next = changes[0].Revision()
-		if w.next < compacted {
-			return l.replayCompacted(w, changes)
+		if w.lag.held == 0 && w.next < h.store.Compacted() {
+			return l.replayCompacted(w, changes, bare)
 		}
 		l.beginLarge(w, w.next, h.store.PositionOf(w.next))
 		return 0
 	}
-	b := l.encodeBatch(changes[:count], w.view, compacted, size)
+	b := l.encodeBatch(changes[:count], w.view, bare, size)
 	if count == len(changes) {
 		b.through = through
 	}
@@ -279,14 +280,13 @@ func (l *lane) replay(w *watcher, changes []store.Change, through int64) (cost i
 // replayCompacted is for a large revision that a survey has found before the compacted one, where it
 // cannot be read in slices. It is sent if it is no larger than one request can make it, and there is
 // memory. Otherwise the watcher is told, truly, that its revision has been compacted.
-func (l *lane) replayCompacted(w *watcher, changes []store.Change) (cost int) {
-	compacted := l.hub.store.Compacted()
-	count, size := measureBatch(changes, w.view, compacted, fragmentBytes-maxHeadBytes)
+func (l *lane) replayCompacted(w *watcher, changes []store.Change, bare int64) (cost int) {
+	count, size := measureBatch(changes, w.view, bare, fragmentBytes-maxHeadBytes)
 	if count == 0 || !l.hasRoom(size) {
 		l.endAsCompacted(w)
 		return 0
 	}
-	b := l.encodeBatch(changes[:count], w.view, compacted, size)
+	b := l.encodeBatch(changes[:count], w.view, bare, size)
 	w.send(b, false)
 	w.next = b.through + 1
 	return size / bytesPerRecord

@@ -78,8 +78,8 @@ func (v view) admits(c store.Change) bool {
 	return v&noPut == 0
 }
 
-func (v view) hasPrevious(c store.Change, compacted int64) bool {
-	return v&prevKV != 0 && c.Revision() > compacted
+func (v view) hasPrevious(c store.Change, bare int64) bool {
+	return v&prevKV != 0 && c.Revision() > bare
 }
 
 // A batch is the events of one response, which many streams may share.
@@ -91,12 +91,12 @@ type batch struct {
 }
 
 // measureBatch finds the whole revisions, from the start of changes, that make a response of at most
-// limit bytes. There may be none. Changes up to the compacted revision go without their previous value.
-func measureBatch(changes []store.Change, v view, compacted int64, limit int) (count, size int) {
+// limit bytes. There may be none. Changes up to the revision bare go without their previous value.
+func measureBatch(changes []store.Change, v view, bare int64, limit int) (count, size int) {
 	total := 0
 	for i, c := range changes {
 		if v.admits(c) {
-			total += c.EventSize(v.hasPrevious(c, compacted))
+			total += c.EventSize(v.hasPrevious(c, bare))
 		}
 		if total > limit {
 			break
@@ -112,8 +112,8 @@ func measureBatch(changes []store.Change, v view, compacted int64, limit int) (c
 }
 
 // encodeBatch encodes the changes that measureBatch has chosen, unless the lane holds their events already.
-func (l *lane) encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
-	selected := l.hub.selectBatch(changes, v, compacted, size)
+func (l *lane) encodeBatch(changes []store.Change, v view, bare int64, size int) *batch {
+	selected := l.hub.selectBatch(changes, v, bare, size)
 	b := &batch{payload: cmp.Or(l.payloads[selected], l.fresh[selected]), through: changes[len(changes)-1].Revision(), changes: len(changes)}
 	isEncoded := b.payload != nil && len(b.events) == size
 	if !isEncoded {
@@ -128,7 +128,7 @@ func (l *lane) encodeBatch(changes []store.Change, v view, compacted int64, size
 		}
 		b.last = c.Revision()
 		if !isEncoded {
-			b.events = c.AppendEvent(b.events, v.hasPrevious(c, compacted))
+			b.events = c.AppendEvent(b.events, v.hasPrevious(c, bare))
 		}
 	}
 	return b

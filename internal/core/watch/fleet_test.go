@@ -79,6 +79,9 @@ func TestALaneThatLosesItsPlaceDemotesAFleetInSlices(t *testing.T) {
 	const workers, budget = 5000, 1000
 	r := newRig(t, 1000)
 	streams := newFleet(r, workers, false)
+	plain := r.client()
+	plain.watch(&pb.WatchCreateRequest{Key: []byte(workerKey(0))})
+	plain.take()
 	r.put(workerKey(0), 1)
 	for range 100 {
 		r.put("other", 100)
@@ -91,8 +94,11 @@ func TestALaneThatLosesItsPlaceDemotesAFleetInSlices(t *testing.T) {
 	r.settle()
 	r.put(workerKey(0), 1)
 	r.settle()
-	if got := streams[0].take(); len(got) != 2 || laggingWatchers(streams) > 0 {
+	if got := plain.take(); len(got) != 2 || laggingWatchers(streams) > 0 {
 		t.Errorf("got %v, want both puts, and no watcher lagging", got)
+	}
+	if got := streams[0].take(); len(got) != 1 || got[0].CompactRevision == 0 {
+		t.Errorf("a watcher whose previous value has been trimmed got %v", got)
 	}
 }
 

@@ -29,6 +29,8 @@ type encoding struct {
 	end      uint64 // the position after the last change that has been measured
 	measured selector
 	more     bool // a further fragment follows
+
+	lacksPrevious bool // some change that has been measured has lost its previous value
 }
 
 type stage uint8
@@ -48,8 +50,8 @@ func (l *lane) beginLarge(w *watcher, revision int64, start uint64) {
 
 func (l *lane) joinEncoding(w *watcher, revision int64, from uint64) {
 	key := encodingKey{span: w.span, view: w.view, fragment: w.fragment, from: from}
-	if w.lag.held < l.hub.store.Tidied() {
-		key.view &^= prevKV // it is the compacted revision, whose previous values are gone
+	if w.lag.held < l.hub.store.Tidied() && revision <= l.hub.excusedThrough(w) {
+		key.view &^= prevKV
 	}
 	if revision < w.next {
 		key.view = noPut | noDelete // it only has to find the end
@@ -88,8 +90,12 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 		l.joinEncoding(w, w.next, w.lag.resumeAt)
 	}
 	e := w.lag.encoding
-	if w.lag.held < h.store.Tidied() && (e.view&prevKV != 0 || e.through < h.store.Compacted()) {
+	if w.lag.held < h.store.Tidied() && e.through < h.store.Compacted() {
 		l.endAsCompacted(w)
+		return 0
+	}
+	if e.view&prevKV != 0 && (w.lag.held < h.store.Tidied() || e.lacksPrevious && e.through > h.excusedThrough(w)) {
+		l.endWithoutPrevious(w, e.through)
 		return 0
 	}
 	switch e.stage {
@@ -133,6 +139,7 @@ func (l *lane) measure(e *encoding, budget int) (cost int) {
 				break
 			}
 			e.measured.add(c, size)
+			e.lacksPrevious = e.lacksPrevious || e.view&prevKV != 0 && c.LacksPrevious()
 		}
 		e.end = c.Position() + 1
 	}

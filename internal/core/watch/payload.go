@@ -53,7 +53,7 @@ type payload struct {
 }
 
 // selectBatch returns the selection of a batch, or zero if it is too small to matter or its history may have gaps.
-func (h *Hub) selectBatch(changes []store.Change, v view, compacted int64, size int) selection {
+func (h *Hub) selectBatch(changes []store.Change, v view, bare int64, size int) selection {
 	mayHaveGaps := changes[0].Revision() < h.store.Compacted() && changes[0].Position() < h.store.Tidied()
 	if size <= smallBytes || mayHaveGaps {
 		return selection{}
@@ -61,7 +61,7 @@ func (h *Hub) selectBatch(changes []store.Change, v view, compacted int64, size 
 	s := selector{selection: selection{view: v}}
 	for _, c := range changes {
 		if v.admits(c) {
-			s.add(c, c.EventSize(v.hasPrevious(c, compacted)))
+			s.add(c, c.EventSize(v.hasPrevious(c, bare)))
 		}
 	}
 	return s.selection

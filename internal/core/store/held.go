@@ -1,0 +1,66 @@
+package store
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+)
+
+// This file decides what the collector keeps of the compacted history, for readers that are about to need it.
+//
+// The history charges a change for the larger of its old and new values, so one large delete can exceed the whole
+// history, and be trimmed as soon as it is made. Its watchers must still get the old values. Keeping those
+// takes no more memory than the store had before the delete, so only what has been written since is limited.
+
+// replacedValues is what a span of changes was charged for old values, beyond the size of their new ones.
+type replacedValues struct {
+	first, last uint64 // positions
+	bytes       int64
+}
+
+// noteReplaced notes such a charge at a position. Small charges share an item, so the list is short beside the history.
+func (c *collector) noteReplaced(position uint64, bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	if n := len(c.replaced); n > 0 && c.replaced[n-1].bytes+bytes < minHeldBytes/64 {
+		c.replaced[n-1].last = position
+		c.replaced[n-1].bytes += bytes
+		return
+	}
+	for len(c.replaced) > 0 && c.replaced[0].last < c.tidiedSeq {
+		c.replaced = c.replaced[1:]
+	}
+	c.replaced = append(c.replaced, replacedValues{position, position, bytes})
+}
+
+// compactedAfter returns about how many bytes of compacted history were written after the record at a position,
+// whose own running cost is spent. It leaves out the values that were deleted or replaced by smaller ones.
+func (c *collector) compactedAfter(position uint64, spent int64) int64 {
+	bytes := c.of.compactedSpent - spent
+	for _, values := range c.replaced {
+		if values.last >= c.of.historySeq {
+			break
+		}
+		if values.first > position {
+			bytes -= values.bytes
+		}
+	}
+	return bytes
+}
+
+// A trimmedRevision is the compacted revision, and the logged time at which the collector first saw it.
+type trimmedRevision struct {
+	revision int64
+	since    time.Duration
+}
+
+// sparesTrimmed reports whether the values that the compacted revision replaced must stay for now. A watch may begin at that
+// revision, and one that a relay had no room for, or that has lost its connection, does so a moment later at any replica.
+func (c *collector) sparesTrimmed() bool {
+	s := c.of
+	if c.trimmed.revision != s.compacted {
+		c.trimmed = trimmedRevision{s.compacted, s.loggedTime()}
+	}
+	return s.compacted > max(s.explicit, 0) && s.loggedTime()-c.trimmed.since < mvcc.ReaderTimeout
+}
