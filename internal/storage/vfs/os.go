@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/singleflight"
@@ -91,7 +92,8 @@ type osFS struct {
 	handle *os.File // holds the folder's own lock
 	lock   fileLock
 
-	commits singleflight.Group // by dir
+	commits       singleflight.Group    // by dir
+	commitFailure atomic.Pointer[error] // the first; see osFile.Truncate
 }
 
 func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
@@ -108,7 +110,15 @@ func (o *osFS) Create(name string) (File, error) { return o.open(name, os.O_CREA
 func (o *osFS) Open(name string) (File, error)   { return o.open(name, 0) }
 func (o *osFS) Rename(from, to string) error     { return classify(os.Rename(o.path(from), o.path(to))) }
 func (o *osFS) Remove(name string) error         { return classify(os.Remove(o.path(name))) }
-func (o *osFS) SyncDir() error                   { return o.handle.Sync() }
+func (o *osFS) SyncDir() error                   { return o.synced(o.handle.Sync()) }
+
+// synced is given the result of any sync in the folder. It returns a failure if that, or a sync that nobody waited for, has failed.
+func (o *osFS) synced(err error) error {
+	if failure := o.commitFailure.Load(); err == nil && failure != nil {
+		return *failure
+	}
+	return err
+}
 
 func (o *osFS) Close() error {
 	<-o.commits.DoChan(o.dir, func() (any, error) { return nil, nil }) // One that is under way has the folder open.
@@ -179,13 +189,18 @@ func (f osFile) Allocate(size int64) error {
 }
 
 // Truncate also starts a commit of the file system's journal, unless one is under way, and does not wait for it.
+// If that fails, so does every later sync in the folder.
 //
 // Freed space is discarded only at a commit, and syncs of a recycled segment make none. Seconds' worth of Shrink's
 // steps would otherwise reach the disk at once, and stop the log for a tenth of a second. See journal/gate.md.
 func (f osFile) Truncate(size int64) error {
 	err := f.File.Truncate(size)
-	// The commit opens the folder anew, so that a failure is still reported to the next SyncDir.
-	f.folder.commits.DoChan(f.folder.dir, func() (any, error) { return nil, syncDir(f.folder.dir) })
+	f.folder.commits.DoChan(f.folder.dir, func() (any, error) {
+		if err := f.folder.handle.Sync(); err != nil {
+			f.folder.commitFailure.CompareAndSwap(nil, &err)
+		}
+		return nil, nil
+	})
 	return err
 }
 

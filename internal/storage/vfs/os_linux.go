@@ -11,7 +11,7 @@ import (
 )
 
 func (f osFile) Sync() error {
-	return f.call("fdatasync", unix.Fdatasync)
+	return f.folder.synced(f.call("fdatasync", unix.Fdatasync))
 }
 
 // Flush is one write to the disk. For a file that grows, ext4's journal makes a Sync six, and cloud disks ration those too.

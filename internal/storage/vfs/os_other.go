@@ -8,6 +8,8 @@ import (
 	"syscall"
 )
 
+func (f osFile) Sync() error { return f.folder.synced(f.File.Sync()) }
+
 func (f osFile) Flush() error { return f.Sync() }
 
 // StartWriting does nothing here.
