@@ -70,6 +70,10 @@ func TestZonesOutlastAnUpgrade(t *testing.T) {
 			t.Errorf("r%d is in the zone %q", i+1, got)
 		}
 	}
+	c.Machines[0].Zone = ""
+	c.Machines[0].Kill()
+	install(t, c, newProgram, c.Machines[0])
+	within(t, c, time.Second, "the end of a zone", func() bool { return c.Machines[0].Member().Zone == "" })
 }
 
 // leadFrom names the zone of a follower as the one to lead, and returns that follower once it does.
