@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"io"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,6 +98,46 @@ func TestFilesThatAreReplacedAmidARoundAreNotDamaged(t *testing.T) {
 		commitEntries(t, s, 60, 90) // into the segments that were being read
 		if damage := scrubRound(scrubber); damage != "" {
 			t.Fatalf("after %d pieces: %s", pieces, damage)
+		}
+	}
+}
+
+// B2306. Whichever of the log's files another program removes or cuts, bases and rounds end in a folder that restarts, now and later.
+func TestALogFileThatIsRemovedOrCutIsNeverReliedOnAgain(t *testing.T) {
+	running := func() (*vfs.Mem, *Storage) {
+		mem := vfs.NewMem()
+		s, _ := open(t, mem)
+		commitEntries(t, s, 0, 60)
+		save(t, s, 0, 40)
+		return mem, s
+	}
+	sound, _ := running()
+	names, _ := sound.List()
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !wal.Owns(name) }) {
+		size, _ := vfs.SizeOf(sound, name)
+		for _, left := range []int64{-1, 0, size / 2, size - 1} {
+			mem, s := running()
+			if file, _ := mem.Open(name); left < 0 {
+				must(t, mem.Remove(name))
+			} else {
+				must(t, file.Truncate(left))
+			}
+			last := 60
+			for ; scrubRound(s.NewScrubber()) != ""; last++ {
+				if last == 65 {
+					t.Fatalf("%s, with %d bytes left, is never mended", name, left)
+				}
+				commitEntries(t, s, last, last+1)
+				save(t, s, 0, last+1)
+			}
+			for range 8 {
+				if got, err := Read(mem, self, &machine{}); err != nil || len(got.Damage) > 0 {
+					t.Fatalf("%s, with %d bytes left: at entry %d a restart finds %q, %v", name, left, last, got.Damage, err)
+				}
+				commitEntries(t, s, last, last+15)
+				last += 15
+				save(t, s, 0, last)
+			}
 		}
 	}
 }

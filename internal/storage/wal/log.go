@@ -116,11 +116,12 @@ type Log struct {
 	made       *tip   // the next segment, until the pointer names it
 	uncached   span   // the new space of the segment last made, as far as it has no memory yet
 
-	condemned atomic.Uint64 // the latest segment that a Scrubber has found damaged
+	leave atomic.Uint64 // a segment that the writer must leave at its next write, since a Scrubber has found damage
 
 	mu          sync.Mutex // never held across I/O
 	live        []segment  // oldest first, each with a durable opening
 	released    []segment  // to be moved to the pool
+	condemned   []uint64   // segments that a Scrubber has found damaged, until they are removed
 	poolBytes   int64      // the most that the pool may keep
 	fittedBytes int64      // see Fit
 	ready       *tip
@@ -212,7 +213,7 @@ func (l *Log) makeRoom(bytes int64) error {
 	a := l.active
 	bytes += frameHeaderBytes
 	slack := a.size / 16
-	if a.end+bytes+slack <= a.size && l.condemned.Load() != a.number {
+	if a.end+bytes+slack <= a.size && l.leave.Load() != a.number {
 		return nil
 	}
 	if a.end >= 2*l.segmentBytes { // a caller that rarely syncs must still get new segments

@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -18,19 +20,21 @@ const (
 // point makes the pointer name a segment, durably. The caller holds l.filing.
 func (l *Log) point(number uint64) error {
 	name := vfs.NumberedName(pointerPrefix, number)
-	switch l.pointer {
-	case name:
+	if l.pointer == name {
 		return nil
-	case "":
-		file, err := l.fs.Create(name)
-		if err != nil {
-			return err
+	}
+	err := fs.ErrNotExist
+	if l.pointer != "" {
+		err = l.fs.Rename(l.pointer, name)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		var file vfs.File
+		if file, err = l.fs.Create(name); err == nil {
+			file.Close()
 		}
-		file.Close()
-	default:
-		if err := l.fs.Rename(l.pointer, name); err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	l.pointer = name
 	return l.fs.SyncDir()

@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -152,7 +153,7 @@ func (l *Log) trimPool() error {
 func (l *Log) shrinkPool() error {
 	smallest := &l.pool.spares[0]
 	left, err := vfs.Shrink(l.fs, smallest.name)
-	if err != nil {
+	if unlessMissing(err) != nil {
 		return err
 	}
 	if smallest.size = left; left == 0 {
@@ -195,13 +196,29 @@ func (l *Log) Yield(bytes int64) {
 	}
 }
 
-func (l *Log) retire(s segment) error {
-	name := l.pool.newName()
-	if err := l.fs.Rename(segmentName(s.number), name); err != nil {
-		return err
+// retire moves a released segment to the pool, unless it is damaged or another program has removed it.
+func (l *Log) retire(s segment) (err error) {
+	l.mu.Lock()
+	condemned := slices.Contains(l.condemned, s.number)
+	l.condemned = slices.DeleteFunc(l.condemned, func(number uint64) bool { return number < s.number })
+	l.mu.Unlock()
+	if condemned {
+		err = l.fs.Remove(segmentName(s.number))
+	} else {
+		name := l.pool.newName()
+		if err = l.fs.Rename(segmentName(s.number), name); err == nil {
+			l.pool.put(spare{name, s.size})
+		}
 	}
-	l.pool.put(spare{name, s.size})
-	return nil
+	return unlessMissing(err)
+}
+
+// unlessMissing is for a file whose contents are no longer needed.
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // takeReady returns the next segment, of at least size bytes, or nil if none is
@@ -260,6 +277,10 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 		return err
 	}
 	s := &l.pool.spares[len(l.pool.spares)-1]
+	if s.size, err = file.Size(); err != nil { // Another program may have cut it.
+		file.Close()
+		return err
+	}
 	t := &tip{file: file, salt: l.fs.Salt(), end: headerBytes}
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
 	err = t.format(l.owner, size, urgent)
@@ -287,8 +308,11 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 
 // openSpare opens the pool's last file, first adding an empty one if there is none.
 func (l *Log) openSpare() (vfs.File, error) {
-	if n := len(l.pool.spares); n > 0 {
-		return l.fs.Open(l.pool.spares[n-1].name)
+	for n := len(l.pool.spares); n > 0; n-- {
+		if file, err := l.fs.Open(l.pool.spares[n-1].name); !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+		l.pool.spares = l.pool.spares[:n-1]
 	}
 	name := l.pool.newName()
 	file, err := l.fs.Create(name)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // A Scrubber reads back, once and a piece at a time, the synced records that a restart would replay. It is for one
@@ -37,7 +39,7 @@ func (l *Log) NewScrubber(covered uint64) *Scrubber {
 // The log then leaves a damaged segment at its next write, so that a checkpoint can make that needless.
 func (s *Scrubber) Check(bytes int) (ended bool, found string) {
 	if len(s.left) == 0 {
-		return true, ""
+		return true, s.checkReady()
 	}
 	current := s.left[0]
 	err := s.read(current, int64(bytes))
@@ -67,6 +69,9 @@ func (s *Scrubber) read(current segment, bytes int64) (err error) {
 		if s.at.opening == nil {
 			return Damage("has a corrupt beginning")
 		}
+		if len(s.left) == 1 && s.at.size < current.size { // Only the newest must keep its unused end.
+			return Damage("has been cut short")
+		}
 		s.at.length = headerBytes + openingBytes
 	}
 	from := s.at.length
@@ -93,13 +98,42 @@ func (s *Scrubber) dropCache(current segment) {
 	}
 }
 
-// condemn reports whether a segment is still part of the log, and if so has the writer leave it.
+// checkReady examines the segment that the writer will use next, without which a restart would take the log for damaged too.
+// If that is not sound, the writer moves on to it, so that a later round can condemn it.
+func (s *Scrubber) checkReady() (found string) {
+	l := s.log
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	l.mu.Lock()
+	if l.ready == nil || len(l.live) == 0 {
+		l.mu.Unlock()
+		return ""
+	}
+	number, recorded, active := l.ready.number, l.ready.recorded, l.live[len(l.live)-1].number
+	l.mu.Unlock()
+	size, err := vfs.SizeOf(l.fs, segmentName(number))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		found = fmt.Sprintf("The log file %s is missing.", segmentName(number))
+	case err == nil && size < recorded:
+		found = fmt.Sprintf("The log file %s has been cut short.", segmentName(number))
+	default:
+		return ""
+	}
+	l.leave.Store(active)
+	return found
+}
+
+// condemn reports whether a segment is still part of the log. If so the writer leaves it, and it is never used again.
 func (l *Log) condemn(number uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	live := slices.ContainsFunc(l.live, func(s segment) bool { return s.number == number })
+	if live && !slices.Contains(l.condemned, number) {
+		l.condemned = append(l.condemned, number)
+	}
 	if live {
-		l.condemned.Store(number)
+		l.leave.Store(number)
 	}
 	return live
 }

@@ -182,8 +182,8 @@ func (c *Checkpointer) Troubles(v View) (troubles []string) {
 	if c.failures >= troublingFailures && c.due(v) {
 		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
 	}
-	if c.scrub.damaged {
-		troubles = append(troubles, "a file in the data folder is damaged; do not restart this replica until it has written a new checkpoint")
+	if c.scrub.damaged || c.scrub.unproven {
+		troubles = append(troubles, "a file in the data folder is damaged; do not restart this replica until it has written and checked a new checkpoint")
 	}
 	if c.lacksForLoad(v.Now) > 0 {
 		troubles = append(troubles, "the disk is too small for this rate of writes, which may have to wait for checkpoints; its log says what size would do")

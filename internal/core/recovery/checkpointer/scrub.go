@@ -8,6 +8,8 @@ import (
 
 // A disk can lose what it has stored, and only a restart would otherwise show that, when the replica's memory is gone.
 // So the files are read back in rounds, with what the disk has to spare. A new base, from memory, replaces any that is damaged.
+// But a round ends at its first damage, and a base may not cover all of a damaged segment. So damage
+// is reported until a later round has found none, which shows that a restart would find none either.
 //
 // Most faults are there from the write, so a base is first read soon after it, and then at intervals that double.
 // No round begins sooner than it would last, so a base that is soon replaced anyway is never read.
@@ -25,6 +27,7 @@ type scrub struct {
 	inRound  bool
 	reading  bool
 	damaged  bool // and no base has been written since
+	unproven bool // a base has, but no round has ended since
 	found    uint64
 }
 
@@ -38,6 +41,9 @@ func (c *Checkpointer) stepScrub(v View) {
 	}
 	if !s.inRound {
 		lasts := time.Duration(float64(c.chainBytes+c.logBytes) / c.cfg.Owner.ScrubRate() * float64(time.Second))
+		if s.unproven {
+			lasts = 0
+		}
 		if v.Now < s.restFrom+min(max(s.restFrom-s.since, leastScrubRest+lasts), c.cfg.ScrubEvery) {
 			return
 		}
@@ -52,8 +58,12 @@ func (c *Checkpointer) scrubbed(ended bool, damage string, now time.Duration) {
 	if ended {
 		s.inRound, s.restFrom = false, now
 	}
+	if ended && damage == "" && s.unproven {
+		s.unproven = false
+		c.cfg.Log.Info("a new checkpoint has replaced the damaged file")
+	}
 	if damage != "" {
-		s.damaged = true
+		s.damaged, s.unproven = true, false
 		s.found++
 		c.cfg.Log.Warn("a file in the data folder is damaged, and will be replaced from memory; check the disk", "damage", damage)
 	}
@@ -64,11 +74,9 @@ func (c *Checkpointer) repairDue(v View) bool {
 	return c.scrub.damaged && !c.shortage() && !v.Copying && v.Applied > 0
 }
 
-// rebased is told that a base has joined the chain. Damaged log that it does not cover is found again by the next round.
+// rebased is told that a base has joined the chain. Further bases do not put off the round that must prove a repair.
 func (c *Checkpointer) rebased(now time.Duration) {
-	s := &c.scrub
-	if s.damaged {
-		c.cfg.Log.Info("a new checkpoint has replaced the damaged file")
+	if s := &c.scrub; !s.unproven {
+		s.damaged, s.unproven, s.since, s.restFrom = false, s.damaged, now, now
 	}
-	s.damaged, s.since, s.restFrom = false, now, now
 }
