@@ -10,10 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
+// Transfer reads or writes a stream socket, without waiting. The runtime is not told, or it would pass
 // this thread's processor to another thread in the middle of many such calls.
+//
+// A collection stops the whole process until the call returns. So it is not for netlink sockets, whose requests wait for the kernel's locks.
 func Transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags|unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

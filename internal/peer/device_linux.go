@@ -6,8 +6,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrystone/steadyhand/api/dial"
 )
 
 const (
@@ -72,6 +70,9 @@ func (k *rtnetlink) close() {
 }
 
 // ask makes one request, which the kernel has answered by the time that it is written. The reply lasts until the next request.
+//
+// The write may wait for the kernel's routing lock, although the socket is non-blocking. So it must be an ordinary
+// system call: the runtime cannot stop a thread that is in a raw one, and the next collection would stop all others.
 func (k *rtnetlink) ask(kind uint16, body []byte) (reply syscall.NetlinkMessage, ok bool) {
 	if k.socket == nil {
 		fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
@@ -82,10 +83,11 @@ func (k *rtnetlink) ask(kind uint16, body []byte) (reply syscall.NetlinkMessage,
 	}
 	header := unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST}
 	request, _ := binary.Append(k.buffer[:0], binary.NativeEndian, header)
-	dial.Send(uintptr(*k.socket), append(request, body...))
-	n, errno := dial.Transfer(unix.SYS_RECVFROM, uintptr(*k.socket), k.buffer[:], 0)
-	if errno != 0 {
+	_, _ = unix.Write(*k.socket, append(request, body...)) // If it fails, so does the read.
+	n, err := unix.Read(*k.socket, k.buffer[:])
+	if err != nil {
 		k.close() // so that a late reply is not taken for the next one
+		return reply, false
 	}
 	replies, err := syscall.ParseNetlinkMessage(k.buffer[:n])
 	if err != nil || len(replies) == 0 || replies[0].Header.Type == unix.NLMSG_ERROR {
