@@ -63,13 +63,16 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 	want := catchup.Want{After: after, EndsCopy: to.Report.GetKeepAfter() != 0}
 	span, afterTerm, offered := r.archive.Locate(want, min(r.walQueue.SyncedCommit(), r.memLog.Base().Index))
 	traced := after >= r.summary.Lineage.Horizon() // as in dropUntracedEntries
+	if !offered {
+		r.log.Info("a peer cannot have the entries that it asks for", "peer", to.Name, "after", after, "why", r.archive.Refusal(want))
+	}
 	if r.cfg.ReadLog == nil || !offered || !traced {
 		return false
 	}
 	span.Bytes = bytes
 	read := func(entries []*raftpb.Entry, err error) {
 		if err != nil {
-			r.log.Warn("the log could not be read for a peer, which will copy the state instead", "error", err)
+			r.log.Warn("the log could not be read for a peer, which will ask another or copy the state", "error", err)
 		}
 		done(raftnode.EntriesToWire(entries), afterTerm)
 	}

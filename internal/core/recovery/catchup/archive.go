@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"cmp"
+	"errors"
 	"sort"
 
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -13,6 +15,13 @@ const (
 	absenceShare = 8
 	// bytesALease is more log than can be written in the time that one lease takes to be copied and installed.
 	bytesALease = 1 << 10
+)
+
+// The reasons why a peer may not have entries from the disk.
+var (
+	errNotKept  = errors.New("they were released, or precede this process")
+	errTooMany  = errors.New("a copy of the state is cheaper")
+	errUnsynced = errors.New("they are not on the disk yet")
 )
 
 // An Archive is what a donor knows of the applied entries on its own disk, which go further back than those in memory.
@@ -75,22 +84,25 @@ func (a *Archive) CheaperThanACopy() int64 {
 }
 
 // find is markAfter, if the entries are here and are not too many.
-func (a *Archive) find(w Want) (place int, offered bool) {
+func (a *Archive) find(w Want) (place int, refusal error) {
 	place = a.markAfter(w.After)
 	if place == 0 || place == len(a.marks) {
-		return 0, false
+		return 0, errNotKept
 	}
 	most := a.CheaperThanACopy()
 	if w.EndsCopy {
 		most += a.limits.MaxLogBytes + bytesALease*int64(a.store.Leases)
 	}
-	return place, a.marks[len(a.marks)-1].total-a.marks[place-1].total <= most
+	if a.marks[len(a.marks)-1].total-a.marks[place-1].total > most {
+		return 0, errTooMany
+	}
+	return place, nil
 }
 
 // Locate says what to read for a peer, given how much of the log is committed and on the disk, and the term before that.
 func (a *Archive) Locate(w Want, synced uint64) (span wal.Span, afterTerm uint64, offered bool) {
-	place, offered := a.find(w)
-	if !offered || synced <= w.After {
+	place, refusal := a.find(w)
+	if refusal != nil || synced <= w.After {
 		return wal.Span{}, 0, false
 	}
 	end := a.marks[place]
@@ -99,6 +111,12 @@ func (a *Archive) Locate(w Want, synced uint64) (span wal.Span, afterTerm uint64
 		afterTerm = before.Term
 	}
 	return wal.Span{After: w.After, Last: min(end.Index, synced), Term: end.Term}, afterTerm, true
+}
+
+// Refusal says why Locate has offered nothing.
+func (a *Archive) Refusal(w Want) error {
+	_, refusal := a.find(w)
+	return cmp.Or(refusal, errUnsynced)
 }
 
 // Covered is told that a durable checkpoint makes the entries up to an index needless to this replica.
@@ -114,7 +132,7 @@ func (a *Archive) Holding() bool { return a.released < a.covered }
 func (a *Archive) Release(wants []Want) uint64 {
 	index := a.covered
 	for _, w := range wants {
-		if place, offered := a.find(w); offered && w.After < a.covered {
+		if place, refusal := a.find(w); refusal == nil && w.After < a.covered {
 			// One mark more, since a peer's disk may be behind its last report.
 			index = min(index, a.marks[max(place-2, 0)].Index)
 		}
@@ -123,6 +141,22 @@ func (a *Archive) Release(wants []Want) uint64 {
 		return 0
 	}
 	a.released = index
-	a.marks = a.marks[a.markAfter(index-1):]
+	a.dropUpTo(index)
 	return index
+}
+
+// dropUpTo makes an index the first mark, so that every entry after it can still be found.
+func (a *Archive) dropUpTo(index uint64) {
+	place := a.markAfter(index)
+	if place == 0 {
+		return
+	}
+	a.marks = a.marks[place-1:]
+	switch first := &a.marks[0]; {
+	case first.Index == index:
+	case len(a.marks) == 1:
+		a.marks = nil
+	default: // Its total stays, which errs by less than the bytes between two marks.
+		first.Position = wal.Position{Index: index, Term: a.marks[1].Term}
+	}
 }

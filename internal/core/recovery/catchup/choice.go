@@ -12,22 +12,22 @@ import (
 // then any other peer that has not failed, and last those that have. So no peer is asked for ever, whatever its reports say.
 // Among healthy followers, those in this replica's zone come first.
 
-// refusals are the peers that have called the entries after one index too old.
-type refusals struct {
+// askedPeers have been asked for the entries after one index, which at least one of them has called too old.
+type askedPeers struct {
 	after uint64
 	peers []uint64
 }
 
-func (r *refusals) note(p *Peer, after uint64) {
+func (r *askedPeers) note(p *Peer, after uint64) {
 	if after != r.after {
-		*r = refusals{after: after}
+		*r = askedPeers{after: after}
 	}
 	if !r.include(p) {
 		r.peers = append(r.peers, p.ID)
 	}
 }
 
-func (r *refusals) include(p *Peer) bool { return slices.Contains(r.peers, p.ID) }
+func (r *askedPeers) include(p *Peer) bool { return slices.Contains(r.peers, p.ID) }
 
 // worthLeaving reports whether the reports call for another donor.
 func (f *Fetcher) worthLeaving(v *View) bool {

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -19,15 +18,15 @@ type Fetcher struct {
 	copy  stateCopy
 	inbox inbox
 
-	donor    *Peer
-	trial    trial
-	refusals refusals
-	stream   inStream
-	race     race
-	owed     owed
-	fetches  uint64        // the number of the latest
-	askAt    time.Duration // when the next stream may be opened
-	heardAt  time.Duration // when any peer's bulk lane last brought bytes
+	donor   *Peer
+	trial   trial
+	asked   askedPeers
+	stream  inStream
+	race    race
+	owed    owed
+	fetches uint64        // the number of the latest
+	askAt   time.Duration // when the next stream may be opened
+	heardAt time.Duration // when any peer's bulk lane last brought bytes
 	// pieceBytes is the size of the latest piece. A large value makes one longer than the window, and the next must still follow it at once.
 	pieceBytes int
 	// contentAt is when the fetcher last had no reason to leave its donor.
@@ -186,14 +185,28 @@ func (f *Fetcher) takeRefusal(v *View, why wire.Piece_End) {
 	}
 }
 
-// askAnotherOrCopy goes on from a donor that would not read its log. That may be the fault of its disk alone.
+// askAnotherOrCopy goes on from a donor that would not read its log. That may be the fault of its disk alone, or of its restart.
+// A copy costs more than the entries, so every healthy peer is asked once first: also those that have lately given little, and last the leader.
 func (f *Fetcher) askAnotherOrCopy(v *View) {
-	f.refusals.note(f.donor, v.Commit)
-	untried := slices.IndexFunc(v.Peers, func(p *Peer) bool { return f.suitable(v, p) && !f.refusals.include(p) })
+	f.asked.note(f.donor, v.Commit)
+	f.fail(v, f.donor, "it lacks the entries", 0)
+	var next *Peer
+	for _, p := range v.Peers {
+		if f.eligible(v, p) && !f.asked.include(p) && (next == nil || next.Report.Leading) {
+			next = p
+		}
+	}
 	switch {
-	case untried >= 0:
-		f.donor = v.Peers[untried]
+	case next != nil:
+		f.asked.note(next, v.Commit) // It may never answer.
+		next.yield = yield{}
+		f.donor = next
 	case !v.Applying: // A copy begins from a store that stands still.
+		for _, p := range v.Peers {
+			if f.asked.include(p) { // It is no worse a donor of state for lacking the entries.
+				p.yield = yield{}
+			}
+		}
 		f.beginCopy(v)
 	}
 }

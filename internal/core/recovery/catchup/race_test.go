@@ -216,3 +216,28 @@ func TestOlderProgramsThatSendNoMarkersAreStillLeft(t *testing.T) {
 		}
 	}
 }
+
+// B1344: the echoes that a partition has held up come with its pieces, and pass for round trips.
+func TestALongPartitionEarnsNoLongWaitForADeadDonor(t *testing.T) {
+	l := newLaggard(1)
+	l.fetch(100)
+	for _, p := range l.view.Peers {
+		p.Path.Timed(time.Minute, false, l.view.Now)
+	}
+	beSilent(l.donors[0])
+	l.view.Peers[0].Present = false
+	if took, limit := l.fetch(100), maxSilence+2*trialLasts; took > limit {
+		t.Errorf("the fetch took %v, want at most %v", took, limit)
+	}
+}
+
+func TestANewLeaderIsAskedThoughItFailedAsAFollower(t *testing.T) {
+	l := newLaggard(2)
+	l.view.Leader.yield = yield{failed: true, until: time.Hour}
+	for _, d := range l.followers() {
+		trickle(d)
+	}
+	if took, limit := l.fetch(100), 2*2*trialLasts; took > limit {
+		t.Errorf("the fetch took %v, want at most %v", took, limit)
+	}
+}

@@ -40,9 +40,10 @@ func (l *refusedLaggard) SendFetch(to uint64, f *wire.Fetch) {
 // Due skips the pause between fetches, but no piece is ever late.
 func (l *refusedLaggard) Due(at time.Duration) bool { return at <= l.view.Now+fetchBackoff }
 
-func (*refusedLaggard) Lineage() lineage.Lineage { return lineage.Lineage{} }
-func (*refusedLaggard) Announce()                {}
-func (*refusedLaggard) CopyBegan()               {}
+func (*refusedLaggard) Lineage() lineage.Lineage      { return lineage.Lineage{} }
+func (*refusedLaggard) Outdated(lineage.Lineage) bool { return false }
+func (*refusedLaggard) Announce()                     {}
+func (*refusedLaggard) CopyBegan()                    {}
 
 // answer has the laggard ask, and gives it a piece from whomever it asked.
 func (l *refusedLaggard) answer(end wire.Piece_End, entries ...*wire.LogEntry) {
@@ -51,16 +52,23 @@ func (l *refusedLaggard) answer(end wire.Piece_End, entries ...*wire.LogEntry) {
 	l.fetcher.Receive(&l.view, donor, &wire.Piece{Fetch: l.fetch, Term: 1, End: end, Entries: entries})
 }
 
-// B830: a donor refuses to read its log while one of its syncs is slow.
-func TestACopyBeginsOnlyWhenEveryHealthyFollowerHasRefusedItsLog(t *testing.T) {
-	l := newRefusedLaggard()
-	l.answer(wire.Piece_END_TOO_OLD)
-	if l.fetcher.Copying() {
-		t.Fatal("a copy began at the first refusal")
-	}
-	l.answer(wire.Piece_END_TOO_OLD)
-	if want := []uint64{3, 4}; !l.fetcher.Copying() || !slices.Equal(l.asked, want) {
-		t.Errorf("asked %v, and copying is %v; want %v, and a copy", l.asked, l.fetcher.Copying(), want)
+// B830 and B2344: a donor refuses to read its log while one of its syncs is slow, or after its restart.
+func TestACopyBeginsOnlyWhenEveryHealthyPeerHasRefusedItsLog(t *testing.T) {
+	for name, lately := range map[string]yield{"none has failed": {}, "one gave too little": {failed: true, until: time.Hour}} {
+		l := newRefusedLaggard()
+		l.view.Peers[3].yield = lately
+		for range 3 {
+			if l.fetcher.Copying() {
+				t.Fatalf("%s: a copy began when only %v had been asked", name, l.asked)
+			}
+			l.answer(wire.Piece_END_TOO_OLD)
+		}
+		if want := []uint64{3, 4, 1}; !l.fetcher.Copying() || !slices.Equal(l.asked, want) {
+			t.Errorf("%s: asked %v, and copying is %v; want %v, and a copy", name, l.asked, l.fetcher.Copying(), want)
+		}
+		if next := l.fetcher.nextDonor(&l.view); next.ID < 3 {
+			t.Errorf("%s: the state would come from peer %d, and not from a healthy follower", name, next.ID)
+		}
 	}
 }
 
