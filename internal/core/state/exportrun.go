@@ -10,6 +10,8 @@ import (
 type ExportRun struct {
 	Cursor            store.Cursor
 	Count, ChunkBytes int
+	// AsideBytes, if not zero, has the export end at a fixed point, as in store.ExportFixed.
+	AsideBytes int64
 	// Buffers, if any, are used for the first chunks.
 	Buffers [][]byte
 	// Inspect, unless nil, is called on the state loop once the chunks are made. It may read the store.
@@ -23,7 +25,7 @@ type ExportRun struct {
 
 func (e *ExportRun) run(l *Loop) {
 	for at := e.Cursor; len(e.Chunks) < e.Count; {
-		chunk, err := l.store.Export(at, e.nextBuffer())
+		chunk, err := e.nextChunk(l.store, at)
 		if err != nil {
 			e.Err = err
 			return
@@ -37,6 +39,13 @@ func (e *ExportRun) run(l *Loop) {
 	if e.Inspect != nil {
 		e.Inspect(e.Chunks, l.store)
 	}
+}
+
+func (e *ExportRun) nextChunk(s *store.Store, at store.Cursor) (store.Chunk, error) {
+	if e.AsideBytes > 0 {
+		return s.ExportFixed(at, e.nextBuffer(), e.AsideBytes)
+	}
+	return s.Export(at, e.nextBuffer())
 }
 
 func (e *ExportRun) nextBuffer() []byte {

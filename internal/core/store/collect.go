@@ -198,8 +198,9 @@ func (c *collector) forgetMarkers(budget int) (more bool) {
 		c.unlistMarker(r)
 		if r.Until == 0 { // else the key was created again, and settle will free the marker
 			c.raiseForgotten(position{rev: r.Rev, seq: r.Seq})
-			s.table.removeEntry(r.Entry)
+			entry := r.Entry
 			s.freeRecord(at)
+			s.table.removeEntry(entry)
 		}
 	}
 	return false

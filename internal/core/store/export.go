@@ -19,7 +19,17 @@ import (
 type exporter struct {
 	from       *Store
 	unfinished []*smallExport // the least recently used first
+	asideLimit int64          // see ExportFixed
 }
+
+// An exportKind says where an export ends, and what it omits.
+type exportKind uint8
+
+const (
+	plainExport exportKind = iota
+	leanExport
+	fixedExport
+)
 
 // Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
 // that is 0), or more if one record or result needs it.
@@ -30,10 +40,10 @@ type exporter struct {
 // exactly this store's state at that moment. Any other store, given a cursor from within that rest,
 // goes on with its own newer records instead. No cursor is too old: see sweep.go.
 func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
-	return s.exporter.next(from, buf, false)
+	return s.exporter.next(from, buf, plainExport)
 }
 
-func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
+func (x *exporter) next(from Cursor, buf []byte, kind exportKind) (Chunk, error) {
 	s := x.from
 	at, detail := cursor{Seq: 1, Horizon: s.compacted}, cursorDetail{}
 	if len(from) != 0 {
@@ -44,7 +54,7 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	}
 	room := cmp.Or(cap(buf), DefaultChunkBytes) - crc32.Size
 	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
-	if small := x.takeSmall(at, detail.small, lean); small != nil {
+	if small := x.takeSmall(at, detail.small, kind); small != nil {
 		return x.towards(small, b, room), nil
 	}
 	if !s.Whole() || at.Index > s.index || at.Seq > s.nextSeq {
@@ -64,15 +74,15 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 		Compacted: s.compacted, ForgottenRev: s.gc.forgotten.rev, ForgottenSeq: s.gc.forgotten.seq,
 		HistoryLimit: s.historyLimit,
 	}
-	if lean && x.mayEndEarly(at) {
+	if kind == leanExport && x.mayEndEarly(at) || kind == fixedExport && x.mayFixEnd(at) {
 		small := x.beginSmall(h)
-		small.next = at.Seq
+		small.next, small.kind = at.Seq, kind
 		c := x.towards(small, b, room)
 		c.Current = true
 		return c, nil
 	}
-	w := recordWriter{next: at.Seq, end: s.nextSeq}
-	if lean {
+	w := recordWriter{next: at.Seq, end: s.nextSeq, compacted: s.compacted}
+	if kind == leanExport {
 		w.omitUntil = s.rev
 	}
 	if s.Deleting() {
@@ -103,15 +113,19 @@ func (x *exporter) next(from Cursor, buf []byte, lean bool) (Chunk, error) {
 func (x *exporter) towards(small *smallExport, b []byte, room int) (c Chunk) {
 	h := small.header
 	h.From = small.next
-	w := recordWriter{next: small.next, end: h.Next.Seq, omitUntil: small.revision}
-	b = w.appendRecords(x.from, b, room-chunkHeaderBytes)
+	w := recordWriter{next: small.next, end: h.Next.Seq, compacted: h.Compacted}
+	if small.kind == leanExport {
+		w.omitUntil = small.revision
+	}
+	b = small.aside.appendRecords(&w, x.from, b, room-chunkHeaderBytes)
 	h.RecordBytes = uint64(len(b) - chunkHeaderBytes)
 	h.Next.Seq = w.next
 	small.next = w.next
 	if small.hasRecordsLeft() {
 		x.keepSmall(small)
-		c = sealChunk(b, h, cursorDetail{})
+		c = sealChunk(appendNoShortList(b, h), h, cursorDetail{})
 	} else {
+		small.aside = setAside{}
 		c = x.endWithSmallState(b, h, small, room)
 	}
 	c.OmittedUntil = w.omittedUntil
@@ -120,10 +134,7 @@ func (x *exporter) towards(small *smallExport, b []byte, room int) (c Chunk) {
 
 // endWithSmallState adds the next part of small to a chunk.
 func (x *exporter) endWithSmallState(b []byte, h chunkHeader, small *smallExport, room int) Chunk {
-	if h.Next.Horizon == overtaken {
-		b = codec.AppendBlob(codec.AppendNumbers(b, 0), nil)
-	}
-	b, _ = binary.Append(b, binary.LittleEndian, small.sent) // cannot fail: the sizes are fixed
+	b, _ = binary.Append(appendNoShortList(b, h), binary.LittleEndian, small.sent) // cannot fail: the sizes are fixed
 	// The last item goes past the limit, and should still fit the buffer.
 	b, h.Final = small.appendPart(b, room-room/16)
 	var detail cursorDetail
@@ -139,6 +150,14 @@ func (x *exporter) endWithSmallState(b []byte, h chunkHeader, small *smallExport
 	return sealChunk(b, h, detail)
 }
 
+// appendNoShortList appends an empty one, if the chunk has a place for it.
+func appendNoShortList(b []byte, h chunkHeader) []byte {
+	if h.Next.Horizon != overtaken {
+		return b
+	}
+	return codec.AppendBlob(codec.AppendNumbers(b, 0), nil)
+}
+
 // sealChunk fills in the header and the checksum.
 func sealChunk(b []byte, h chunkHeader, detail cursorDetail) Chunk {
 	_, _ = binary.Encode(b, binary.LittleEndian, h)
@@ -150,13 +169,17 @@ func sealChunk(b []byte, h chunkHeader, detail cursorDetail) Chunk {
 type recordWriter struct {
 	next, end uint64 // the records still to be exported
 	omitUntil int64  // the versions replaced up to this revision are made hollow
+	compacted int64  // decides which records are needed
 
-	count        int
+	count, used  int
 	omittedUntil int64 // the last revision that replaced one of those
 }
 
+// fits is true of a chunk's first record, whatever its size.
+func (w *recordWriter) fits(size, room int) bool { return w.used == 0 || w.used+size <= room }
+
 func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
-	from, used := w.next, 0
+	from := w.next
 	w.next = w.end
 	var ahead readAhead
 	s.table.bySeq.Ascend(from, func(seq uint64, at ref) bool {
@@ -166,7 +189,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		ahead.reach(&s.table, seq)
 		s.checkPlace(seq, at)
 		r := s.table.record(at)
-		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
+		skip := r.Until != 0 && obsolete(r.Rev, r.Until, w.compacted)
 		omit := r.Until != 0 && r.Until <= max(w.omitUntil, s.hollowUntil) && !r.Deleted()
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
 		if !skip {
@@ -175,7 +198,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		if !skip && !omit {
 			size += int(r.Size())
 		}
-		if used > 0 && used+size > room {
+		if !w.fits(size, room) {
 			w.next = seq
 			return false
 		}
@@ -193,7 +216,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 			w.count++
 			size = len(b) - before
 		}
-		used += size
+		w.used += size
 		return true
 	})
 	return b

@@ -12,7 +12,7 @@ package store
 // ExportLean is Export with hollow records. It also need not outrun the writes: once its cursor is well
 // within the history, it settles on the present state as its end.
 func (s *Store) ExportLean(from Cursor, buf []byte) (Chunk, error) {
-	return s.exporter.next(from, buf, true)
+	return s.exporter.next(from, buf, leanExport)
 }
 
 // LacksHistory reports whether a read or a watch could meet a hollow record.

@@ -44,7 +44,11 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 			case n == 6:
 				s.CollectGarbage(1 + g.pick(30))
 			case !final:
-				chunk, err := s.exporter.next(at, make([]byte, 0, 100+g.pick(600)), !g.oneIn(10))
+				buf, export := make([]byte, 0, 100+g.pick(600)), s.ExportLean
+				if g.oneIn(10) {
+					export = s.Export
+				}
+				chunk, err := export(at, buf)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -24,7 +24,9 @@ const (
 type smallExport struct {
 	header chunkHeader // the same for all its parts
 	sent   progress
-	// A lean export may begin one early. The records from next up to the header's then go first.
+	// A lean or a fixed export begins one early. The records from next up to the header's then go first.
+	kind     exportKind
+	aside    setAside
 	next     uint64
 	revision int64
 
@@ -70,13 +72,15 @@ func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 }
 
 // takeSmall returns the export that a cursor is in the middle of, or nil.
-func (x *exporter) takeSmall(at cursor, held progress, lean bool) *smallExport {
+func (x *exporter) takeSmall(at cursor, held progress, kind exportKind) *smallExport {
 	// The history that an export ends with may have no gaps.
-	x.endSmall(func(e *smallExport) bool { return e.hasRecordsLeft() && e.next < x.from.historySeq })
+	x.endSmall(func(e *smallExport) bool {
+		return e.kind == leanExport && e.hasRecordsLeft() && e.next < x.from.historySeq
+	})
 	i := slices.IndexFunc(x.unfinished, func(e *smallExport) bool {
 		reached := e.header.Next
 		reached.Seq = e.next
-		return reached == at && e.sent == held && (lean || !e.hasRecordsLeft())
+		return reached == at && e.sent == held && (kind == e.kind || !e.hasRecordsLeft())
 	})
 	if i < 0 {
 		return nil
@@ -116,11 +120,12 @@ func (x *exporter) endSmall(ends func(*smallExport) bool) {
 	x.unfinished = slices.DeleteFunc(x.unfinished, ends)
 }
 
-// willFree must be called before a record is freed.
+// willFree must be called before a record is freed, and before its key is.
 func (x *exporter) willFree(at ref) {
 	for _, e := range x.unfinished {
 		e.list.willFree(x.from.table.record(at))
 	}
+	x.setAsideIfNeeded(x.from.table.record(at))
 }
 
 // appendPart appends at least one byte, unless none is left.
