@@ -62,6 +62,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
 - [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
+- [catch-up-demand](catch-up-demand.md): a catch-up states one demand, which every brake takes as its floor; what it costs clients on a full link.
 - [donor-race](donor-race.md): a late piece is asked of rivals too, and nothing is given up by the clock.
 - [zones](zones.md): a zone only breaks ties, no swap gives one a quorum, and the lead returns to its zone after a wait that doubles.
 - [feeding](feeding.md): a standby is a laggard that never catches up. Whole entries filled its feeder's link.
@@ -853,6 +854,11 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2101](bugs/b2101-rebuilt-disk-taken-for-old.md): a disk that was rebuilt elsewhere could be taken for an old one.
 - [B2102](bugs/b2102-overtaken-message-taken-for-a-conflict.md): a very late message was taken for another history.
 - [B2103](bugs/b2103-ground-cleared-at-start.md): a replica could touch gigabytes as it started.
+- [B2342](bugs/b2342-runaway-copy.md): puts that keep their value kept a copy from ever ending.
+- [B2343](bugs/b2343-slow-catch-up.md): a follower that was paused fell further behind.
+- [B2344](bugs/b2344-log-refused.md): donors refused log that they had.
+- [B2346](bugs/b2346-raw-call-under-the-routing-lock.md): a hold of the kernel's routing lock froze a replica.
+- [B2410](bugs/b2410-stream-that-raft-ignores.md): after a pause, a replica could fetch all that it lacked in vain.
 - [B2140](bugs/b2140-forgotten-stream.md): a copy stalled for good once its donor had forgotten the stream.
 - [B2105](bugs/b2105-timeout-in-a-sockets-words.md): an inspection's timeout could be reported in the socket's words.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

@@ -107,6 +107,7 @@ may pass its limit by the last item that it took. *A share* is as [capacity.md](
 | | range deletions that are being written out, or not yet settled (`deletion.go`) | `maxDeletions` | a further one is done at once, within `MaxWriteKeys` |
 | | deletion markers, after the history | a quarter of the history's limit, up to `maxMarkerBytes` | the oldest go, and an export that needed them lists the records that are left |
 | | what is set aside for an export's leases, sessions and results | one copy of the sessions, and a number for each record, for each of `maxSmallExports` | the least recently used export is dropped, and its reader begins that part again |
+| | the freed records that copies with a fixed end have yet to send | `CatchUpTailBytes` for all of them | the least recently used is dropped, and fixes a later end from the same cursor |
 | | history held back for long reads and waiting watchers | `Memory.HeldBytes` | the oldest ends as compacted, or begins again if it is a read that named no revision |
 | | free space in the arena | `Memory.SlackBytes` beyond `Memory.ArenaBytes` | records are moved, and pages are returned to the system |
 | | small results, in each session's ring | `freeResults` each; beyond those `maxRingResults` each, and `maxExtraResults` in all | a further one is kept with the others |

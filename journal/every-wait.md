@@ -95,7 +95,7 @@ The last is the one wait for particular machines that stops the whole cluster. I
 | | a piece that was lost | the same; `longStall` while other bytes arrive; `maxSilence` from an older program | a marker shows the loss, and it asks again |
 | | a donor that gives next to nothing, whether it refuses, trickles or sends what is rejected | `trialLasts`, or `trialRoundTrips`; `longStall` more amid the small state | another follower, then the leader, then each in turn, once what was asked for has come |
 | | a donor of state that is only slower than `CopyBytesASecond` | the same trial; none once it has begun the small state | one that is untried, or was faster, unless it is too far to be faster |
-| | anyone to get as far as its last donor | `orphanedAfter` | it starts the copy again |
+| | anyone to get as far as its last donor | `longStall` | it starts the copy again |
 | | its own disk, before, during and after a copy of state | none | meanwhile it [forwards](../docs/etcd.md#when-a-replica-is-behind) calls, or refuses them |
 | A standby | its feeder, for an entry that another follower has reported | `lateFeed` and a round trip | that follower feeds it |
 | A donor's stream | its receiver's credit | none | only that stream waits, and the peer's next fetch replaces it |

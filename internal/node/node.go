@@ -321,7 +321,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() }, TokenSecret: newTokenSecret,
 		TrustDisk: n.cfg.TrustDisk, Continues: n.trusted, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Scrub: n.writer.scrubber.check, ScrubEvery: n.cfg.ScrubEvery,
-		ReadLog: oldLog.read, Recorder: n.auditor.Recorder(&n.recorder), Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
+		CatchUpDemand: n.link.SetCatchUpDemand, ReadLog: oldLog.read, Recorder: n.auditor.Recorder(&n.recorder), Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
 		return errors.Join(err, files.Close())

@@ -1479,6 +1479,7 @@ type Report struct {
 	LacksHistory  bool    `protobuf:"varint,515,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`         // some values in that are hollow, and would be so in a copy
 	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
 	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
+	Donor         uint64  `protobuf:"fixed64,2410,opt,name=donor,proto3" json:"donor,omitempty"`                                         // the member from which it is catching up, so that other laggards ask another; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"`                                        // of its state at hash_index
 	NewestVersion uint32  `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
@@ -2075,6 +2076,13 @@ func (x *Report) GetKeepAfter() uint64 {
 	return 0
 }
 
+func (x *Report) GetDonor() uint64 {
+	if x != nil {
+		return x.Donor
+	}
+	return 0
+}
+
 func (x *Report) GetHashIndex() uint64 {
 	if x != nil {
 		return x.HashIndex
@@ -2465,6 +2473,7 @@ type Piece struct {
 	Spent         int64                  `protobuf:"varint,340,opt,name=spent,proto3" json:"spent,omitempty"`                             // of the stream's credit, this piece included
 	Spare         bool                   `protobuf:"varint,207,opt,name=spare,proto3" json:"spare,omitempty"`                             // the donor sends it with only what its link has to spare
 	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
+	Growth        int64                  `protobuf:"varint,2411,opt,name=growth,proto3" json:"growth,omitempty"`                          // the bytes a second that the writes add to what the receiver lacks; zero from older donors
 	Marker        bool                   `protobuf:"varint,252,opt,name=marker,proto3" json:"marker,omitempty"`                           // it is no piece, and says only that all those before its number have been sent
 	Level         bool                   `protobuf:"varint,253,opt,name=level,proto3" json:"level,omitempty"`                             // in a stream that follows: the donor has nothing newer yet
 	unknownFields protoimpl.UnknownFields
@@ -2574,6 +2583,13 @@ func (x *Piece) GetSpare() bool {
 func (x *Piece) GetStateBytes() int64 {
 	if x != nil {
 		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *Piece) GetGrowth() int64 {
+	if x != nil {
+		return x.Growth
 	}
 	return 0
 }
@@ -2971,7 +2987,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12 \n" +
 	"\vcommittable\x18\x04 \x01(\x04R\vcommittable\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xf5\x17\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\x8c\x18\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -3073,7 +3089,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\voldest_read\x18\xf2\x02 \x01(\x03R\n" +
 	"oldestRead\x12\x1e\n" +
 	"\n" +
-	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x1d\n" +
+	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x15\n" +
+	"\x05donor\x18\xea\x12 \x01(\x06R\x05donor\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
 	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12&\n" +
@@ -3117,7 +3134,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"pieceBytes\x12\x15\n" +
 	"\x05check\x18\xfc\x01 \x01(\bR\x05check\x12\x17\n" +
 	"\x06follow\x18\xfd\x01 \x01(\bR\x06follow\x12\x13\n" +
-	"\x04stop\x18\xfe\x01 \x01(\bR\x04stopJ\x04\b+\x10,\"\xc1\x03\n" +
+	"\x04stop\x18\xfe\x01 \x01(\bR\x04stopJ\x04\b+\x10,\"\xda\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -3132,6 +3149,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05spare\x18\xcf\x01 \x01(\bR\x05spare\x12 \n" +
 	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
+	"\x06growth\x18\xeb\x12 \x01(\x03R\x06growth\x12\x17\n" +
 	"\x06marker\x18\xfc\x01 \x01(\bR\x06marker\x12\x15\n" +
 	"\x05level\x18\xfd\x01 \x01(\bR\x05level\"H\n" +
 	"\x03End\x12\f\n" +

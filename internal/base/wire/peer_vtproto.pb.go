@@ -1359,6 +1359,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Donor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Donor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.LogRoom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogRoom))
 		i--
@@ -2455,6 +2465,15 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Growth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.StateBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateBytes))
@@ -3553,6 +3572,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.LogRoom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogRoom))
 	}
+	if m.Donor != 0 {
+		n += 11
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3709,6 +3731,9 @@ func (m *Piece) SizeVT() (n int) {
 	}
 	if m.StateBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateBytes))
+	}
+	if m.Growth != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Growth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9219,6 +9244,16 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2410:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Donor", wireType)
+			}
+			m.Donor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Donor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10156,6 +10191,25 @@ func (m *Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			m.Growth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Growth |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -119,6 +119,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	}
 	r.dropUntracedEntries()
 	r.background.Wrote(max(logBytes, written))
+	r.donor.Wrote(logBytes, written, r.now)
 	r.frontend.ClockMoved(clock, r.summary.Clock, r.now)
 	r.monitor.Applied(commands, took, r.now)
 	r.replacement.Applied(commands, r.now)

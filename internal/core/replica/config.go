@@ -66,6 +66,8 @@ type Config struct {
 	Processor func() health.Processor
 	// Uplink, if not nil, returns the latest look at the connections to peers. It must not block.
 	Uplink func() uplink.Sample
+	// CatchUpDemand, if not nil, tells the link's owner the bytes a second that peers' catch-ups need. It must not block.
+	CatchUpDemand func(bytesASecond float64)
 	// Unread, if not nil, returns how long clients' input has been waiting to reach Submit. It must not block.
 	Unread func() time.Duration
 	// Recorder, if not nil, is told of every call that is answered or refused.
@@ -87,7 +89,7 @@ type Config struct {
 
 	// ReadLog, if not nil, has entries read back for a peer, as by wal.Reader, and done called later as an event of the
 	// replica's loop. It must not block or call back. At most one read for each peer is outstanding.
-	ReadLog func(span wal.Span, done func([]*raftpb.Entry, error))
+	ReadLog func(span wal.Span, done func(_ []*raftpb.Entry, bytesFromDisk int64, _ error))
 
 	// Scrub, if not nil, has a piece of the data folder checked, as by datadir.Scrubber, and done called later as an event of
 	// the replica's loop. It must not block or call back. One piece at most is outstanding.
@@ -234,6 +236,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.Uplink == nil {
 		c.Uplink = func() uplink.Sample { return uplink.Sample{} }
+	}
+	if c.CatchUpDemand == nil {
+		c.CatchUpDemand = func(float64) {}
 	}
 	if c.Unread == nil {
 		c.Unread = func() time.Duration { return 0 }

@@ -29,6 +29,10 @@ func (r *Replica) receiveFetch(from *group.Peer, incarnation uint64, f *wire.Fet
 
 func (r *Replica) stepDonor() {
 	r.paceDonor()
+	demand := r.donor.Demand(r.now)
+	r.background.SetCatchUpDemand(demand)
+	r.disk.SetCatchUpDemand(demand)
+	r.cfg.CatchUpDemand(demand)
 	r.donor.Step()
 	donorSource{r}.releaseLog()
 }
@@ -43,6 +47,12 @@ func (s donorSource) Term() uint64           { return s.r.raft.Term() }
 func (s donorSource) Again()                 { s.r.again() }
 
 func (s donorSource) StateBytes() int64 { return s.r.summary.WholeExportBytes }
+
+func (s donorSource) LendsBytes() int64 {
+	return int64(max(s.r.limits.CatchUpTailBytes, s.r.limits.RetainedLogBytes))
+}
+
+func (s donorSource) LogBytesAfter(index uint64) int64 { return s.r.archive.BytesAfter(index) }
 
 func (s donorSource) Applied() (index uint64, sound bool) {
 	return s.r.applied(), !s.r.fetcher.importing() && !s.r.diverged && !s.r.rejoin.AwaitsEpoch(s.r.view())
@@ -70,13 +80,14 @@ func (s donorSource) ReadEntries(to *catchup.Peer, after uint64, bytes int, done
 		return false
 	}
 	span.Bytes = bytes
-	read := func(entries []*raftpb.Entry, err error) {
+	read := func(entries []*raftpb.Entry, fromDisk int64, err error) {
+		r.disk.ReadForPeer(fromDisk, r.now)
 		if err != nil {
 			r.log.Warn("the log could not be read for a peer, which will ask another or copy the state", "error", err)
 		}
 		done(raftnode.EntriesToWire(entries), afterTerm)
 	}
-	r.disk.Queue(diskowner.CatchUp, bytes, func() { r.cfg.ReadLog(span, read) })
+	r.disk.Queue(diskowner.CatchUp, 0, func() { r.cfg.ReadLog(span, read) })
 	return true
 }
 

@@ -63,7 +63,7 @@ func (t LogTap) Read(req *api.LogRequest, started time.Duration, done func(LogRe
 	}
 	span.Bytes = r.limits.BatchBytes
 	r.disk.Queue(diskowner.Backup, span.Bytes, func() {
-		r.cfg.ReadLog(span, func(entries []*raftpb.Entry, _ error) {
+		r.cfg.ReadLog(span, func(entries []*raftpb.Entry, _ int64, _ error) {
 			if len(entries) == 0 { // They have been released meanwhile, or are damaged.
 				done(LogRead{}, api.ErrLogGone)
 			} else {

@@ -23,7 +23,7 @@ func (r *Replica) report() *wire.Report {
 	report := &wire.Report{
 		Term: r.raft.Term(), Leading: v.Leads(), Electors: r.election.Electors(v), Existing: r.cfg.Existing, CannotLead: r.cannotLead(),
 		FirstIndex: r.memLog.Base().Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: v.Applied,
-		Importing: v.Copying, KeepAfter: r.fetcher.KeepAfter(&r.summary, r.raft.Commit()),
+		Importing: v.Copying, Donor: r.fetcher.Donor(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.raft.Commit()),
 
 		RosterVersion: v.Roster().Version, Introduction: r.reconfig.Introduction(v), NewestVersion: r.newestVersion,
 		MostVoters: r.reconfig.MostVoters(v),

@@ -26,7 +26,7 @@ func (r *Replica) StatusChanged() bool { return r.statusChanged }
 // Status describes the replica and its view of the cluster.
 func (r *Replica) Status() *service.Status {
 	r.statusChanged = false
-	s := r.gate.Status(r.view(), r.checkpoints.Troubles(r.checkpointView()))
+	s := r.gate.Status(r.view(), append(r.checkpoints.Troubles(r.checkpointView()), r.fetcher.Troubles()...))
 	s.ClusterID, s.Zone, s.Space = r.cfg.ClusterID, r.cfg.Zone, r.space()
 	s.Swaps, s.SwapObstacle = r.group.Roster().Swaps, r.reconfig.SwapObstacle(r.view())
 	s.Stuck = r.stateLoopQueue.delay(r.now) >= hopelessStateDelay

@@ -35,14 +35,14 @@ func TestAFixedExportAndTheLogAfterItGiveTheSameState(t *testing.T) {
 			case n < 9:
 				before := from.asideBytes()
 				from.CollectGarbage(1 + g.pick(30))
-				dropped += int64(boolInt(from.asideBytes() < before))
+				dropped += boolInt(from.asideBytes() < before)
 				if from.asideBytes() > limit {
 					t.Fatalf("%d bytes are set aside", from.asideBytes())
 				}
 			default:
 				reached, _, _ := decodeCursor(at)
 				setAside += from.asideBytes()
-				overtakenAside += from.asideBytes() * int64(boolInt(reached.Horizon == overtaken))
+				overtakenAside += from.asideBytes() * boolInt(reached.Horizon == overtaken)
 				buf := make([]byte, 0, 100+g.pick(400))
 				chunk, err := from.ExportFixed(at, buf, limit)
 				if g.oneIn(20) { // as from another donor

@@ -56,6 +56,12 @@ func (p *process) Uplink() uplink.Sample {
 	return p.uplink
 }
 
+func (p *process) setCatchUpDemand(bytesASecond float64) {
+	if p.threads != nil {
+		p.threads.link.owner.SetCatchUpDemand(bytesASecond * float64(p.c.rack.Scale))
+	}
+}
+
 // Elapsed is a stopwatch which, unlike the time given to Step, goes on while entries are applied.
 // On Hardware it includes any stop that falls in the middle of that.
 func (p *process) Elapsed() time.Duration {

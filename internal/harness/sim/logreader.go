@@ -10,10 +10,16 @@ import (
 )
 
 // logReader returns the replica's Config.ReadLog. A read takes as long as a sync.
-func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
+func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, int64, error)) {
 	reader := p.files.Log.NewReader()
-	return func(span wal.Span, done func([]*raftpb.Entry, error)) {
-		p.onDisk(max(p.Fsync, p.readsHungUntil-p.c.now), &p.logHungUntil, func() {
+	return func(span wal.Span, done func([]*raftpb.Entry, int64, error)) {
+		var fromDisk int64
+		takes := p.Fsync
+		if p.LogUncached {
+			fromDisk = int64(span.Bytes)
+			takes += p.throttleDelay(fromDisk)
+		}
+		p.onDisk(max(takes, p.readsHungUntil-p.c.now), &p.logHungUntil, func() {
 			entries, err := reader.Read(span)
 			if p.c.cfg.UnreadableLogs {
 				entries, err = nil, syscall.EIO
@@ -21,7 +27,7 @@ func (p *process) logReader() func(wal.Span, func([]*raftpb.Entry, error)) {
 			if err == nil {
 				p.c.Reached["entries read from the disk for a peer"]++
 			}
-			p.post(input{do: func(time.Duration) { done(entries, err) }})
+			p.post(input{do: func(time.Duration) { done(entries, fromDisk, err) }})
 		})
 	}
 }

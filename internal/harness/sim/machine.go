@@ -37,6 +37,8 @@ type Machine struct {
 	Fsync time.Duration
 	// DiskBytesASecond, if not zero, limits what the disk takes. It needs Hardware.
 	DiskBytesASecond float64
+	// LogUncached has reads of the log for peers count against that limit.
+	LogUncached bool
 	// Disk may be replaced while the machine is down.
 	Disk *vfs.Mem
 
@@ -141,7 +143,7 @@ func (m *Machine) start(continues bool) {
 		TrustDisk: c.cfg.TrustDisk, Continues: continues,
 		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, Growth: m.growth, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
-		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay, TokenSecret: c.newTokenSecret,
+		Processor: p.Usage, Uplink: p.Uplink, CatchUpDemand: p.setCatchUpDemand, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay, TokenSecret: c.newTokenSecret,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(), Scrub: p.scrubber(),
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())

@@ -1,8 +1,8 @@
 // Package background gives a replica's background work one budget, so that clients do not feel it.
 //
 // The budget is a rate, in bytes copied a second. The jobs that want it share it equally, and it is
-// cut in proportion as the clients' own work is delayed. On top of that, each copy earns half again
-// as much as is written, since it can only end by outrunning the writes.
+// cut in proportion as the clients' own work is delayed. On top of that, each copy earns what it
+// needs to outrun the writes: a backup half again as much as is written, and the catch-ups their demand.
 //
 // The package reads no clock and takes no lock. Times are offsets on any monotonic clock.
 package background
@@ -44,7 +44,7 @@ const (
 // A Job is a kind of background work.
 type Job uint8
 
-// The copies come first, since only they earn by writes.
+// The jobs.
 const (
 	Backup Job = iota
 	CatchUp
@@ -71,6 +71,7 @@ type Budget struct {
 type account struct {
 	credit      float64 // in bytes; negative after a large piece
 	most        float64 // that time can add up to
+	demand      float64 // bytes a second that no delay takes away
 	earnedAt    time.Duration
 	activeUntil time.Duration
 }
@@ -141,15 +142,15 @@ func (b *Budget) level(job Job) float64 {
 	return max(float64(tolerable)/float64(max(delay, tolerable)), leastLevel)
 }
 
-// Wrote pays every copy for bytes that were added to the log or to the records. They keep all of one
+// Wrote pays backups for bytes that were added to the log or to the records. They keep all of one
 // payment, and up to mostPay of several, since they have no turn amid a burst of writes.
 func (b *Budget) Wrote(bytes int) {
 	pay := 1.5 * float64(bytes)
-	for job := range hugeReads {
-		a := &b.accounts[job]
-		a.earn(pay, max(pay, b.mostPay))
-	}
+	b.accounts[Backup].earn(pay, max(pay, b.mostPay))
 }
+
+// SetCatchUpDemand gives catch-ups so many bytes a second on top of their share.
+func (b *Budget) SetCatchUpDemand(bytesASecond float64) { b.accounts[CatchUp].demand = bytesASecond }
 
 func (a *account) earn(bytes, most float64) { a.credit = max(a.credit, min(a.credit+bytes, most)) }
 
@@ -168,13 +169,15 @@ func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
 	rate := b.fullRate * ((b.level(job)-spare)/float64(sharers) + spare)
 
 	a := &b.accounts[job]
-	if now-a.earnedAt >= idleAfter {
+	elapsed := min(now-a.earnedAt, idleAfter)
+	a.earn(rate*elapsed.Seconds(), a.most)
+	a.earn(a.demand*elapsed.Seconds(), b.mostPay)
+	if elapsed == idleAfter {
 		a.credit = min(a.credit, a.most)
 	}
-	a.earn(rate*min(now-a.earnedAt, idleAfter).Seconds(), a.most)
 	a.earnedAt = now
 	ready := now
-	wait := time.Duration(-a.credit / rate * float64(time.Second))
+	wait := time.Duration(-a.credit / (rate + a.demand) * float64(time.Second))
 	if wait > 0 {
 		ready += max(wait, turn/4) // Waking the loop more often would cost more than it gains.
 	}

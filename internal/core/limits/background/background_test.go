@@ -22,6 +22,7 @@ type load struct {
 // it returns their part of the time.
 func rates(l load, working ...Job) (got [jobs]float64) {
 	b := New(rate, piece, 8*piece)
+	b.SetCatchUpDemand(1.5 * l.writes)
 	for now := time.Second; now < time.Second+lasts; now += tick {
 		b.Wrote(int(l.writes * tick.Seconds()))
 		if l.delay != nil {
@@ -66,6 +67,9 @@ func TestRates(t *testing.T) {
 		"rare pauses":             {load{delay: oneIn(50, time.Second)}, []Job{Backup}, rate},
 		"huge reads":              {load{}, []Job{hugeReads}, 0.5},
 		"huge reads, and a delay": {load{delay: always(2 * tolerableDelay)}, []Job{hugeReads}, 0.25},
+		"a catch-up has its demand": {
+			load{writes: 200e6, delay: always(time.Second)}, []Job{CatchUp, Backup}, 300e6 + rate/8,
+		},
 		"each outruns the writes": {
 			load{writes: 200e6, delay: always(time.Second)}, []Job{Backup, CatchUp}, 300e6 + rate/8,
 		},
@@ -129,6 +133,7 @@ func TestACopyOutrunsWritesThatComeInBursts(t *testing.T) {
 	const entriesABurst, burstEvery = 16, 40 * time.Millisecond
 	for _, job := range []Job{Backup, CatchUp} {
 		b := New(rate, piece, 8*piece)
+		b.SetCatchUpDemand(1.5 * entriesABurst * piece / burstEvery.Seconds())
 		written, copied := 0, 0
 		for now := time.Second; now < time.Second+lasts; now += tick {
 			for i := 0; i < entriesABurst && now%burstEvery == 0; i++ {

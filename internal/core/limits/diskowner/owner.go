@@ -76,6 +76,7 @@ type Owner struct {
 	usualAt  time.Duration
 	lastSync time.Duration
 
+	catchUp   float64 // its demand
 	demand    Demand
 	unflushed int // of the checkpoint
 }
@@ -163,6 +164,12 @@ func (o *Owner) Rates(now time.Duration) service.DiskRates {
 func (o *Owner) Queue(class Class, bytes int, start func()) {
 	o.waiting[class] = append(o.waiting[class], piece{bytes, start})
 }
+
+// SetCatchUpDemand sets the floor of reads for peers, in bytes a second.
+func (o *Owner) SetCatchUpDemand(bytesASecond float64) { o.catchUp = bytesASecond }
+
+// ReadForPeer charges for what a read has taken from the disk. Recent log is usually in the kernel's cache, so a read is queued for no bytes.
+func (o *Owner) ReadForPeer(bytes int64, now time.Duration) { o.spend(CatchUp, int(bytes), now) }
 
 // Step starts the pieces whose turn has come. It returns when the next one's will, if any is left.
 func (o *Owner) Step(now time.Duration) (next time.Duration, waiting bool) {
@@ -273,12 +280,12 @@ func (o *Owner) divide(now time.Duration) {
 	if rate != o.shares.Rate() {
 		o.shares.SetRate(rate, now)
 	}
-	// A catch-up or a backup ends only by outrunning the log. It may pass a limit that is only a guess, until the log feels that.
+	// A backup ends only by outrunning the log. It may pass a limit that is only a guess, until the log feels that.
 	copying := o.leisure(now)
 	if o.gauge.known() || o.lastSync >= busySync {
 		copying = ampleShare * o.modest
 	}
-	wanted := [classes]float64{checkpoint: o.demand.Least, CatchUp: copying, Backup: copying}
+	wanted := [classes]float64{checkpoint: o.demand.Least, CatchUp: o.catchUp, Backup: copying}
 	left := mostFloors * o.gauge.capacity()
 	for _, class := range [...]Class{checkpoint, CatchUp, Backup, Scrub} {
 		o.floors[class] = max(min(wanted[class], left), leastShare*min(o.modest, o.gauge.capacity()))

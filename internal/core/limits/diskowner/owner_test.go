@@ -92,6 +92,7 @@ type rationedDisk struct {
 	cfg       Config
 	demand    Demand
 	others    []Class // that always have work
+	catchUp   float64 // its demand
 }
 
 type rationedResult struct {
@@ -104,6 +105,7 @@ func (d rationedDisk) run() (r rationedResult) {
 	const ration = 100 * ms
 	d.cfg.Modest, d.demand.LoopDelay = modest, d.loopDelay
 	o := New(d.cfg, 0)
+	o.SetCatchUpDemand(d.catchUp)
 	var waits []time.Duration
 	var paidUntil, nextChunk, now time.Duration
 	var queued [classes]bool
@@ -202,6 +204,14 @@ func TestClassesGetTheirFloorsAndThenTheRestInOrder(t *testing.T) {
 				t.Errorf("beside %v, class %d got %.1f MB/s, and should have %v", c.others, class, got, want)
 			}
 		}
+	}
+}
+
+// B2343. Backups come later in the order, but would take their own floor of what the checkpoint leaves.
+func TestACatchUpGetsItsDemand(t *testing.T) {
+	d := rationedDisk{disk: 125e6, log: 35e6, cfg: Config{Stated: 125e6}, others: []Class{CatchUp, Backup}, catchUp: 55e6}
+	if r := d.run(); r.rates[CatchUp] < 0.95*d.catchUp || r.longest > 0 {
+		t.Errorf("it got %.0f MB/s, and the log waited for %v", r.rates[CatchUp]/1e6, r.longest)
 	}
 }
 

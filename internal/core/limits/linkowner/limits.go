@@ -45,9 +45,8 @@ const (
 	leastIntake = 0.2
 
 	// A catch-up can only end by outrunning the writes, which can be half of what a link sends. So its floor
-	// grows to mostCatchUp while it is kept waiting, over catchUpTimeout, which outlasts most bursts of load.
-	mostCatchUp    = 0.5
-	catchUpTimeout = 30 * time.Second
+	// is its demand, up to mostCatchUp.
+	mostCatchUp = 0.5
 )
 
 // floors are the shares of the rate that each class gets, however much the earlier ones have to send. With two

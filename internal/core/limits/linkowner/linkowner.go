@@ -80,7 +80,7 @@ type Owner struct {
 	holds       [classes]hold
 	neededAt    time.Duration // when anything last waited, here or in the device
 	queuedSince time.Duration // the last look that found no queue in the device
-	catchUpOwed time.Duration // how long it has been kept waiting, less the time since
+	catchUp     float64       // its demand
 }
 
 // A hold is the oldest work of a class that has been told to wait.
@@ -136,7 +136,7 @@ func (o *Owner) Look(traffic Traffic, connections []*Connection, now time.Durati
 	case measured:
 		o.setRate(underShare*g.capacity, now)
 		s.AtLeast(g.queue(), now)
-	case g.capacity == 0 || now-o.neededAt >= lapseAfter:
+	case g.capacity == 0 || now-o.neededAt >= lapseAfter || !queued && s.Rate() > Wider*g.capacity:
 		o.setRate(0, now)
 	case now-o.queuedSince > FullWindow/2: // One large piece makes a shorter queue, at any rate.
 		o.setRate(min(s.Rate(), underShare*max(g.capacity, g.lately)), now)
@@ -145,7 +145,9 @@ func (o *Owner) Look(traffic Traffic, connections []*Connection, now time.Durati
 	case o.neededAt == now:
 		o.setRate(s.Rate()*(1+backgroundGrowth*elapsed.Seconds()), now)
 	}
-	o.raiseCatchUp(held(CatchUp), elapsed)
+	if o.Pacing() {
+		s.SetFloor(CatchUp, min(max(o.catchUp/s.Rate(), floors()[CatchUp]), mostCatchUp))
+	}
 
 	load := Load{Capacity: int64(g.capacity), Carried: int64(g.carried), Rate: int64(s.Rate()), QuorumWait: s.Backlog(now)}
 	if g.capacity == 0 && o.neededAt > 0 {
@@ -170,10 +172,7 @@ func (o *Owner) setRate(rate float64, now time.Duration) {
 	o.scheduler.SetRate(rate, now)
 }
 
-func (o *Owner) raiseCatchUp(held bool, elapsed time.Duration) {
-	if !held {
-		elapsed = -elapsed
-	}
-	o.catchUpOwed = min(max(o.catchUpOwed+elapsed, 0), catchUpTimeout)
-	o.scheduler.SetFloor(CatchUp, max(floors()[CatchUp], mostCatchUp*o.catchUpOwed.Seconds()/catchUpTimeout.Seconds()))
+// SetCatchUpDemand sets the floor of catch-ups from the next Look on, in bytes a second.
+func (o *Owner) SetCatchUpDemand(bytesASecond float64) {
+	o.catchUp = float64(OnWire(int(bytesASecond)))
 }

@@ -162,7 +162,7 @@ func TestTheRateFollowsALinkThatNarrowsAndMends(t *testing.T) {
 		t.Errorf("once narrow: %+v", m.load)
 	}
 	m.capacity = 125 * megabyte
-	if m.run(time.Second, offered); m.Pacing() && m.load.Rate < 100*megabyte {
+	if m.run(time.Second, offered); m.load.AnswerWait > 0 || m.Pacing() && m.load.Rate < 100*megabyte {
 		t.Errorf("a second after it mended: %+v", m.load)
 	}
 }
@@ -325,15 +325,15 @@ func TestAStatedRateIsNeverExceededButMayProveTooHigh(t *testing.T) {
 	}
 }
 
-func TestACatchUpThatIsKeptWaitingComesToOutrunTheWrites(t *testing.T) {
-	m := newMachine(25, 0)
-	offered := [classes]float64{Quorum: 5, Answers: 30, CatchUp: 30, Spare: 30}
-	m.run(300*ms, offered)
-	early := m.run(time.Second, offered)
-	m.run(catchUpTimeout, offered)
-	late := m.run(time.Second, offered)
-	if early.sent[CatchUp] > 2 || late.sent[CatchUp] < 10 || late.sent[Spare] > 2 || late.sent[Spare] < 0.5 {
-		t.Errorf("at first the classes sent %.1f, and later %.1f", early.sent, late.sent)
+func TestACatchUpGetsItsDemandUpToHalfOfAFullLink(t *testing.T) {
+	for _, test := range []struct{ demand, least, most float64 }{{0, 0.5, 2}, {6, 5.4, 6.6}, {30, 10, 13}} {
+		m := newMachine(25, 0)
+		m.SetCatchUpDemand(test.demand * megabyte)
+		offered := [classes]float64{Quorum: 5, Answers: 30, CatchUp: 30, Spare: 30}
+		m.run(300*ms, offered)
+		if o := m.run(time.Second, offered); o.sent[CatchUp] < test.least || o.sent[CatchUp] > test.most || o.sent[Spare] > 2 || o.sent[Spare] < 0.5 {
+			t.Errorf("with a demand of %v, the classes sent %.1f", test.demand, o.sent)
+		}
 	}
 }
 

@@ -77,6 +77,14 @@ func (a *Archive) markAfter(index uint64) int {
 	return sort.Search(len(a.marks), func(i int) bool { return a.marks[i].Index > index })
 }
 
+// BytesAfter is about the size of the entries after an index, as far back as the marks go.
+func (a *Archive) BytesAfter(index uint64) int64 {
+	if len(a.marks) == 0 {
+		return 0
+	}
+	return a.marks[len(a.marks)-1].total - a.marks[max(a.markAfter(index)-1, 0)].total
+}
+
 // CheaperThanACopy is the most log that a peer had better fetch than the state.
 func (a *Archive) CheaperThanACopy() int64 {
 	refetched := min(a.store.Bytes/2, a.limits.MaxLogBytes) // A copy goes on from the peer's last checkpoint.
@@ -93,7 +101,7 @@ func (a *Archive) find(w Want) (place int, refusal error) {
 	if w.EndsCopy {
 		most += a.limits.MaxLogBytes + bytesALease*int64(a.store.Leases)
 	}
-	if a.marks[len(a.marks)-1].total-a.marks[place-1].total > most {
+	if a.BytesAfter(w.After) > most {
 		return 0, errTooMany
 	}
 	return place, nil

@@ -6,8 +6,8 @@
 //   - While a copy is under way the store belongs to it: no entry is applied, and no read is run.
 //   - Copied state is vouched for only once all of it has been checked, and is on the disk.
 //   - All the chunks of one copy are of one epoch.
-//   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
-//     slow or gone costs it next to nothing.
+//   - A donor sends only what it has applied, and only against credit. It pins no record, and sets few aside (demand.go),
+//     so a receiver that is slow or gone costs it little.
 //   - No donor is asked for ever: one that gives next to nothing is left (trial.go), and the leader is the last resort.
 //   - What a donor has under way is given up only for another that has delivered first (race.go).
 //   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more from each peer.
@@ -58,6 +58,7 @@ type Peer struct {
 
 // A View is what a Fetcher may know of its replica, for the length of one call.
 type View struct {
+	ID      uint64
 	Now     time.Duration
 	Summary *state.Summary
 	Commit  uint64
@@ -129,3 +130,10 @@ type File struct {
 func (v *View) leaderCanSend() bool {
 	return v.Leader != nil && v.Leader.Report.FirstIndex <= v.Commit+1
 }
+
+// follows reports whether the leader sends this replica its entries.
+func (v *View) follows() bool {
+	return v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind && !v.Standby
+}
+
+func (v *View) needsNoEntries() bool { return v.Leading || v.Diverged || v.follows() }

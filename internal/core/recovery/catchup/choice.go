@@ -10,7 +10,7 @@ import (
 
 // This file chooses the donor. The order is: a healthy follower that has not failed its trial (see trial.go), then the leader,
 // then any other peer that has not failed, and last those that have. So no peer is asked for ever, whatever its reports say.
-// Among healthy followers, those in this replica's zone come first.
+// Among healthy followers, those that serve no other laggard come first, and then those in this replica's zone.
 
 // askedPeers have been asked for the entries after one index, which at least one of them has called too old.
 type askedPeers struct {
@@ -31,14 +31,33 @@ func (r *askedPeers) include(p *Peer) bool { return slices.Contains(r.peers, p.I
 
 // worthLeaving reports whether the reports call for another donor.
 func (f *Fetcher) worthLeaving(v *View) bool {
-	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v))) || f.nearerDonorIsDue(v)
+	return !f.donor.Present || (!f.eligible(v, f.donor) && f.suitable(v, f.nextDonor(v))) || f.nearerDonorIsDue(v) || f.freeDonorIsDue(v)
+}
+
+// taken reports whether p serves a laggard that has the first claim on it. Of two that ask one donor, the one with the lower ID keeps it.
+func (v *View) taken(p *Peer) bool {
+	return slices.ContainsFunc(v.Peers, func(other *Peer) bool { return other.Present && other.Report.Donor == p.ID && other.ID < v.ID })
+}
+
+// freeDonorIsDue reports whether this replica shares its donor's link and disk, while another follower's stand idle.
+func (f *Fetcher) freeDonorIsDue(v *View) bool {
+	return f.Donor() != 0 && v.taken(f.donor) && !f.copy.tied() &&
+		slices.ContainsFunc(v.Peers, func(p *Peer) bool { return !v.taken(p) && f.suitable(v, p) })
+}
+
+// Donor is the member from which this replica is catching up, or zero. A standby that is level has none.
+func (f *Fetcher) Donor() uint64 {
+	if !f.stream.open || f.stream.level {
+		return 0
+	}
+	return f.donor.ID
 }
 
 // nearerDonorIsDue reports whether the donor is in another zone, while one in this zone would do and has not lately been tried.
 // That one may only refuse, so the fetcher does not go back to it again at once.
 func (f *Fetcher) nearerDonorIsDue(v *View) bool {
 	return !f.donor.Near && !f.copy.tied() && v.Now >= f.nearerAt && slices.ContainsFunc(v.Peers, func(p *Peer) bool {
-		return p.Near && !p.yield.stands(v.Now) && f.suitable(v, p)
+		return p.Near && !v.taken(p) && !p.yield.stands(v.Now) && f.suitable(v, p)
 	})
 }
 
@@ -90,7 +109,7 @@ func (f *Fetcher) ofUse(v *View, p *Peer) bool {
 		return !f.host.Outdated(p.Lineage) && !lacksMore
 	}
 	// Nobody says which epoch is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
-	return !f.copy.ofAnotherEpoch(p) || v.Now-f.copy.importedAt > orphanedAfter
+	return !f.copy.ofAnotherEpoch(p) || v.Now-f.copy.importedAt > longStall
 }
 
 // nextDonor goes round the peers, starting at a different one on each replica. It may return nil.
@@ -101,7 +120,7 @@ func (f *Fetcher) nextDonor(v *View) *Peer {
 // bestPeer is nextDonor among some of the peers.
 func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 	start := v.firstChoice()
-	var far *Peer // the first that is suitable, should none in this zone be
+	var far, shared *Peer // the first that are suitable, should no better one be
 	for i, p := range v.Peers {
 		if p == f.donor {
 			start = i + 1
@@ -112,10 +131,15 @@ func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 		if !among(p) {
 			continue
 		}
-		if f.suitable(v, p) {
-			if p.Near {
-				return p
+		switch {
+		case !f.suitable(v, p):
+		case v.taken(p):
+			if shared == nil || p.Near && !shared.Near {
+				shared = p
 			}
+		case p.Near:
+			return p
+		default:
 			far = cmp.Or(far, p)
 		}
 		usable := p.Present && !p.Report.Importing && f.ofUse(v, p)
@@ -123,7 +147,7 @@ func (f *Fetcher) bestPeer(v *View, among func(*Peer) bool) (fallback *Peer) {
 			fallback = p
 		}
 	}
-	return cmp.Or(far, fallback)
+	return cmp.Or(far, shared, fallback)
 }
 
 // outranks compares two peers that are not suitable. One that has applied no more than this replica comes last: it answers

@@ -22,3 +22,23 @@ func TestLaggardsDoNotAskEachOtherWhileAnotherPeerHasMore(t *testing.T) {
 		}
 	}
 }
+
+// B2343.
+func TestOfTwoLaggardsThatAskOneDonorTheLaterMovesToAFreeOne(t *testing.T) {
+	for _, test := range []struct {
+		otherID     uint64
+		free, moves bool
+	}{{50, true, true}, {150, true, false}, {50, false, false}} {
+		l := newLaggard(3)
+		l.view.ID, l.view.Rank = 100, 1
+		l.view.Peers[0].Slow, l.view.Peers[2].Slow = true, !test.free
+		l.fetch(100)
+		first := l.fetcher.Donor()
+		other := l.view.Peers[0]
+		other.ID, other.Report.Donor = test.otherID, first
+		l.fetch(100)
+		if now := l.fetcher.Donor(); (now != first) != test.moves || l.leader().gave > 0 {
+			t.Errorf("%+v: its donor was %d and is %d, and the leader gave %d entries", test, first, now, l.leader().gave)
+		}
+	}
+}

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// orphanedAfter is how long a copy waits for anyone to get as far as its last donor had.
-	// Then it starts again, since the others may need this replica in order to get there.
-	orphanedAfter = 2 * time.Second
 	// reloadAfter is how long a leader waits for a donor, before it goes back to the state on its own disk.
 	reloadAfter = 3 * time.Second
 	// A copy that has brought in hopelessFactor times the state is not gaining on the writes,
@@ -207,7 +204,7 @@ func (f *Fetcher) startReceiving(v *View) {
 	c.phase = Receiving
 	f.trial = trial{}
 	c.donors = nil
-	c.course = course{began: v.Now, steppedAt: v.Now, loggedAt: v.Now}
+	c.course = course{began: v.Now, steppedAt: v.Now}
 	if !c.afresh {
 		c.course.sweptBefore = v.Summary.Swept
 	}
@@ -234,11 +231,12 @@ func (c *stateCopy) ofAnotherEpoch(p *Peer) bool {
 	return !c.lineage.Empty() && !lineage.SameEpoch(c.lineage, p.Lineage)
 }
 
-// orphaned reports whether the copy has long been ahead of a donor that is level with the leader.
+// orphaned reports whether the copy has long been ahead of a donor that is level with the leader. It then starts
+// again, since the others may need this replica in order to get as far as its last donor had.
 func (f *Fetcher) orphaned(v *View, donor *Peer) bool {
 	copied := !v.Summary.Whole || (f.Copying() && v.Summary.Index > f.copy.leftAt)
 	level := v.Leader != nil && !donor.Report.Importing && donor.Report.Applied >= v.Leader.Report.Applied
-	return copied && level && v.Now-f.copy.importedAt > orphanedAfter
+	return copied && level && v.Now-f.copy.importedAt > longStall
 }
 
 func (f *Fetcher) startJob(job state.Job) {

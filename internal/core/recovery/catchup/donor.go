@@ -3,6 +3,7 @@ package catchup
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/state"
@@ -30,6 +31,10 @@ type Source interface {
 	Term() uint64
 	// StateBytes is about the size of a whole copy.
 	StateBytes() int64
+	// LogBytesAfter is about the size of the applied entries after an index.
+	LogBytesAfter(index uint64) int64
+	// LendsBytes is how much memory peers' catch-ups may hold.
+	LendsBytes() int64
 	Again()
 }
 
@@ -42,6 +47,8 @@ type Donor struct {
 	level     []*outStream // those that follow the log, and have been sent all of it
 	exporting bool         // the state loop is making chunks for one more
 	spare     sparePace
+	sending   []*outStream // those that count towards the Demand
+	growth    growth
 }
 
 // An outStream is the pieces that answer one fetch.
@@ -58,6 +65,8 @@ type outStream struct {
 	pieceBytes    int
 	chunkBytes    int  // of the latest, which a large value makes longer than was asked for
 	starved       bool // it has more to send, and no turn until it has more credit
+	fixed         bool // it is a copy that ends at a fixed point
+	sentAt        time.Duration
 }
 
 // NewDonor returns one that has nothing to send.
@@ -123,12 +132,11 @@ func (d *Donor) queue(s *outStream) {
 // Step feeds the streams that follow the log. For the others it sends, or begins to make, at most one piece.
 func (d *Donor) Step() {
 	d.level = slices.DeleteFunc(d.level, func(s *outStream) bool { return !d.feed(s) })
-	next := slices.IndexFunc(d.turns, d.spare.allows)
-	if next < 0 || d.exporting || !d.source.MayWork() {
+	if len(d.turns) == 0 || d.exporting || !d.spare.allows() || !d.source.MayWork() {
 		return
 	}
-	s := d.turns[next]
-	d.turns = slices.Delete(d.turns, next, next+1)
+	s := d.turns[0]
+	d.turns = slices.Delete(d.turns, 0, 1)
 	switch applied, sound := d.source.Applied(); {
 	case sound && s.follow && applied < s.after: // A standby may be a moment ahead of its new feeder.
 		d.level = append(d.level, s)
@@ -219,6 +227,9 @@ func (s *outStream) nextPiece(entries []*wire.LogEntry, term, applied uint64) *w
 // What went beyond the credit would be lost at a change of donor.
 func (d *Donor) export(s *outStream) {
 	run := &state.ExportRun{Cursor: s.cursor, ChunkBytes: s.pieceBytes, Done: func(run *state.ExportRun) { d.sendChunks(s, run) }}
+	if s.fixed = s.fixed || d.growth.amplified(); s.fixed {
+		run.AsideBytes = d.source.LendsBytes()
+	}
 	chunkBytes := max(s.pieceBytes, s.chunkBytes)
 	for more := true; more; {
 		run.Count++
@@ -251,9 +262,11 @@ func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 
 // send transmits a piece, and pays for it.
 func (d *Donor) send(s *outStream, piece *wire.Piece) {
+	piece.Growth = int64(d.growth.asOf(d.spare.now).of(s))
 	size := d.transmit(s, piece)
-	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
-	d.spare.spend(s, float64(size)/float64(d.limits.PieceBytes))
+	d.noteSending(s, piece.End == wire.Piece_END_NONE && !piece.Level)
+	d.source.Spend(size)
+	d.spare.spend(float64(size) / float64(d.limits.PieceBytes))
 	d.source.Again()
 }
 

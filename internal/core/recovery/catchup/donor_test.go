@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
@@ -9,11 +11,12 @@ import (
 // endlessLog has entries of 1,000 bytes, and gives one for each piece.
 type endlessLog struct{ Source }
 
-func (endlessLog) Applied() (uint64, bool) { return 1 << 40, true }
-func (endlessLog) MayWork() bool           { return true }
-func (endlessLog) Spend(int)               {}
-func (endlessLog) Term() uint64            { return 1 }
-func (endlessLog) Again()                  {}
+func (endlessLog) Applied() (uint64, bool)    { return 1 << 40, true }
+func (endlessLog) MayWork() bool              { return true }
+func (endlessLog) Spend(int)                  {}
+func (endlessLog) Term() uint64               { return 1 }
+func (endlessLog) LogBytesAfter(uint64) int64 { return 60e6 }
+func (endlessLog) Again()                     {}
 
 func (endlessLog) Entries(uint64, int) ([]*wire.LogEntry, uint64, bool) {
 	return []*wire.LogEntry{{Term: 1, Data: make([]byte, 1000)}}, 1, true
@@ -47,6 +50,25 @@ func TestADonorSendsOnlyAgainstCredit(t *testing.T) {
 		}
 		if pieces != step.pieces {
 			t.Errorf("%s brought %d pieces, want %d", step.what, pieces, step.pieces)
+		}
+	}
+}
+
+func TestTheDemandLetsEveryReceiverGainAndEndsWithTheLast(t *testing.T) {
+	const logRate, each = 30e6, outrun*30e6 + 1e6
+	d, peers := NewDonor(Limits{PieceBytes: 1000}, endlessLog{}), [2]Peer{}
+	var now time.Duration
+	for _, receivers := range []int{0, 1, 2, 0} {
+		for end := now + 10*longStall; now < end; now += tick {
+			d.Wrote(logRate/1000, logRate/1000, now)
+			d.Pace(false, now)
+			for i := range receivers {
+				d.Receive(&peers[i], 1, &wire.Fetch{Number: uint64(now), Credit: 1}, func(*wire.Piece) {})
+				d.Step()
+			}
+		}
+		if got, want := d.Demand(now), float64(receivers)*each; math.Abs(got-want) > want/100 {
+			t.Errorf("the demand for %d receivers is %.0f, want %.0f", receivers, got, want)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type Fetcher struct {
 	stream  inStream
 	race    race
 	owed    owed
+	gain    gain
 	fetches uint64        // the number of the latest
 	askAt   time.Duration // when the next stream may be opened
 	heardAt time.Duration // when any peer's bulk lane last brought bytes
@@ -62,6 +63,7 @@ func (f *Fetcher) Step(v *View) {
 	if l := v.Leader; l != nil && l.yield.failed && !l.yield.leading {
 		l.yield.until = min(l.yield.until, v.Now) // A follower's failure can stand for minutes, and the last resort's must not.
 	}
+	f.followGain(v)
 	f.reviewCopy(v)
 	switch {
 	case f.copy.phase == Receiving:
@@ -76,8 +78,7 @@ func (f *Fetcher) Step(v *View) {
 }
 
 func (f *Fetcher) stepEntries(v *View) {
-	follows := v.Leader != nil && v.Admitted && !v.Leader.Report.YouAreBehind && !v.Standby
-	if v.Leading || (follows || v.Standby) && v.level() {
+	if v.Leading || (v.follows() || v.Standby) && v.level() {
 		f.copy.installed = false
 		f.forgive(v)
 		f.race.end(f.fetches)
@@ -86,7 +87,7 @@ func (f *Fetcher) stepEntries(v *View) {
 		}
 	}
 	switch {
-	case v.Leading || v.Diverged || follows:
+	case v.needsNoEntries():
 		f.dropEntries(v)
 	case len(f.inbox.pieces) > 0:
 		f.appendEntries(v)
@@ -133,11 +134,25 @@ func (f *Fetcher) appendEntries(v *View) {
 	in.pieces = in.pieces[1:]
 	in.bytes -= piece.SizeVT()
 	foreign := lineage.Compare(v.Leader.Lineage, piece.lineage) != lineage.None
-	if foreign || !f.host.Append(piece.Piece) {
+	switch {
+	case piece.After > v.Commit: // Raft has ignored an earlier piece, as it does when it knows of a later term. The rest would not fit.
+	case foreign || !f.host.Append(beyond(v.Commit, piece.Piece)):
 		f.fail(v, piece.donor, "its entries were rejected", 0)
-		f.dropEntries(v)
-		f.askAt = v.Now + fetchBackoff
+	default:
+		return
 	}
+	f.dropEntries(v)
+	f.askAt = v.Now + fetchBackoff
+}
+
+// beyond leaves out the entries that have been committed since a piece was asked for, as by appends that a pause had held up.
+// Raft ignores all of an append that begins before its commit index.
+func beyond(commit uint64, piece *wire.Piece) *wire.Piece {
+	known := commit - piece.After
+	if known == 0 || known >= uint64(len(piece.Entries)) {
+		return piece
+	}
+	return &wire.Piece{Term: piece.Term, After: commit, AfterTerm: piece.Entries[known-1].Term, Entries: piece.Entries[known:]}
 }
 
 // Receive takes a piece from a peer.
@@ -154,6 +169,7 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	default:
 		if (piece.End == wire.Piece_END_HEAD || piece.Level) && (len(piece.Entries) > 0 || piece.After >= f.stream.leaderApplied) {
 			f.pass(v)
+			f.restartGain(v.Now)
 		}
 		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from, from.Lineage})
 		f.inbox.bytes += piece.SizeVT()

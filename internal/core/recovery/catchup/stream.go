@@ -220,6 +220,8 @@ func (f *Fetcher) accept(v *View, from *Peer, piece *wire.Piece) bool {
 	f.race.end(f.fetches)
 	f.pieceBytes = int(piece.Spent - s.spent)
 	from.Path.Carried(f.pieceBytes, v.Now)
+	f.gain.brought += float64(f.pieceBytes)
+	f.gain.growth = float64(piece.Growth)
 	f.trial.bytes += len(piece.Chunk)
 	for _, e := range piece.Entries {
 		f.trial.bytes += e.SizeVT()

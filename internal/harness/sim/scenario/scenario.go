@@ -60,6 +60,8 @@ type Machines struct {
 	DiskBytesASecond float64
 	// DiskStated says that the replicas are told that limit.
 	DiskStated bool
+	// LogUncached says that the kernel has no memory to cache the log in, so what peers fetch of it is read from the disk.
+	LogUncached bool
 	// DiskBytes, if not zero, is the size of each disk. The history then borrows memory, as a server's does, so only the disk limits it.
 	DiskBytes int64
 	// Quota, if not zero, is in cores.
@@ -170,7 +172,7 @@ func (r *run) addNoise() {
 	}
 	for _, m := range c.Machines {
 		m.Cores.Quota, m.Cores.Slowdown = machines.Quota, max(machines.Slowdown, 1)
-		m.DiskBytesASecond = machines.DiskBytesASecond
+		m.DiskBytesASecond, m.LogUncached = machines.DiskBytesASecond, machines.LogUncached
 		m.Disk.SetCapacity(machines.DiskBytes / int64(r.Scale))
 		m.Cores.Pauses = slices.Clone(shared)
 		if n := machines.Pauses; n.Share > 0 {

@@ -22,6 +22,7 @@ type Link struct {
 	turns [linkowner.Spare + 1]chan struct{}
 
 	written atomic.Int64 // since the last Look
+	catchUp atomic.Int64 // the latest demand
 }
 
 // New is given the link's rate in bytes a second, if the operator has stated it, or else zero.
@@ -80,10 +81,14 @@ func (l *Link) Take(class linkowner.Class, bytes int) int {
 	return bytes
 }
 
+// SetCatchUpDemand never blocks. The owner learns of it at the next Look.
+func (l *Link) SetCatchUpDemand(bytesASecond float64) { l.catchUp.Store(int64(bytesASecond)) }
+
 // Look is linkowner.Owner's, given the bytes that have left the device since the last. Only one goroutine may call it.
 func (l *Link) Look(left int64, connections []*linkowner.Connection) linkowner.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.owner.SetCatchUpDemand(float64(l.catchUp.Load()))
 	load := l.owner.Look(linkowner.Traffic{Written: l.written.Swap(0), Left: left}, connections, time.Since(l.epoch))
 	l.pacing.Store(l.owner.Pacing())
 	return load

@@ -1,0 +1,78 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+)
+
+// onLargeDisks has the main job's load in zones, on large disks of a stated 125 MB a second. A third of the commands are puts, so
+// values of 1,300 bytes make a log of 27 MB a second. It is scaled further than usual, to fit five such disks in memory.
+func onLargeDisks(name string, lasts time.Duration, stateBytes, valueBytes int, linkBytesASecond float64) Scenario {
+	s := Scenario{Name: name, Lasts: lasts, Scale: 50, Machines: Zones(), Load: Mixed(60_000)}
+	s.Machines.Card.BytesASecond = linkBytesASecond
+	s.Machines.DiskBytesASecond, s.Machines.DiskStated, s.Machines.DiskBytes = 125e6, true, 24e9
+	s.Load.ValueBytes, s.Load.ColdKeys = valueBytes, stateBytes/valueBytes
+	return s
+}
+
+func seated(seat Seat, at, lasts time.Duration, kind Kind, amount float64) Fault {
+	return Fault{Target: Seated, Seat: seat, At: at, For: lasts, Kind: kind, Amount: amount}
+}
+
+// madeUp requires that a fault's victim is level within the limit, and that clients hardly feel that.
+func madeUp(t *testing.T, r *Result, fault int, limit time.Duration) {
+	t.Helper()
+	f, took := r.Faults[fault], r.CatchUp(fault)
+	end := f.At + f.For
+	if took > limit || r.Seconds[(end+limit)/second-1].Behind[r.Victims[fault]] {
+		t.Errorf("%v: catching up took %s, against a limit of %v", f, text(took), limit)
+	}
+	if p99, healthy := r.Sheet.P99(end, end+took), r.Healthy(0.99); p99 > healthy*3/2 {
+		t.Errorf("%v: p99 was %v as it caught up, and %v before", f, p99, healthy)
+	}
+}
+
+// B2343. Two followers miss 12 s of the log. Each of the other two has about 70 MB a second of its link to spare, so both must
+// give. Ten seconds later the leader and one of those go slow, and every commit needs the two that had been away.
+func TestAPairThatHasMendedIsBackInTimeForTheNext(t *testing.T) {
+	t.Parallel()
+	s := onLargeDisks("pairs-in-turn", 31*second, 2e9, 1300, 125e6)
+	s.Faults = []Fault{
+		seated(A, 3*second, 12*second, Freeze, 0), seated(B, 3*second, 12*second, Quota, 0.05),
+		seated(L, 25*second, 6*second, Fsync, 300), seated(C, 25*second, 6*second, Fsync, 300),
+	}
+	play(t, s, func(t *testing.T, r *Result) {
+		recovers(second)(t, r)
+		madeUp(t, r, 0, 10*second)
+		madeUp(t, r, 1, 10*second)
+	})
+}
+
+// B2343. The links are wide, so only the disks limit a catch-up. The second fault strikes each other follower in turn, and so the donor.
+func TestAFaultIsMadeUpInHalfItsTimeThoughAnotherFollows(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name            string
+		state, value    int
+		disk            float64
+		uncached        bool
+		missed, allowed time.Duration
+	}{
+		{"made-up", 1e9, 1300, 125e6, false, 12 * second, 6 * second},
+		{"made-up-heavy", 1e9, 2000, 125e6, false, 8 * second, 5 * second},
+		{"made-up-uncached", 5e8, 650, 90e6, true, 12 * second, 6 * second},
+	} {
+		end := 3*second + test.missed
+		s := onLargeDisks(test.name, end+test.allowed+second, test.state, test.value, 1250e6)
+		s.Machines.DiskBytesASecond, s.Machines.LogUncached = test.disk, test.uncached
+		s.Faults = []Fault{seated(A, 3*second, test.missed, Freeze, 0)}
+		for i, seat := range []Seat{B, C, D} {
+			s.Faults = append(s.Faults, seated(seat, end+time.Duration(1+i)*second, second/2, Freeze, 0))
+		}
+		play(t, s, func(t *testing.T, r *Result) {
+			if r.Failed() > 0 || r.LeasesLost > 0 || r.CatchUp(0) > test.allowed {
+				t.Errorf("%d commands failed, %d leases were lost, and catching up took %s", r.Failed(), r.LeasesLost, text(r.CatchUp(0)))
+			}
+		})
+	}
+}
