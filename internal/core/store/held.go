@@ -57,10 +57,12 @@ type trimmedRevision struct {
 
 // sparesTrimmed reports whether the values that the compacted revision replaced must stay for now. A watch may begin at that
 // revision, and one that a relay had no room for, or that has lost its connection, does so a moment later at any replica.
+// A store that does not fit in its memory spares nothing.
 func (c *collector) sparesTrimmed() bool {
 	s := c.of
 	if c.trimmed.revision != s.compacted {
 		c.trimmed = trimmedRevision{s.compacted, s.loggedTime()}
 	}
-	return s.compacted > max(s.explicit, 0) && s.loggedTime()-c.trimmed.since < mvcc.ReaderTimeout
+	isRecent := s.loggedTime()-c.trimmed.since < mvcc.ReaderTimeout
+	return isRecent && s.compacted > max(s.explicit, 0) && !s.table.arena.Overflowing()
 }
