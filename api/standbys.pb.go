@@ -116,6 +116,52 @@ func (x *MemberListExtension) GetStandbys() *Standbys {
 	return nil
 }
 
+// A MemberRemoveExtension is appended to etcd's MemberRemoveRequest. The removal is then refused unless the member
+// still has a vote, or still has none, as the caller last saw. A leader of release 0.6.0 ignores it.
+type MemberRemoveExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Votes         *bool                  `protobuf:"varint,240,opt,name=votes,proto3,oneof" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberRemoveExtension) Reset() {
+	*x = MemberRemoveExtension{}
+	mi := &file_api_standbys_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberRemoveExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberRemoveExtension) ProtoMessage() {}
+
+func (x *MemberRemoveExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standbys_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberRemoveExtension.ProtoReflect.Descriptor instead.
+func (*MemberRemoveExtension) Descriptor() ([]byte, []int) {
+	return file_api_standbys_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberRemoveExtension) GetVotes() bool {
+	if x != nil && x.Votes != nil {
+		return *x.Votes
+	}
+	return false
+}
+
 type Standbys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -127,7 +173,7 @@ type Standbys struct {
 
 func (x *Standbys) Reset() {
 	*x = Standbys{}
-	mi := &file_api_standbys_proto_msgTypes[1]
+	mi := &file_api_standbys_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +185,7 @@ func (x *Standbys) String() string {
 func (*Standbys) ProtoMessage() {}
 
 func (x *Standbys) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[1]
+	mi := &file_api_standbys_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +198,7 @@ func (x *Standbys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standbys.ProtoReflect.Descriptor instead.
 func (*Standbys) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{1}
+	return file_api_standbys_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Standbys) GetIds() []uint64 {
@@ -192,7 +238,7 @@ type Swaps struct {
 
 func (x *Swaps) Reset() {
 	*x = Swaps{}
-	mi := &file_api_standbys_proto_msgTypes[2]
+	mi := &file_api_standbys_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +250,7 @@ func (x *Swaps) String() string {
 func (*Swaps) ProtoMessage() {}
 
 func (x *Swaps) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[2]
+	mi := &file_api_standbys_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +263,7 @@ func (x *Swaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swaps.ProtoReflect.Descriptor instead.
 func (*Swaps) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{2}
+	return file_api_standbys_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Swaps) GetSettings() *SwapSettings {
@@ -267,7 +313,7 @@ type SwapSettings struct {
 
 func (x *SwapSettings) Reset() {
 	*x = SwapSettings{}
-	mi := &file_api_standbys_proto_msgTypes[3]
+	mi := &file_api_standbys_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +325,7 @@ func (x *SwapSettings) String() string {
 func (*SwapSettings) ProtoMessage() {}
 
 func (x *SwapSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[3]
+	mi := &file_api_standbys_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +338,7 @@ func (x *SwapSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapSettings.ProtoReflect.Descriptor instead.
 func (*SwapSettings) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{3}
+	return file_api_standbys_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SwapSettings) GetPaused() bool {
@@ -336,7 +382,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_api_standbys_proto_msgTypes[4]
+	mi := &file_api_standbys_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +394,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[4]
+	mi := &file_api_standbys_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +407,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{4}
+	return file_api_standbys_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Swap) GetFrom() uint64 {
@@ -448,7 +494,7 @@ type SwapRequest struct {
 
 func (x *SwapRequest) Reset() {
 	*x = SwapRequest{}
-	mi := &file_api_standbys_proto_msgTypes[5]
+	mi := &file_api_standbys_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +506,7 @@ func (x *SwapRequest) String() string {
 func (*SwapRequest) ProtoMessage() {}
 
 func (x *SwapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[5]
+	mi := &file_api_standbys_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +519,7 @@ func (x *SwapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapRequest.ProtoReflect.Descriptor instead.
 func (*SwapRequest) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{5}
+	return file_api_standbys_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SwapRequest) GetFrom() uint64 {
@@ -520,7 +566,7 @@ type SwapResponse struct {
 
 func (x *SwapResponse) Reset() {
 	*x = SwapResponse{}
-	mi := &file_api_standbys_proto_msgTypes[6]
+	mi := &file_api_standbys_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +578,7 @@ func (x *SwapResponse) String() string {
 func (*SwapResponse) ProtoMessage() {}
 
 func (x *SwapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standbys_proto_msgTypes[6]
+	mi := &file_api_standbys_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +591,7 @@ func (x *SwapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapResponse.ProtoReflect.Descriptor instead.
 func (*SwapResponse) Descriptor() ([]byte, []int) {
-	return file_api_standbys_proto_rawDescGZIP(), []int{6}
+	return file_api_standbys_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SwapResponse) GetSwaps() *Swaps {
@@ -561,7 +607,10 @@ const file_api_standbys_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/standbys.proto\x12\x0esteadyhand.api\"L\n" +
 	"\x13MemberListExtension\x125\n" +
-	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"\xbe\x01\n" +
+	"\bstandbys\x18\xf0\x01 \x01(\v2\x18.steadyhand.api.StandbysR\bstandbys\"=\n" +
+	"\x15MemberRemoveExtension\x12\x1a\n" +
+	"\x05votes\x18\xf0\x01 \x01(\bH\x00R\x05votes\x88\x01\x01B\b\n" +
+	"\x06_votes\"\xbe\x01\n" +
 	"\bStandbys\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12+\n" +
 	"\x05swaps\x18\x02 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x129\n" +
@@ -622,26 +671,27 @@ func file_api_standbys_proto_rawDescGZIP() []byte {
 }
 
 var file_api_standbys_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_standbys_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_standbys_proto_goTypes = []any{
-	(SwapState)(0),              // 0: steadyhand.api.SwapState
-	(*MemberListExtension)(nil), // 1: steadyhand.api.MemberListExtension
-	(*Standbys)(nil),            // 2: steadyhand.api.Standbys
-	(*Swaps)(nil),               // 3: steadyhand.api.Swaps
-	(*SwapSettings)(nil),        // 4: steadyhand.api.SwapSettings
-	(*Swap)(nil),                // 5: steadyhand.api.Swap
-	(*SwapRequest)(nil),         // 6: steadyhand.api.SwapRequest
-	(*SwapResponse)(nil),        // 7: steadyhand.api.SwapResponse
-	nil,                         // 8: steadyhand.api.Standbys.ZonesEntry
+	(SwapState)(0),                // 0: steadyhand.api.SwapState
+	(*MemberListExtension)(nil),   // 1: steadyhand.api.MemberListExtension
+	(*MemberRemoveExtension)(nil), // 2: steadyhand.api.MemberRemoveExtension
+	(*Standbys)(nil),              // 3: steadyhand.api.Standbys
+	(*Swaps)(nil),                 // 4: steadyhand.api.Swaps
+	(*SwapSettings)(nil),          // 5: steadyhand.api.SwapSettings
+	(*Swap)(nil),                  // 6: steadyhand.api.Swap
+	(*SwapRequest)(nil),           // 7: steadyhand.api.SwapRequest
+	(*SwapResponse)(nil),          // 8: steadyhand.api.SwapResponse
+	nil,                           // 9: steadyhand.api.Standbys.ZonesEntry
 }
 var file_api_standbys_proto_depIdxs = []int32{
-	2, // 0: steadyhand.api.MemberListExtension.standbys:type_name -> steadyhand.api.Standbys
-	3, // 1: steadyhand.api.Standbys.swaps:type_name -> steadyhand.api.Swaps
-	8, // 2: steadyhand.api.Standbys.zones:type_name -> steadyhand.api.Standbys.ZonesEntry
-	4, // 3: steadyhand.api.Swaps.settings:type_name -> steadyhand.api.SwapSettings
-	5, // 4: steadyhand.api.Swaps.recent:type_name -> steadyhand.api.Swap
+	3, // 0: steadyhand.api.MemberListExtension.standbys:type_name -> steadyhand.api.Standbys
+	4, // 1: steadyhand.api.Standbys.swaps:type_name -> steadyhand.api.Swaps
+	9, // 2: steadyhand.api.Standbys.zones:type_name -> steadyhand.api.Standbys.ZonesEntry
+	5, // 3: steadyhand.api.Swaps.settings:type_name -> steadyhand.api.SwapSettings
+	6, // 4: steadyhand.api.Swaps.recent:type_name -> steadyhand.api.Swap
 	0, // 5: steadyhand.api.Swap.state:type_name -> steadyhand.api.SwapState
-	3, // 6: steadyhand.api.SwapResponse.swaps:type_name -> steadyhand.api.Swaps
+	4, // 6: steadyhand.api.SwapResponse.swaps:type_name -> steadyhand.api.Swaps
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
@@ -654,14 +704,15 @@ func file_api_standbys_proto_init() {
 	if File_api_standbys_proto != nil {
 		return
 	}
-	file_api_standbys_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_standbys_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_standbys_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_standbys_proto_rawDesc), len(file_api_standbys_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,16 @@ func ListMembers(ctx context.Context, cli *clientv3.Client) ([]*pb.Member, *api.
 	return out.Members, extension.Standbys, err
 }
 
+// RemoveMember removes a member as ListMembers has described it. That is refused if the member has since gained or lost its vote,
+// as it may in a swap. The client must be from New, and be root's if authentication is on.
+func RemoveMember(ctx context.Context, cli *clientv3.Client, seen *pb.Member) (*clientv3.MemberRemoveResponse, error) {
+	in := &pb.MemberRemoveRequest{ID: seen.ID}
+	role, _ := proto.Marshal(&api.MemberRemoveExtension{Votes: new(!seen.IsLearner)}) // it cannot fail
+	in.ProtoReflect().SetUnknown(role)
+	out, err := ownCommand[pb.MemberRemoveResponse](ctx, cli, api.Op_OP_MEMBER_REMOVE, write, in)
+	return (*clientv3.MemberRemoveResponse)(out), err
+}
+
 // Swap changes the settings for swaps and the leader's zone, or begins to give a voter's vote to a standby, or both. It returns the record of
 // swaps, in which one that it has begun is the last. ListMembers shows how that ends.
 // The client must be from New, and be root's if authentication is on.

@@ -55,7 +55,7 @@ replica cannot tell whether its disk is old. Bringing the missing members back l
 If they cannot come back, first consider an empty replica in the place of each, as ` + "`status`" + `
 explains. Otherwise this command lets those present, who must be a majority, elect a
 leader. It does nothing unless the cluster is waiting for just that, or while a missing member
-is seen to be starting.
+is seen to be starting. It succeeds once the cluster has committed a write.
 
 Run it on the machine of a member that is present, as a user who may write to that member's data
 folder, and have that member among the endpoints. It asks before it acts.
@@ -155,24 +155,33 @@ func acceptRisk(ctx context.Context, out io.Writer, target riskFlags) error {
 			if target.yes {
 				fmt.Fprintf(out, "\n%s\n\n", riskWarning)
 			}
-			return awaitLeader(ctx, out, target.clusterFlags)
+			return awaitWrite(ctx, out, target.clusterFlags)
 		}
 		refusals = append(refusals, a.Endpoint+": "+status.Convert(err).Message())
 	}
 	return fmt.Errorf("no replica confirmed that it will go on:\n  %s", strings.Join(refusals, "\n  "))
 }
 
-func awaitLeader(ctx context.Context, out io.Writer, target clusterFlags) error {
+// awaitWrite waits until a serving replica has seen a commit, such as a tick of the lease clock. A leader alone shows
+// nothing, and nor does its first commit, which may have added a voter and so cost it its quorum.
+func awaitWrite(ctx context.Context, out io.Writer, target clusterFlags) error {
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
+	last := map[string]*api.Status{}
 	for {
-		if leader := survey.Summarize(target.ask(ctx)).Leader; leader != "" {
-			_, err := fmt.Fprintf(out, "%s now leads.\n", leader)
-			return err
+		answers := target.ask(ctx)
+		for _, a := range answers {
+			before, now := last[a.Endpoint], a.Status
+			committed := before.GetServing() && now.GetServing() && now.Term == before.Term && now.Commit > before.Commit
+			if leader := survey.Summarize(answers).Leader; committed && leader != "" {
+				_, err := fmt.Fprintf(out, "%s now leads, and writes are being committed.\n", leader)
+				return err
+			}
+			last[a.Endpoint] = now
 		}
 		select {
 		case <-ctx.Done():
-			return errors.New("the risk was accepted, but no leader has been seen since; `steadyhand status` says why")
+			return errors.New("the risk was accepted, but no write has been committed since; `steadyhand status` says why, and whether to run this again")
 		case <-time.After(electionPoll):
 		}
 	}

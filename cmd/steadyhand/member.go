@@ -239,7 +239,7 @@ func (r *roster) remove(ctx context.Context, m *pb.Member) error {
 
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	resp, err := r.cli.MemberRemove(ctx, m.ID)
+	resp, err := client.RemoveMember(ctx, r.cli, m)
 	if err != nil {
 		return fmt.Errorf("removing %s: %w", describeMember(m), err)
 	}

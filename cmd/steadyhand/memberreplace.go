@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const promotionPoll = 200 * time.Millisecond
@@ -65,22 +67,38 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	case next.Name != name:
 		return fmt.Errorf("%s already has that peer URL", describeMember(next))
 	}
-	if as == asStandby && (next.Name == "" || r.isStandby(next)) { // The old one has no vote to pass on.
-		return r.remove(ctx, old)
+	return r.retire(ctx, old, next, name)
+}
+
+// retire removes old once next has taken its place. A swap may give or take old's vote at any moment, and the removal is then refused.
+func (r *roster) retire(ctx context.Context, old, next *pb.Member, name string) error {
+	current := func(m *pb.Member) *pb.Member {
+		if now, err := r.find(fmt.Sprintf("%x", m.ID)); err == nil {
+			return now
+		}
+		return m
 	}
-	fmt.Fprintf(r.out, "Waiting for %s to start and catch up.\n", name)
-	if err := r.awaitVote(ctx, next.ID); err != nil {
-		return fmt.Errorf("%s has not been removed; the same command carries on from here: %w", describeMember(old), err)
+	if hasNoVoteToPassOn := r.isStandby(old) && (next.Name == "" || r.isStandby(next)); !hasNoVoteToPassOn {
+		fmt.Fprintf(r.out, "Waiting for %s to start and catch up.\n", name)
+		if err := r.awaitVote(ctx, next.ID); err != nil {
+			return fmt.Errorf("%s has not been removed; the same command carries on from here: %w", describeMember(old), err)
+		}
+		fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
+		if old = current(old); r.isStandby(old) {
+			fmt.Fprintf(r.out, "%s has become a standby meanwhile, so the cluster now has one voter more, and will have one standby fewer.\n", describeMember(old))
+		}
 	}
-	fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
-	if r.isStandby(old) {
-		fmt.Fprintf(r.out, "%s has become a standby meanwhile, so the cluster now has one voter more, and will have one standby fewer.\n", describeMember(old))
+	err := r.remove(ctx, old)
+	if err == nil || r.read(ctx) != nil || current(old).IsLearner == old.IsLearner {
+		return err
 	}
-	return r.remove(ctx, old)
+	fmt.Fprintf(r.out, "A swap has changed the role of %s meanwhile.\n", describeMember(old))
+	return r.retire(ctx, current(old), current(next), name)
 }
 
 // awaitVote also asks for the promotion, in case the member was added as a standing learner.
 func (r *roster) awaitVote(ctx context.Context, id uint64) error {
+	var told string
 	for {
 		if err := r.read(ctx); err != nil {
 			return err
@@ -92,8 +110,12 @@ func (r *roster) awaitVote(ctx context.Context, id uint64) error {
 			return nil
 		case r.members[i].Name != "":
 			asking, cancel := context.WithTimeout(ctx, r.timeout)
-			_, _ = r.cli.MemberPromote(asking, id) // it is refused until the learner is ready
+			_, err := r.cli.MemberPromote(asking, id) // It is refused with one of etcd's errors until the learner is ready.
 			cancel()
+			if refusal := status.Convert(err); refusal.Code() == codes.FailedPrecondition && refusal.Message() != told {
+				told = refusal.Message()
+				fmt.Fprintln(r.out, told)
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"bufio"
 	"errors"
+	"io"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -83,6 +88,46 @@ func TestAStandbyTakesTheVoteOfAFrozenLeader(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// B2352. The command has read the members before the swap.
+func TestReplacingAStandbyWaitsForTheNewMemberIfTheStandbyHasGainedAVote(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3)
+	standby, next := addStandby(t, c), spare(t, c)
+	cli, err := client.New(clientv3.Config{Endpoints: c.Endpoints()[:3]})
+	must(t, err)
+	defer cli.Close()
+	said, out := io.Pipe()
+	r := &roster{cli: cli, timeout: patience, out: out}
+	must(t, r.read(patient(t)))
+	eventually(t, func() error {
+		if stdout, stderr, _ := steadyhand(t, "member", "swap", c.Name(2), c.Name(standby), "--endpoints", c.Endpoints()[0]); !strings.Contains(stdout, "now votes") {
+			return errors.New(stderr)
+		}
+		return nil
+	})
+
+	ctx := patient(t)
+	go func() { out.CloseWithError(r.replace(ctx, c.Name(standby), c.Name(next), []string{c.PeerURL(next)})) }()
+	requireThreeVoters := func() {
+		t.Helper()
+		if list := member(t, c, 0, "list"); strings.Count(list, "  voter  ") != 3 {
+			t.Fatalf("the members are:\n%s", list)
+		}
+	}
+	var text string
+	lines := bufio.NewScanner(said)
+	for lines.Scan() {
+		if text += lines.Text() + "\n"; strings.HasPrefix(lines.Text(), "Waiting for") {
+			requireThreeVoters()
+			must(t, c.RestartWith(next, strings.Fields(joiningFlags.FindString(text))...))
+		}
+	}
+	if must(t, lines.Err()); !strings.Contains(text, "has caught up, and votes.\nRemoved") {
+		t.Fatalf("it said:\n%s", text)
+	}
+	requireThreeVoters()
 }
 
 func TestTheSettingsForSwapsOutlastARestore(t *testing.T) {

@@ -44,7 +44,9 @@ X then has the same messages on either machine, and a disk that agrees with its 
 
 **Tests.** `sim.TestAMemberThatMissedAnAcceptedRiskCanCompleteAMajority`, `sim.TestOnlyOneRecordOfAMemberThatMissedARiskResumes` and `model.TestOnlyACurrentRecordResumesAfterAMissedRisk`.
 
-## B1249 and B1250: a fault during the risk (open)
+## B1249 and B1250: a fault during the risk
+
+B1250 was later fixed with [B2350](b2350-risk-spent-too-soon.md).
 
 **Found by** an independent attempt to break B1120's fix, on real processes. The fix held with three and five members, and 103 accepted risks lost no acknowledged write. Both waits are older than it, and no fix has been tried.
 

@@ -69,6 +69,7 @@ type Driver struct {
 
 	riskUntil time.Duration // when an operator's acceptance at this replica lapses
 	riskBump  int64         // the exact bump that it asked for
+	riskWith  []uint64      // the other voters' processes that were present when it first led to a leader, or nil before that
 	attested  []uint64      // the processes that could attest at a campaign at risk, since there was last a leader
 
 	peers group.PerPeer[peer]
@@ -99,7 +100,8 @@ func (d *Driver) LeaderKnownAt() time.Duration { return d.leaderKnownAt }
 func (d *Driver) LeadershipChanged(v group.View) {
 	if v.Leader != raft.None {
 		d.heardLeaderAt, d.leaderKnownAt = v.Now, v.Now
-		d.failures, d.riskUntil, d.attested = 0, 0, nil
+		d.failures, d.attested = 0, nil
+		d.bindRisk(v)
 	}
 	if v.Role == raft.StateCandidate {
 		d.roster = v.Roster().Version

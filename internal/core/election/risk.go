@@ -8,12 +8,18 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 )
 
 // With accept-risk an operator lets a quorum hold a unanimous election without the other voters, or in spite of evidence of a later cluster.
 // The acceptance is given to one replica, spreads in its reports, and lapses after riskLasts.
+//
+// An election does not spend it, since the winner may fall before a quorum is confirmed: a voter may be silent, or the first commit may
+// promote a standby that was no elector. But the holder could miss the moment at which the cluster works. So after the first election the
+// acceptance holds only while the same processes are present. Their disks cannot have gone back, and they are in every quorum since.
 
 const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
 
@@ -30,7 +36,7 @@ func (d *Driver) AcceptRisk(v group.View, credential []byte, exactBump int64) er
 	if err := d.cfg.Judge.RefuseRisk(v, credential); err != nil {
 		return err
 	}
-	d.riskUntil, d.riskBump = v.Now+riskLasts, exactBump
+	d.riskUntil, d.riskBump, d.riskWith = v.Now+riskLasts, exactBump, nil
 	d.cfg.Log.Warn("an operator accepted the risk of losing writes")
 	return nil
 }
@@ -70,7 +76,37 @@ func (d *Driver) RiskLeft(v group.View) time.Duration {
 	if v.Now >= d.riskUntil || d.cfg.Judge.BetterJudge(v) != nil {
 		return 0
 	}
+	if v.CountVoters(func(p *group.Peer) bool { return slices.Contains(d.riskWith, p.Incarnation) }) < len(d.riskWith) {
+		return 0
+	}
 	return d.riskUntil - v.Now
+}
+
+// bindRisk is told that there is a leader. From then on, an acceptance at this replica holds only with the voters now present.
+func (d *Driver) bindRisk(v group.View) {
+	if v.Now >= d.riskUntil || d.riskWith != nil {
+		return
+	}
+	d.riskWith = []uint64{}
+	for _, p := range v.Peers() {
+		if p.PresentVoter(v.Now) {
+			d.riskWith = append(d.riskWith, p.Incarnation)
+		}
+	}
+}
+
+// SpendRisk ends an acceptance at this replica once a quorum of the present voters has caught up under one leader.
+func (d *Driver) SpendRisk(v group.View) {
+	if v.Now >= d.riskUntil || v.Leader == raft.None || !v.CommittedInTerm() || v.HasUnappliedChange(v.Roster().Version) {
+		return
+	}
+	confirmed := v.CountVoters(func(p *group.Peer) bool { return p.Confirmed() && p.Report.Term == v.Term })
+	if d.cfg.Process.Confirmed() {
+		confirmed += v.OwnVote()
+	}
+	if confirmed >= v.Quorum() {
+		d.riskUntil = 0
+	}
 }
 
 // riskDeadline is when the latest acceptance at any member present lapses, or 0 if all have. A learner's

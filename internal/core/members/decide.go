@@ -16,7 +16,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
-var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
+var (
+	errMalformed   = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
+	errRoleChanged = status.Error(codes.FailedPrecondition, "steadyhand: the member has just gained or lost its vote, and was not removed; look at the members again")
+)
 
 // Changes reports whether op asks for a change of the roster.
 func Changes(op api.Op) bool {
@@ -77,6 +80,7 @@ type request struct {
 	id       uint64
 	peerURLs []string
 	learner  bool
+	votes    *bool // as in api.MemberRemoveExtension
 	atLeast  uint32
 	swap     *api.SwapRequest
 }
@@ -107,11 +111,11 @@ func parse(op api.Op, body []byte) (r request, err error) {
 		r.swap, err = parseSwap(body)
 		return r, err
 	default:
-		m := new(pb.MemberRemoveRequest) // a promotion looks the same
-		if proto.Unmarshal(body, m) != nil {
+		m, seen := new(pb.MemberRemoveRequest), new(api.MemberRemoveExtension) // a promotion looks the same
+		if proto.Unmarshal(body, m) != nil || proto.Unmarshal(body, seen) != nil {
 			return r, errMalformed
 		}
-		return request{id: m.ID}, nil
+		return request{id: m.ID, votes: seen.Votes}, nil
 	}
 	if err != nil {
 		return r, errMalformed
@@ -150,6 +154,8 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 		response = &pb.MemberAddResponse{Header: header, Member: describe(m), Members: list(next)}
 	case m == nil:
 		err = rpctypes.ErrGRPCMemberNotFound
+	case op == api.Op_OP_MEMBER_REMOVE && r.votes != nil && *r.votes == m.Learner:
+		err = errRoleChanged
 	case op == api.Op_OP_MEMBER_REMOVE:
 		d.Removes, err = m.Id, remove(next, m, view)
 		response = &pb.MemberRemoveResponse{Header: header, Members: list(next)}

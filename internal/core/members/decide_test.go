@@ -97,3 +97,16 @@ func TestAMemberThatCarriesANeededDetourIsNotMoved(t *testing.T) {
 		}
 	}
 }
+
+// B2352.
+func TestARemovalHoldsOnlyForTheRoleThatWasSeen(t *testing.T) {
+	roster, view := cluster("VVVS")
+	for id, votes := range map[uint64]bool{1: true, 4: false} {
+		for _, seen := range []bool{false, true} {
+			body := append(encode(&pb.MemberRemoveRequest{ID: id}), encode(&api.MemberRemoveExtension{Votes: &seen})...)
+			if _, err := Decide(roster, api.Op_OP_MEMBER_REMOVE, body, view); seen == votes && err != nil || seen != votes && !errors.Is(err, errRoleChanged) {
+				t.Errorf("removing %d, seen with a vote: %t, gave %v", id, seen, err)
+			}
+		}
+	}
+}

@@ -10,8 +10,8 @@ import (
 type Named struct {
 	// Unknown are the names that the roster cannot account for.
 	Unknown []string
-	// Learners includes the standbys.
-	Learners []uint64
+	// Learners leaves out the standbys.
+	Learners, Standbys []uint64
 	// Voters counts the one whose flags these are too.
 	Voters int
 }
@@ -27,6 +27,8 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 		switch i := slices.IndexFunc(r.Members, same); {
 		case n.Flags != 0 && n.Flags == self.Flags:
 			return Named{Voters: 1}
+		case i >= 0 && r.Members[i].Standby:
+			sorted.Standbys = append(sorted.Standbys, r.Members[i].Id)
 		case i >= 0 && r.Members[i].Learner:
 			sorted.Learners = append(sorted.Learners, r.Members[i].Id)
 		case i >= 0:

@@ -18,6 +18,7 @@ import (
 // This file carries out the decisions of packages election and handover, which state the rules.
 
 func (r *Replica) stepElection() {
+	r.election.SpendRisk(r.view())
 	if r.election.LeaderIsGone(r.view()) {
 		r.forgetLeader()
 		return

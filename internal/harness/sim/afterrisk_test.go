@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -293,6 +294,49 @@ func TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection(t *testing.T) {
 	c.overhear = nil
 	c.Run(3 * time.Second)
 	setApart(c)
-	knownbug.Expect(t, "B1250", "accept-risk", goesOn(c, candidate, stay[0]))
-	goOnAtRisk(t, c, candidate, stay[0])
+	if err := goesOn(c, candidate, stay[0]); err != nil {
+		t.Fatal(err)
+	}
+	mustPut(t, c, candidate, 1)
+}
+
+// The word that outlasts an election must not serve for a later fault, whose disks the operator has not considered.
+func TestAnAcceptedRiskServesNoOtherProcessesOnceItHasLedToALeader(t *testing.T) {
+	for _, worked := range []bool{false, true} {
+		c, candidate, stay, _ := awaitOperator(t, 3)
+		if err := candidate.AcceptRisk(); err != nil {
+			t.Fatal(err)
+		}
+		within(t, c, 5*time.Second, "the election", func() bool { return c.Leader() == candidate })
+		if worked {
+			within(t, c, 5*time.Second, "serving", serve(candidate, stay[0]))
+			mustPut(t, c, candidate, 1)
+		}
+		stay[0].PowerOff()
+		stay[0].Start()
+		c.Run(5 * time.Second)
+		requireWaiting(t, stay[0], "accept-risk")
+	}
+}
+
+// B2350. The first commit after the election includes the standby's promotion, and three of four are then needed.
+func TestOneAcceptedRiskIsEnoughAfterAPowerCutAmidASwap(t *testing.T) {
+	for after := time.Duration(0); after < 60*ms; after += 2 * ms {
+		c, _ := withStandbys(t, 3, 1)
+		dead := followers(c)[0]
+		rest := slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m == dead })
+		dead.PowerOff()
+		within(t, c, 5*time.Second, "the swap", func() bool { return members.UnderWay(c.ledger.roster()) != nil })
+		c.Run(after)
+		powerCycle(rest)
+		if !c.RunUntil(3*time.Second, serve(rest...)) {
+			if err := rest[0].AcceptRisk(); err != nil {
+				t.Fatalf("after %v: %v", after, err)
+			}
+		}
+		if err := goesOn(c, rest...); err != nil {
+			t.Fatalf("after %v: %v", after, err)
+		}
+		mustPut(t, c, rest[0], 1)
+	}
 }

@@ -106,6 +106,19 @@ func TestAPowerCutWaitsForNoFormerVoterOfFive(t *testing.T) {
 }
 
 // The power fails at each moment of a swap in turn.
+// B2351.
+func TestIntactVotersDoNotWaitForAbsentStandbysThatTheirFlagsName(t *testing.T) {
+	c, _ := withStandbys(t, 5, 2)
+	voters := c.Machines[:5]
+	c.Run(time.Second)
+	for _, m := range c.Machines {
+		nameInFlags(m, c.Machines...)
+		m.PowerOff()
+	}
+	startAll(voters...)
+	within(t, c, 5*time.Second, "the return of the voters", serve(voters...))
+}
+
 func TestASwapOutlastsAPowerCut(t *testing.T) {
 	amid := map[int]bool{} // by the number of voters
 	for after := time.Duration(0); after < 60*ms; after += 3 * ms {
