@@ -15,6 +15,8 @@
 | A fixed end for every copy | Not built. Where the log is as large as the history, the receiver must outrun it anyway, and peers would have to keep the log for the whole copy. |
 | **Setting records aside** | Chosen. No format changes, so an older receiver gains too. |
 
+The receiver keeps such a donor as it does amid the small state. At first it did not: with five replicas it tried another follower every 5 s, each fixed a later end, and a copy of 8 s never ended.
+
 **Cost.** A donor may hold up to an eighth of its memory budget for such copies. Past that it fixes a later end. So a copy can still fail to end if such puts go round more distinct values than that, faster than it is sent, and `status` then says that it is not gaining.
 
-**Tests.** `store.TestAFixedExportAndTheLogAfterItGiveTheSameState`, `store.TestAFixedExportEndsHoweverFastTheHistoryGrows` and `sim.TestACopyEndsThoughTheHistoryGrowsFasterThanItIsSent`.
+**Tests.** `store.TestAFixedExportAndTheLogAfterItGiveTheSameState`, `store.TestAFixedExportEndsHoweverFastTheHistoryGrows`, `sim.TestACopyEndsThoughTheHistoryGrowsFasterThanItIsSent` and `sim.TestACopyWithAFixedEndKeepsItsDonor`.

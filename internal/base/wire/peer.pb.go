@@ -2474,6 +2474,7 @@ type Piece struct {
 	Spare         bool                   `protobuf:"varint,207,opt,name=spare,proto3" json:"spare,omitempty"`                             // the donor sends it with only what its link has to spare
 	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
 	Growth        int64                  `protobuf:"varint,2411,opt,name=growth,proto3" json:"growth,omitempty"`                          // the bytes a second that the writes add to what the receiver lacks; zero from older donors
+	Fixed         bool                   `protobuf:"varint,2412,opt,name=fixed,proto3" json:"fixed,omitempty"`                            // with a chunk: the copy ends at a point that this donor has fixed, and any other would fix a later one
 	Marker        bool                   `protobuf:"varint,252,opt,name=marker,proto3" json:"marker,omitempty"`                           // it is no piece, and says only that all those before its number have been sent
 	Level         bool                   `protobuf:"varint,253,opt,name=level,proto3" json:"level,omitempty"`                             // in a stream that follows: the donor has nothing newer yet
 	unknownFields protoimpl.UnknownFields
@@ -2592,6 +2593,13 @@ func (x *Piece) GetGrowth() int64 {
 		return x.Growth
 	}
 	return 0
+}
+
+func (x *Piece) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
 }
 
 func (x *Piece) GetMarker() bool {
@@ -3134,7 +3142,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"pieceBytes\x12\x15\n" +
 	"\x05check\x18\xfc\x01 \x01(\bR\x05check\x12\x17\n" +
 	"\x06follow\x18\xfd\x01 \x01(\bR\x06follow\x12\x13\n" +
-	"\x04stop\x18\xfe\x01 \x01(\bR\x04stopJ\x04\b+\x10,\"\xda\x03\n" +
+	"\x04stop\x18\xfe\x01 \x01(\bR\x04stopJ\x04\b+\x10,\"\xf1\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -3149,7 +3157,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05spare\x18\xcf\x01 \x01(\bR\x05spare\x12 \n" +
 	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\x06growth\x18\xeb\x12 \x01(\x03R\x06growth\x12\x17\n" +
+	"\x06growth\x18\xeb\x12 \x01(\x03R\x06growth\x12\x15\n" +
+	"\x05fixed\x18\xec\x12 \x01(\bR\x05fixed\x12\x17\n" +
 	"\x06marker\x18\xfc\x01 \x01(\bR\x06marker\x12\x15\n" +
 	"\x05level\x18\xfd\x01 \x01(\bR\x05level\"H\n" +
 	"\x03End\x12\f\n" +

@@ -2466,6 +2466,20 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fixed {
+		i--
+		if m.Fixed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Growth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
 		i--
@@ -3734,6 +3748,9 @@ func (m *Piece) SizeVT() (n int) {
 	}
 	if m.Growth != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Growth))
+	}
+	if m.Fixed {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10214,6 +10231,26 @@ func (m *Piece) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fixed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fixed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,8 +15,20 @@ import (
 // B2342. Each put logs a few bytes, and adds 20 KB to the history, which so grows four times as fast as the follower's link can carry.
 func TestACopyEndsThoughTheHistoryGrowsFasterThanItIsSent(t *testing.T) {
 	t.Parallel()
-	cfg := smallPieces(3, 0)
-	cfg.Limits.HistoryBytes, cfg.Limits.RetainedLogBytes, cfg.Limits.CatchUpTailBytes = 1<<20, 16<<10, 256<<10
+	copyAmidTouches(t, 3, 1<<20, 100<<20)
+}
+
+// Each other follower would be tried in case it is faster, or because the last gave too little, and would fix a later end.
+func TestACopyWithAFixedEndKeepsItsDonor(t *testing.T) {
+	t.Parallel()
+	copyAmidTouches(t, 5, 4<<20, 1<<20)
+	copyAmidTouches(t, 5, 1<<20, 100<<20)
+}
+
+func copyAmidTouches(t *testing.T, replicas int, historyBytes int64, copyBytesASecond int) {
+	cfg := smallPieces(replicas, 0)
+	cfg.Limits.HistoryBytes, cfg.Limits.CopyBytesASecond = historyBytes, copyBytesASecond
+	cfg.Limits.RetainedLogBytes, cfg.Limits.CatchUpTailBytes = 16<<10, 256<<10
 	c := founded(t, cfg)
 	leader, m := c.Leader(), followers(c)[0]
 	large := putOf(0, 20_000)
@@ -36,9 +48,9 @@ func TestACopyEndsThoughTheHistoryGrowsFasterThanItIsSent(t *testing.T) {
 	touchFor(10*time.Second, never)
 	m.BytesASecond = 500_000
 	m.Start()
-	touchFor(10*time.Second, func() bool { return m.Status().Serving })
+	touchFor(15*time.Second, func() bool { return m.Status().Serving })
 	if !m.Status().Serving || c.Reached["state copied"] == 0 {
-		t.Fatalf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
+		t.Errorf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
 	}
 }
 

@@ -188,7 +188,7 @@ func (f *Fetcher) fasterDonor(v *View, toBeat float64) (best *Peer) {
 	for _, p := range v.Peers {
 		tooFar := toBeat*p.Path.RoundTrip().Seconds() > float64(f.limits.FetchBytes) // for a socket's buffer
 		switch {
-		case tooFar || !f.suitable(v, p):
+		case tooFar || v.taken(p) || !f.suitable(v, p):
 		case !p.yield.stands(v.Now):
 			return p
 		case p.yield.bytesASecond > toBeat:

@@ -50,6 +50,7 @@ type stateCopy struct {
 	lineage    lineage.Lineage
 	donorTerm  uint64
 	importedAt time.Duration
+	fixed      bool
 
 	hopefulAt time.Duration // the last time at which this was not a leader in want of a donor
 	installed bool          // it has ended, and the entries after it are still being fetched
@@ -86,8 +87,8 @@ func (f *Fetcher) MustReload(now time.Duration) bool {
 	return f.Copying() && now-f.copy.hopefulAt > reloadAfter
 }
 
-// tied reports whether giving up a fetch would lose what has arrived of the small state.
-func (c *stateCopy) tied() bool { return c.phase == Receiving && store.Tied(c.cursor) }
+// tied reports whether giving up a fetch would lose what has arrived of the small state, or the copy's fixed end.
+func (c *stateCopy) tied() bool { return c.phase == Receiving && (c.fixed || store.Tied(c.cursor)) }
 
 func (f *Fetcher) beginCopy(v *View) {
 	f.inbox = inbox{}
@@ -203,7 +204,7 @@ func (f *Fetcher) startReceiving(v *View) {
 	}
 	c.phase = Receiving
 	f.trial = trial{}
-	c.donors = nil
+	c.donors, c.fixed = nil, false
 	c.course = course{began: v.Now, steppedAt: v.Now}
 	if !c.afresh {
 		c.course.sweptBefore = v.Summary.Swept
@@ -222,6 +223,7 @@ func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 	c.donors = append(slices.DeleteFunc(c.donors, func(p *Peer) bool { return p == donor }), donor)
 	c.lineage = donor.Lineage
 	c.donorTerm = piece.Term
+	c.fixed = piece.Fixed
 	c.importedAt = v.Now
 	c.course.stateBytes = max(c.course.stateBytes, piece.StateBytes)
 	f.startJob(&state.Import{Data: piece.Chunk})
@@ -270,7 +272,7 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 		f.reject(v, job.Err, c.donors[len(c.donors)-1:])
 		return
 	}
-	if !c.tied() {
+	if !store.Tied(c.cursor) {
 		c.course.tiedAt = v.Now
 	}
 	c.cursor = job.Next

@@ -254,7 +254,7 @@ func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
 				return
 			}
 			s.cursor, s.chunkBytes = chunk.Next, len(chunk.Data)
-			d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes()})
+			d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes(), Fixed: s.fixed})
 		}
 		d.queue(s)
 	}
