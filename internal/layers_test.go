@@ -45,7 +45,7 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"egress uplink",
-	"linkowner diskowner",
+	"linkowner diskowner writerate",
 	"service wire vfs queue rawtcp idle pace admission background",
 	"routing epoll idmap callstats",
 	"api arrival latency chart version invariant intact damage knownbug share splitmix pipeline netpath bandwidth cgroup prefetch",

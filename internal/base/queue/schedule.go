@@ -2,6 +2,7 @@ package queue
 
 import (
 	"container/heap"
+	"iter"
 	"math"
 	"time"
 )
@@ -26,6 +27,17 @@ func (s *Schedule[T]) Due() time.Duration {
 
 // First returns the item with the earliest time. There must be one.
 func (s *Schedule[T]) First() T { return s.entries[0].item }
+
+// All yields the items in no particular order, which is the same in every run. The Schedule must not change meanwhile.
+func (s *Schedule[T]) All() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for _, e := range s.entries {
+			if !yield(e.item) {
+				return
+			}
+		}
+	}
+}
 
 // Set adds an item, or changes its time.
 func (s *Schedule[T]) Set(slot *Slot, item T, at time.Duration) {

@@ -31,6 +31,8 @@ type call struct {
 	rebirths      uint8
 	duplicate     *call // a later copy of the same write, which waits for the same result
 
+	advance int // what it has paid for the history that it may add: see package writerate
+
 	inSet bool       // it is a renewal, and is not logged as a command
 	paced bool       // it has been in frontend.costlySets
 	span  lease.Span // in the batch that last carried it

@@ -72,6 +72,10 @@ func (f *Frontend) stepCostly() {
 	}
 	f.again()
 	f.expireIfFutile(f.costly.Peek())
+	if f.owesForHistory(f.costly.Peek()) {
+		f.costly.Postpone(f.view.Now)
+		return
+	}
 	allowance, hasRoom := f.reserveResult(f.costly.Peek())
 	if !hasRoom {
 		f.costly.Postpone(f.view.Now)

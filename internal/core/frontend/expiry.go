@@ -48,6 +48,7 @@ func (f *Frontend) ExpireWrites(v View) {
 		for class := range f.waiting {
 			f.waiting[class].deleteFunc(expire)
 		}
+		f.slowed.DeleteFunc(expire)
 	}
 	f.paused = slices.DeleteFunc(f.paused, expire)
 	f.costly.Sweep(f.view.Now, func(c *call) bool { return c.write && expire(c) })

@@ -27,6 +27,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/admission"
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
+	"github.com/quarrystone/steadyhand/internal/core/limits/writerate"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -86,6 +87,9 @@ type Frontend struct {
 	waiting  [admission.Classes]writeQueue // for a batch
 	costly   *pace.Queue[*call]            // deferred by the store, reads included
 	reads    reads
+
+	slowed   writerate.Queue[*call] // new writes, before they wait for a batch
+	division writerate.Division
 
 	costlySets *pace.Queue[*call] // renewals of many leases, whose tenants are in debt
 

@@ -30,7 +30,7 @@ func (f *Frontend) takeWrite(c *call) {
 		return
 	}
 	f.calls.add(c)
-	f.waiting[classOf(c.Call)].push(c)
+	f.queueWrite(c)
 }
 
 // lend gives a write an identity in the frontend's own session.

@@ -162,6 +162,7 @@ func (r *Replica) answerEntry(e *state.Apply) {
 			r.summary.Auth = outcome.Auth
 			v = r.frontendView()
 		}
+		r.frontend.Wrote(outcome.Batch, outcome.Command, outcome.Written)
 		r.frontend.AnswerWrite(v, outcome.Batch, outcome.Command, outcome.Result)
 	}
 	r.summary.Auth = e.After.Auth

@@ -34,7 +34,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 	}, from, r.now)
 	r.disks = disklimit.NewGovernor(disklimit.Config{
 		BatchBytes: l.BatchBytes, BacklogBytes: l.BacklogBytes, HistoryBytes: l.HistoryBytes, HistoryCeiling: l.historyCeiling,
-		Checkpoints: r.checkpoints, Owner: r.disk, WAL: r.walQueue, Log: r.log,
+		Checkpoints: r.checkpoints, WAL: r.walQueue, Log: r.log,
 	})
 }
 

@@ -98,6 +98,7 @@ func (r *Replica) stepFrontend() {
 		leaderLink = r.health.Link(leader)
 	}
 	r.intake.Step(r.monitor.Link().Load, leaderLink, len(r.group.Peers()), r.now)
+	r.frontend.SetWriteRate(r.frontendView(), r.disks.QuorumWriteRate(r.view()))
 	r.frontend.Step(r.frontendView())
 	r.due(r.intake.ReviewAt())
 	r.frontend.StepReadRounds(r.frontendView())

@@ -37,6 +37,7 @@ type Outcome struct {
 	Command int
 	Result  store.Result
 	Auth    *auth.State // just after the command
+	Written int         // by how much the command made store.Written grow
 }
 
 // An applier gives entries to the store, a few in each step.
@@ -93,8 +94,10 @@ func (a *applier) applyNext() *Apply {
 	e := a.queue[0]
 	began := a.stopwatch()
 	written := a.store.Written()
+	before := written
 	a.store.Apply(e.Index, e.Term, e.Entry, func(b *wire.Batch, i int, result store.Result) {
-		e.Outcomes = append(e.Outcomes, Outcome{Batch: b, Command: i, Result: result, Auth: a.store.Auth()})
+		e.Outcomes = append(e.Outcomes, Outcome{Batch: b, Command: i, Result: result, Auth: a.store.Auth(), Written: int(a.store.Written() - before)})
+		before = a.store.Written()
 	})
 	if tick := e.Entry.GetTick(); tick != nil {
 		a.sparedMillis = store.ExpiryLag(tick)

@@ -31,7 +31,9 @@ func (e *Export) run(l *Loop) {
 	if e.Lean {
 		export = l.store.ExportLean
 	}
-	e.Chunk, e.Err = export(e.Cursor, e.Buffer)
+	if e.Chunk, e.Err = export(e.Cursor, e.Buffer); e.Err == nil {
+		e.Chunk.Progress = l.store.ExportProgress(e.Chunk.Next)
+	}
 }
 
 // A Rewind prepares for a copy of the whole state.

@@ -56,6 +56,7 @@ type Summary struct {
 	ShedBefore int64
 	Misread    bool
 	PastReads  uint64
+	Written    int64
 }
 
 // Sizes are the figures that may also change between entries, as the store is tidied.
@@ -98,7 +99,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 
 		Whole: s.Whole(), Imported: s.Importer().Index(), Swept: s.Importer().Swept(),
 
-		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(),
+		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(), Written: s.Written(),
 		ShedBefore: s.Shedder().TrimTo(), Misread: s.Shedder().Misread(), WholeExportBytes: s.WholeExportBytes(),
 	}
 }

@@ -20,6 +20,7 @@ type exporter struct {
 	from       *Store
 	unfinished []*smallExport // the least recently used first
 	asideLimit int64          // see ExportFixed
+	outdating  outdating
 }
 
 // An exportKind says where an export ends, and what it omits.

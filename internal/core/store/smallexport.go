@@ -122,6 +122,7 @@ func (x *exporter) endSmall(ends func(*smallExport) bool) {
 
 // willFree must be called before a record is freed, and before its key is.
 func (x *exporter) willFree(at ref) {
+	x.outdating.willFree(&x.from.table, x.from.table.record(at))
 	for _, e := range x.unfinished {
 		e.list.willFree(x.from.table.record(at))
 	}

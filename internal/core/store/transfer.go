@@ -56,6 +56,8 @@ type Chunk struct {
 	Final   bool
 	// OmittedUntil is the last revision that replaced a version which ExportLean has omitted from this chunk, or zero.
 	OmittedUntil int64
+	// Progress is for the caller to fill in, from ExportProgress.
+	Progress Progress
 }
 
 type cursor struct {

@@ -13,7 +13,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
-	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -27,7 +26,6 @@ type Config struct {
 	HistoryCeiling func(footprint int64) int64
 
 	Checkpoints *checkpointer.Checkpointer
-	Owner       *diskowner.Owner
 	WAL         *walqueue.Queue
 	Log         *slog.Logger
 }
@@ -58,7 +56,7 @@ func (g *Governor) Describe(v group.View, report *wire.Report) {
 	report.DiskHolds = g.cfg.Checkpoints.DiskHolds()
 	report.NoRoomForBase = g.cfg.Checkpoints.NoRoomForBase()
 	report.LogRoom = g.logRoom()
-	report.WritingBase, report.LogRate = g.cfg.Checkpoints.WritingBase(), int64(g.cfg.Owner.LogRate(v.Now))
+	report.WritingBase, report.LogRate = g.cfg.Checkpoints.WritingBase(), int64(g.cfg.Checkpoints.WriteRate())
 	report.RefusingPuts = g.term.limiter.limit.NoPuts
 }
 
@@ -87,7 +85,7 @@ func (g *Governor) disks(v group.View, cannotLead bool, voters []voter) disks {
 	}
 	state := v.Store.ExportBytes
 	return disks{
-		Voters: voters, Quorum: v.Quorum(), StateBytes: state, KeptBytes: v.Store.KeptResultBytes, LogNeeds: g.cfg.Checkpoints.LogNeeds(v.Now),
+		Voters: voters, Quorum: v.Quorum(), StateBytes: state, KeptBytes: v.Store.KeptResultBytes, LogNeeds: g.cfg.Checkpoints.LogNeeds(),
 		LeastHistory: min(max(state/64, int64(g.cfg.BatchBytes)), g.cfg.HistoryBytes),
 		MostHistory:  g.cfg.HistoryCeiling(v.Store.Footprint),
 	}
@@ -115,21 +113,24 @@ func (g *Governor) LimitEntry(e *wire.Entry, putsWait bool) {
 	e.KeptResultBytes = limit.KeptBytes
 }
 
-// QuorumLogRate is the bytes a second that the logs of a quorum can take beside their checkpoints, as in diskowner.Owner.LogRate.
-// It is zero if there is no known limit: a quorum is not present, or has not been told its disks' rates.
-func (g *Governor) QuorumLogRate(v group.View) float64 {
+// QuorumWriteRate is the most bytes a second that clients may write, so that a quorum's checkpoints end in time. Zero means any number.
+// A voter that is absent, copying or far behind cannot take the place of one that runs out of room, so it does not count.
+func (g *Governor) QuorumWriteRate(v group.View) float64 {
 	rates := make([]float64, 0, 8)
-	if self := v.Self(); self != nil && !self.Learner {
-		rates = append(rates, cmp.Or(g.cfg.Owner.LogRate(v.Now), math.Inf(1)))
+	if self := v.Self(); self != nil && !self.Learner && !v.Copying {
+		rates = append(rates, cmp.Or(g.cfg.Checkpoints.WriteRate(), math.Inf(1)))
 	}
 	for _, p := range v.Peers() {
-		if p.PresentVoter(v.Now) {
+		if p.PresentVoter(v.Now) && p.Admitted() && !p.Report.Importing && v.LagOf(p.Report.LastIndex) < absenceLasts {
 			rates = append(rates, cmp.Or(float64(p.Report.LogRate), math.Inf(1)))
 		}
 	}
+	if len(rates) == 0 {
+		return 0
+	}
 	slices.Sort(rates)
-	if slowest := len(rates) - v.Quorum(); slowest >= 0 && slowest < len(rates) && !math.IsInf(rates[slowest], 1) {
-		return rates[slowest]
+	if rate := rates[max(len(rates)-v.Quorum(), 0)]; !math.IsInf(rate, 1) {
+		return rate
 	}
 	return 0
 }

@@ -18,6 +18,7 @@ type gauge struct {
 
 	proven  float64
 	proving tally
+	busy    time.Duration // the part of that period that the log has spent in long syncs
 
 	// These describe the present run of flushes.
 	period      tally
@@ -71,6 +72,14 @@ func (g *gauge) rate(logRate float64, now time.Duration) float64 {
 	return max(g.limit, leastShare*g.modest)
 }
 
+// synced is stored, for the log.
+func (g *gauge) synced(bytes int, took, now time.Duration) {
+	if took >= busySync {
+		g.busy += took
+	}
+	g.stored(bytes, now)
+}
+
 // stored counts bytes that the disk has taken.
 func (g *gauge) stored(bytes int, now time.Duration) {
 	g.period.bytes += float64(bytes)
@@ -79,9 +88,13 @@ func (g *gauge) stored(bytes int, now time.Duration) {
 		return
 	}
 	rate := g.proving.rate(now)
-	g.proving = tally{began: now}
+	wasFull := g.busy.Seconds() > cutFactor*(now-g.proving.began).Seconds() && rate > cutFactor*g.proven
+	g.proving, g.busy = tally{began: now}, 0
 	g.proven = max(g.proven, rate)
-	if g.ceiling.found() && cutFactor*rate > g.ceiling.rate {
+	switch {
+	case wasFull: // An overload has shown the ceiling, so no flush need seek it. If a fault has feigned it, other work soon passes it.
+		g.ceiling = ceiling{rate: g.proven, seenAt: now, trustedUntil: now + ceilingLasts}
+	case g.ceiling.found() && cutFactor*rate > g.ceiling.rate:
 		g.ceiling = ceiling{}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	ampleShare = 0.3
 	// leastShare of a modest disk, or of a slower one, is every class's floor. That is four chunks a second, which show when a late disk has recovered.
 	leastShare = 0.01
+	// leastForWriters of the disk is never taken from clients' writes. Over half of a base, they then use about a twentieth of its size.
+	leastForWriters = 0.05
 	// mostFloors is the share of the disk that all floors may take together. It lets one class outrun a log that has the rest.
 	mostFloors = outrun / (1 + outrun)
 	// usablePart of a disk's rate is handed out. The rest is for the log's bursts and padding, and the file system's own writes.

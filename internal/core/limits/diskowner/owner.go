@@ -79,6 +79,8 @@ type Owner struct {
 	catchUp   float64 // its demand
 	demand    Demand
 	unflushed int // of the checkpoint
+
+	writers writers
 }
 
 type piece struct {
@@ -102,11 +104,12 @@ func (o *Owner) Logged(bytes int, now time.Duration) {
 	o.usual = o.UsualLogRate(now) + float64(bytes)/usualOver.Seconds()
 	o.usualAt = now
 	o.shares.Spend(log, bytes, now)
+	o.writers.period.bytes += float64(bytes)
 }
 
 // Synced is told that so many bytes of log have become durable, and how long that took.
 func (o *Owner) Synced(bytes int, took, now time.Duration) {
-	o.gauge.stored(bytes, now)
+	o.gauge.synced(bytes, took, now)
 	o.lastSync = took
 }
 
@@ -120,24 +123,10 @@ func (o *Owner) leisure(now time.Duration) float64 {
 	return ampleShare*o.modest + outrun*max(o.UsualLogRate(now), o.shares.Used(log, now))
 }
 
-// SurePace is what a checkpoint can count on at the log's usual rate, whatever else wants the disk. Space is planned by it.
-func (o *Owner) SurePace(now time.Duration) float64 {
-	return min(ampleShare*o.modest+outrun*o.UsualLogRate(now), mostFloors*o.gauge.capacity())
-}
-
-// LogRate is the bytes a second that the log can have beside the floors of the work in progress. It is zero unless the
-// operator has stated the disk's rate: one that was learnt may be far too low, and no write should be refused by it.
-func (o *Owner) LogRate(now time.Duration) float64 {
-	if o.gauge.stated == 0 {
-		return 0
-	}
-	rate := o.gauge.capacity()
-	for class := range classes {
-		if o.active(class, now) {
-			rate -= o.floors[class]
-		}
-	}
-	return rate
+// SurePace is what a checkpoint can count on beside a log of some rate, whatever else wants the disk. Space is planned by it.
+func (o *Owner) SurePace(logRate float64) float64 {
+	capacity := o.gauge.capacity()
+	return min(ampleShare*o.modest+outrun*logRate, mostFloors*capacity, max(capacity-logRate, ampleShare*capacity))
 }
 
 // Explains returns how long a well disk needs for so many bytes of log. That part of a sync is load, and the rest is the
@@ -202,7 +191,11 @@ func (o *Owner) spend(class Class, bytes int, now time.Duration) {
 	case Backup: // Its writer syncs every few megabytes, so the disk takes them about as they are granted.
 		o.gauge.stored(bytes, now)
 	case Scrub:
-		o.rest(Scrub, bytes, o.ScrubRate(), now)
+		pace := o.ScrubRate()
+		if o.lastSync >= busySync { // Its reads are not timed, so only the log shows that they are too many.
+			pace = o.floors[Scrub]
+		}
+		o.rest(Scrub, bytes, pace, now)
 	}
 }
 
@@ -231,6 +224,8 @@ func (o *Owner) CheckpointReadyAt(d Demand, now time.Duration) time.Duration {
 // The last chunk of a file is synced, and is not timed.
 func (o *Owner) Checkpointed(bytes int, last bool, now time.Duration) (flush int) {
 	o.shares.Spend(checkpoint, bytes, now)
+	o.writers.period.bytes += float64(bytes)
+	o.writers.received += float64(bytes)
 	// With twice the least pace, time is gained for a later fault.
 	most := max(o.leisure(now), 2*o.demand.Least)
 	if o.demand.LoopDelay < tolerableQueue { // A restart replays the log until the checkpoint has ended.

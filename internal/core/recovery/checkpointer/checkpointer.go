@@ -93,6 +93,7 @@ type Checkpointer struct {
 	// smallBytes is the leases and sessions in the latest file, which the next makes needless.
 	smallBytes int64
 	logBytes   int64 // of log written since latest
+	written    int64 // the store's count, in the state that latest ends with
 	// longestHistory is the most that the store has had while that log was kept.
 	longestHistory int64
 	disk           diskMeasure
@@ -101,7 +102,11 @@ type Checkpointer struct {
 	notOverdueAt   time.Duration
 	warnAt         time.Duration // when the log may next say that the disk is too small for its load
 	failures       int           // of files, since the last that was written
-	lastRoomRate   float64       // of the last of its own files
+	writeRate      float64
+	// wantedLogRate is the log's usual rate, or until slowedUntil the highest that it has had. Space is planned by it.
+	// By the slowed rate the history would be let grow, which would slow the writers further.
+	wantedLogRate float64
+	slowedUntil   time.Duration
 
 	file    file
 	queued  []Chunk // with the disk
@@ -130,7 +135,11 @@ type file struct {
 	logSince    int64 // since it began
 	// The state that it ends with, and how much of logBytes comes before that.
 	checkpoint.Meta
-	covers int64
+	covers  int64
+	written int64 // the store's count then
+
+	lean     bool // its latest chunk was asked for as such
+	progress progress
 
 	omittedUntil int64  // as in store.Chunk
 	madeUpAt     uint64 // an entry after which that revision was compacted, or zero
@@ -142,8 +151,7 @@ type file struct {
 func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 	c := &Checkpointer{cfg: cfg, latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: now}
 	c.beforeLast, c.smallBytes = from.BeforeLast, cfg.Store.SmallStateBytes
-	c.load = load{since: now, pastReads: cfg.Store.PastReads, leanFrom: now}
-	c.lastRoomRate = mostRoomRate
+	c.load = load{since: now, written: cfg.Store.Written, pastReads: cfg.Store.PastReads, leanFrom: now}
 	c.scrub = scrub{since: now, restFrom: now}
 	c.startMeasuringDisk(now)
 	return c
@@ -185,8 +193,11 @@ func (c *Checkpointer) Troubles(v View) (troubles []string) {
 	if c.scrub.damaged || c.scrub.unproven {
 		troubles = append(troubles, "a file in the data folder is damaged; do not restart this replica until it has written and checked a new checkpoint")
 	}
-	if c.lacksForLoad(v.Now) > 0 {
+	if c.lacksForLoad() > 0 {
 		troubles = append(troubles, "the disk is too small for this rate of writes, which may have to wait for checkpoints; its log says what size would do")
+	}
+	if c.losesToWrites(v.Now) {
+		troubles = append(troubles, "checkpoints cannot keep up with this rate of writes, so the heaviest writers are slowed, or soon will be; the disk is too slow or too small")
 	}
 	return troubles
 }
@@ -199,6 +210,7 @@ func (c *Checkpointer) Step(v View) *state.Export {
 	c.longestHistory = max(c.longestHistory, c.cfg.Store.HistoryBytes)
 	c.measureDisk(v.Now)
 	c.warnOfLoad(v.Now)
+	c.paceWriters(v.Now)
 	if !c.Overdue(v.Applied) {
 		c.notOverdueAt = v.Now
 	}
@@ -215,6 +227,9 @@ func (c *Checkpointer) Step(v View) *state.Export {
 			c.giveUpDeferred()
 			return nil
 		}
+		if c.defers() && c.roomShort() { // The room is for the log, which has yet to make up for those files.
+			return nil
+		}
 		base := c.baseDue(v) && !v.CopyWaits
 		if base && c.awaitsTurn(v) {
 			return nil
@@ -224,8 +239,8 @@ func (c *Checkpointer) Step(v View) *state.Export {
 	if c.awaited || len(c.queued) >= ChunksInFlight || !c.cfg.Due(c.cfg.Owner.CheckpointReadyAt(c.demand(v), v.Now)) {
 		return nil
 	}
-	c.awaited = true
-	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.wantsLean(v)}
+	c.awaited, c.file.lean = true, c.wantsLean(v)
+	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.file.lean}
 }
 
 func (c *Checkpointer) beginExport(base bool, now time.Duration) {
@@ -258,6 +273,7 @@ func (c *Checkpointer) Exported(v View, chunk store.Chunk) {
 	c.cursor = chunk.Next
 	c.exporting = !chunk.Final
 	c.write(chunk, Chunk{Flush: c.cfg.Owner.Checkpointed(len(chunk.Data), chunk.Final, v.Now)})
+	c.noteProgress(chunk, v.Now)
 }
 
 // BeginFile starts a file for a copy from a peer, and returns the cursor that its chunks must start from.
@@ -268,7 +284,7 @@ func (c *Checkpointer) BeginFile(base bool, now time.Duration) store.Cursor {
 
 func (c *Checkpointer) begin(base bool, now time.Duration) store.Cursor {
 	from := c.newest().Cursor
-	c.file = file{base: base || len(from) == 0, began: now}
+	c.file = file{base: base || len(from) == 0, began: now, progress: progress{gainedAt: now}}
 	c.failed = false
 	c.exporting = false
 	if c.file.base {
@@ -298,7 +314,7 @@ func (c *Checkpointer) write(chunk store.Chunk, write Chunk) {
 	f.omittedUntil = max(f.omittedUntil, chunk.OmittedUntil)
 	if chunk.Current {
 		f.Index, f.Term = c.cfg.Store.Index, c.cfg.Store.Term
-		f.covers = c.logBytes
+		f.covers, f.written = c.logBytes, c.cfg.Store.Written
 		f.smallBytes = c.cfg.Store.SmallStateBytes
 		f.pastReads = c.cfg.Store.PastReads
 	}
@@ -344,9 +360,6 @@ func (c *Checkpointer) Written(err error, flushTook, now time.Duration) {
 
 func (c *Checkpointer) ended(action Action, now time.Duration) {
 	c.file.took = now - c.file.began
-	if c.file.own {
-		c.lastRoomRate = min(c.roomRate(), mostRoomRate)
-	}
 	switch {
 	case action == Write:
 		c.committed(c.file, now)
@@ -384,7 +397,7 @@ func (c *Checkpointer) committed(f file, now time.Duration) {
 	} else if !f.replaces {
 		c.beforeLast = checkpoint.Prefix{Cursor: c.latest.Cursor, Bytes: c.chainBytes}
 	}
-	c.latest, c.smallBytes = f.Meta, f.smallBytes
+	c.latest, c.smallBytes, c.written = f.Meta, f.smallBytes, f.written
 	c.chainBytes = c.beforeLast.Bytes + f.bytes
 	c.logBytes -= f.covers
 	if f.base { // A chain that was discarded for it left more room only for a moment.

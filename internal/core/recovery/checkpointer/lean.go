@@ -13,31 +13,47 @@ import "time"
 const (
 	// loadPeriod is the time over which the log's rate is measured.
 	loadPeriod = 2 * time.Second
-	// pastReadBackoff is how long no file is lean after an entry has read the past, since another may.
+	// pastReadBackoff is how long no file is lean after two entries have read the past within that time, since more may.
 	pastReadBackoff = 10 * time.Minute
 )
 
 // A load is what decides whether lean files pay.
 type load struct {
-	since time.Duration
-	bytes int64 // of log, since then
-	heavy bool
+	since       time.Duration
+	bytes       int64   // of log, since then
+	written     int64   // the store's count then
+	historyRate float64 // the bytes a second that the store wrote in the period before
+	heavy       bool
 
-	pastReads uint64 // the store's count
+	pastReads uint64        // the store's count
+	wary      time.Duration // until then, another read of the past shows a habit
 	leanFrom  time.Duration
 }
 
 // measure needs the rate to halve before it calls the load light again, since each change wastes files.
-func (l *load) measure(heavyRate int64, now time.Duration) {
+// Nor is a load light because it is being slowed.
+func (l *load) measure(heavyRate float64, written int64, slowed bool, now time.Duration) {
 	if now-l.since < loadPeriod {
 		return
 	}
 	if l.heavy {
 		heavyRate /= 2
 	}
-	l.heavy = heavyRate > 0 && float64(l.bytes) >= float64(heavyRate)*(now-l.since).Seconds()
-	l.since = now
-	l.bytes = 0
+	period := (now - l.since).Seconds()
+	l.historyRate = float64(max(written-l.written, 0)) / period
+	l.heavy = l.heavy && slowed || heavyRate > 0 && max(float64(l.bytes)/period, l.historyRate) >= heavyRate
+	l.since, l.bytes, l.written = now, 0, written
+}
+
+// notePastReads lets one read of the past cost only the files that were deferred then.
+func (l *load) notePastReads(count uint64, now time.Duration) {
+	if count == l.pastReads {
+		return
+	}
+	if now < l.wary {
+		l.leanFrom = now + pastReadBackoff
+	}
+	l.pastReads, l.wary = count, now+pastReadBackoff
 }
 
 func (c *Checkpointer) wantsLean(v View) bool {
@@ -47,11 +63,8 @@ func (c *Checkpointer) wantsLean(v View) bool {
 // stepDeferred publishes the files that the log now makes up for, or gives them all up.
 func (c *Checkpointer) stepDeferred(v View) {
 	s := c.cfg.Store
-	c.load.measure(c.cfg.HeavyLogBytesASecond, v.Now)
-	if s.PastReads != c.load.pastReads {
-		c.load.pastReads = s.PastReads
-		c.load.leanFrom = v.Now + pastReadBackoff
-	}
+	c.load.measure(min(float64(c.cfg.HeavyLogBytesASecond), c.cfg.Owner.CarriesOnce()), s.Written, c.slowsWriters(v.Now), v.Now)
+	c.load.notePastReads(s.PastReads, v.Now)
 	if !c.defers() {
 		return
 	}
@@ -92,12 +105,12 @@ func (c *Checkpointer) forgetDeferred() {
 	c.file.givenUp = true
 }
 
-// newest returns the file that the next one follows. Only its Meta and covers are sure to be set.
+// newest returns the file that the next one follows. Only its Meta, covers and written are sure to be set.
 func (c *Checkpointer) newest() file {
 	if n := len(c.deferred); n > 0 {
 		return c.deferred[n-1]
 	}
-	return file{Meta: c.latest}
+	return file{Meta: c.latest, written: c.written}
 }
 
 // futureChainBytes is the size that the chain will have with the deferred files, and whether one of them is a base.

@@ -1,10 +1,6 @@
 package checkpointer
 
-import (
-	"time"
-
-	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
-)
+import "time"
 
 // This file decides when a file is due, of which kind, and how pressing it is.
 
@@ -36,10 +32,11 @@ func (c *Checkpointer) Overdue(applied uint64) bool {
 	return (c.logBytes > c.LogLimit() || c.logCrowdsCheckpoint()) && applied > c.latest.Index
 }
 
-// WaitsBriefly reports, of a replica that is Overdue, whether that has only just begun and a base is likely to end it.
+// WaitsBriefly reports, of a replica that is Overdue, whether that has only just begun and a base is likely to end it soon.
 // On small disks every replica does so in turn, and another leader would do no better.
 func (c *Checkpointer) WaitsBriefly(now time.Duration) bool {
-	return now-c.notOverdueAt < briefWait && !c.shortage() && c.logBytes <= c.LogLimit()
+	endsSoon := !c.exporting || float64(c.left()) < c.cfg.Owner.Capacity()*briefWait.Seconds()
+	return endsSoon && now-c.notOverdueAt < briefWait && !c.shortage() && c.logBytes <= c.LogLimit()
 }
 
 // urgent reports whether the log must be freed as soon as it can be.
@@ -49,25 +46,6 @@ func (c *Checkpointer) urgent(v View) bool {
 
 func (c *Checkpointer) plannedLogLimit() int64 {
 	return urgentFactor*c.cfg.MaxLogBytes + c.logForHistory()
-}
-
-// demand tells the disk's owner the even pace at which the file under way would end just as the log has used its room.
-// That rises by itself if the file falls behind. The file is never taken to be within a window of its end, since its size is an estimate.
-func (c *Checkpointer) demand(v View) diskowner.Demand {
-	f := &c.file
-	left, room := c.wholeFileBytes()+f.logSince/outdatingPart-f.bytes, c.FreeBytesBesideBase()-c.lastRoom()
-	if !f.base {
-		left = min(left, c.logBytes-c.newest().covers-f.bytes)
-		room -= max(left, 0)
-	}
-	left = max(left, c.cfg.WindowBytes)
-	room = max(min(room, c.plannedLogLimit()-c.logBytes), 1)
-	return diskowner.Demand{
-		Least:     c.cfg.Owner.UsualLogRate(v.Now) * (float64(left)/float64(room) + 1.0/outdatingPart),
-		Chasing:   f.logSince > c.cfg.MaxLogBytes/2,
-		LoopDelay: c.cfg.LoopDelay(),
-		Alone:     v.Copying || c.Overdue(v.Applied),
-	}
 }
 
 // awaitsTurn reports whether a base that is due should wait, because as many peers as a quorum can do without are writing theirs.
@@ -102,8 +80,8 @@ func (c *Checkpointer) logIsLong(v View) bool {
 	return c.logBytes-c.newest().covers >= limit
 }
 
-// baseDue reports whether the chain should start again: it is long, or an increment, which is about as
-// large as its log and the small state, would take the base's room. Where a base does not fit, an increment may.
+// baseDue reports whether the chain should start again: it is long, or an increment would take the base's room.
+// Where a base does not fit, an increment may.
 func (c *Checkpointer) baseDue(v View) bool {
 	chainBytes, rebased := c.futureChainBytes()
 	if rebased || !c.disk.baseMayFit {
@@ -118,8 +96,14 @@ func (c *Checkpointer) baseDue(v View) bool {
 	// A new base, with all its history, must not already count as a long chain.
 	baseBytes := max(c.nextBaseBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
 	chainIsLong := chainBytes > 2*baseBytes
-	roomAfterIncrement := c.FreeBytesBesideBase() - (c.logBytes - c.newest().covers) - c.cfg.Store.SmallStateBytes
+	roomAfterIncrement := c.FreeBytesBesideBase() - c.incrementBytes()
 	return chainIsLong || roomAfterIncrement < c.logDuringBase()
+}
+
+// incrementBytes estimates the next increment. It is about as large as its log, unless commands have added more to the history than they logged.
+func (c *Checkpointer) incrementBytes() int64 {
+	s, newest := c.cfg.Store, c.newest()
+	return max(c.logBytes-newest.covers, min(s.Written-newest.written, c.wholeFileBytes())) + s.SmallStateBytes
 }
 
 // WorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to
@@ -132,7 +116,7 @@ func (c *Checkpointer) WorthAwaiting(v View) bool {
 // a base if an increment, which is no larger than its log, would end sooner.
 func (c *Checkpointer) PrepareForCopy() {
 	c.giveUpDeferred()
-	if c.file.base && len(c.latest.Cursor) > 0 && c.wholeFileBytes()-c.file.bytes > c.logBytes {
+	if c.file.base && len(c.latest.Cursor) > 0 && c.left() > c.logBytes {
 		c.exporting = false
 	}
 }

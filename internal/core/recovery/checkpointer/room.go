@@ -21,8 +21,6 @@ const (
 	leastCapacity = 1 << 20
 	// One part in outdatingPart of the log is taken to outdate what a base has written already.
 	outdatingPart = 4
-	// mostRoomRate is planned for until a file has been timed. A file that was slower was held up by a fault.
-	mostRoomRate = 1
 )
 
 // A diskMeasure is what a replica knows of its own disk. It counts measurements and not time, so that a pause proves nothing.
@@ -101,29 +99,33 @@ func (c *Checkpointer) DiskHolds() int64 {
 }
 
 // LogNeeds is the room that the log takes at its usual rate, during one base and one fault of ShortageLasts.
-func (c *Checkpointer) LogNeeds(now time.Duration) int64 {
-	base := float64(c.wholeFileBytes()+c.wholeFileBytes()/outdatingPart) / c.cfg.Owner.SurePace(now)
-	return int64(c.cfg.Owner.UsualLogRate(now) * (base + ShortageLasts.Seconds()))
+func (c *Checkpointer) LogNeeds() int64 {
+	return int64(c.wantedLogRate * (c.baseSeconds() + ShortageLasts.Seconds()))
+}
+
+// baseSeconds is how long a base is planned to take beside that log.
+func (c *Checkpointer) baseSeconds() float64 {
+	return float64(c.wholeFileBytes()+c.wholeFileBytes()/outdatingPart) / c.cfg.Owner.SurePace(c.wantedLogRate)
 }
 
 // lacksForLoad is how much larger the disk would have to be, for the log never to wait for a base at its usual rate. It is zero if the disk suffices.
-func (c *Checkpointer) lacksForLoad(now time.Duration) int64 {
+func (c *Checkpointer) lacksForLoad() int64 {
 	holds := c.DiskHolds()
 	if holds == 0 {
 		return 0
 	}
-	return max(c.LogNeeds(now)-c.minLogBytes()-2*max(holds-c.wholeFileBytes(), 0), 0)
+	return max(c.LogNeeds()-c.minLogBytes()-2*max(holds-c.wholeFileBytes(), 0), 0)
 }
 
 func (c *Checkpointer) warnOfLoad(now time.Duration) {
 	if now < c.warnAt {
 		return
 	}
-	if lacks := c.lacksForLoad(now); lacks > 0 {
+	if lacks := c.lacksForLoad(); lacks > 0 {
 		c.warnAt = now + WarnEvery
 		c.cfg.Log.Warn("the disk is too small for this rate of writes, so they may have to wait for checkpoints",
-			"ample_disk_bytes", c.disk.capacity+lacks+c.LogNeeds(now), // with which bases would take half of the time
-			"log_bytes_a_second", int64(c.cfg.Owner.UsualLogRate(now)), "base_bytes", c.wholeFileBytes())
+			"ample_disk_bytes", c.disk.capacity+lacks+c.LogNeeds(), // with which bases would take half of the time
+			"log_bytes_a_second", int64(c.wantedLogRate), "base_bytes", c.wholeFileBytes())
 	}
 }
 
@@ -145,8 +147,8 @@ func (c *Checkpointer) FreeBytesBesideBase() int64 {
 	return c.cfg.Disk.DiskRoom() - max(c.wholeFileBytes()-c.baseWritten(), 0) - onTheirWay
 }
 
-// baseWritten is how much of the next base has its room already. Writes outdate some of that. If they
-// outdate so much that the rest does not fit, it is written again in the same room, while the log stands still.
+// baseWritten is how much of the next base has its room already. What writes have outdated does not count,
+// nor do the chunks that may yet be on their way to the disk.
 func (c *Checkpointer) baseWritten() int64 {
 	for i := range c.deferred {
 		if c.deferred[i].base {
@@ -154,29 +156,18 @@ func (c *Checkpointer) baseWritten() int64 {
 		}
 	}
 	if f := &c.file; f.base && f.own && !f.givenUp && (c.exporting || len(c.queued) > 0) {
-		return max(f.bytes-f.logSince/outdatingPart-ChunksInFlight*int64(c.cfg.ChunkBytes), 0)
+		written := c.wholeFileBytes() - c.left()
+		if f.lean { // It may be given up for one that omits nothing.
+			written = min(written, f.bytes)
+		}
+		return max(written-ChunksInFlight*int64(c.cfg.ChunkBytes), 0)
 	}
 	return 0
 }
 
 // logDuringBase is the room that the log should have while a base is written at leisure.
 func (c *Checkpointer) logDuringBase() int64 {
-	asLastTime := int64(float64(c.wholeFileBytes()) * c.lastRoomRate)
-	return max(asLastTime, min(c.wholeFileBytes()/4, 2*c.cfg.MaxLogBytes)) + c.lastRoom()
-}
-
-// roomRate is how much room the log has taken for each byte of the file. A window is added, so that a file's first chunks prove nothing.
-func (c *Checkpointer) roomRate() float64 {
-	taken := c.file.logSince + c.file.logSince/outdatingPart
-	return float64(taken) / float64(c.file.bytes+c.cfg.WindowBytes)
-}
-
-// logUntilBaseEnds is the room that the log will yet take, if the base under way keeps its pace.
-func (c *Checkpointer) logUntilBaseEnds() int64 {
-	if !c.exporting || !c.file.base {
-		return 0
-	}
-	return int64(float64(max(c.wholeFileBytes()-c.file.bytes, 0)) * c.roomRate())
+	return max(int64(c.wantedLogRate*c.baseSeconds()), min(c.wholeFileBytes()/4, 2*c.cfg.MaxLogBytes)) + c.lastRoom()
 }
 
 // lastRoom is what the log should still have when a checkpoint ends.
@@ -184,7 +175,7 @@ func (c *Checkpointer) lastRoom() int64 { return min(c.wholeFileBytes()/8, c.cfg
 
 // hasRoomToDefer reports whether the log could also be kept for as long as lean files need it.
 func (c *Checkpointer) hasRoomToDefer() bool {
-	return c.defers() || c.FreeBytesBesideBase() > c.logDuringBase()+2*(c.cfg.Store.HistoryBytes+c.logBetweenFiles())
+	return c.defers() || c.exporting && c.file.lean || c.FreeBytesBesideBase() > c.lastRoom()+2*c.cfg.Store.HistoryBytes+c.logBetweenFiles()
 }
 
 // roomShort reports whether the disk lacks room for two more bases, so that files have to be planned by it.
@@ -192,10 +183,8 @@ func (c *Checkpointer) roomShort() bool {
 	return c.FreeBytesBesideBase()-c.baseWritten() < c.wholeFileBytes()
 }
 
-// roomNearlyOut reports whether the log will have to wait unless the file goes faster.
-func (c *Checkpointer) roomNearlyOut() bool {
-	return c.FreeBytesBesideBase() < c.lastRoom()+c.logUntilBaseEnds()
-}
+// roomNearlyOut reports whether the log has reached the room that slowing the writers should have kept.
+func (c *Checkpointer) roomNearlyOut() bool { return c.FreeBytesBesideBase() < c.lastRoom()/4 }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
 // A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is

@@ -86,7 +86,8 @@ func (r *tightReplica) writeChunks(spareRate float64) {
 			size = r.logBytes
 		}
 		final := r.file.bytes+tightChunkBytes >= size
-		r.Exported(v, store.Chunk{Data: r.data, Next: []byte{1}, Final: final, Current: final})
+		progress := store.Progress{Reached: r.file.bytes + tightChunkBytes, Head: size}
+		r.Exported(v, store.Chunk{Data: r.data, Next: []byte{1}, Final: final, Current: final, Progress: progress})
 		seconds := tightChunkBytes / spareRate
 		if r.urgent(v) {
 			r.urgentFor += time.Duration(seconds * float64(time.Second))
@@ -146,7 +147,7 @@ func TestABaseAwaitsItsTurnOnlyWhileItCanAffordTo(t *testing.T) {
 		waits        bool
 	}{{1, 0, false}, {2, 0, true}, {2, 1.5e9, false}} {
 		r := newTightReplica()
-		r.lastRoomRate, r.logBytes = 0.3, c.logBytes
+		r.wantedLogRate, r.logBytes = 12e6, c.logBytes
 		r.measureDisk(0)
 		if got := r.awaitsTurn(View{Members: 5, PeersAtBases: c.peersAtBases}); got != c.waits {
 			t.Errorf("beside %d other bases, with %d bytes of log, waiting is %v", c.peersAtBases, c.logBytes, got)

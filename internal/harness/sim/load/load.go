@@ -51,6 +51,17 @@ type Config struct {
 	Retries bool
 	// Spare has clients hold a further connection, as those with TLS do.
 	Spare bool
+	// Hog, if it has any puts open, is one more client. Its calls are not on the Sheet.
+	Hog Hog
+}
+
+// A Hog overwrites keys of its own as fast as it is answered.
+type Hog struct {
+	Open, Keys, ValueBytes int
+	// IgnoreValue has it keep the value of each key that it has written once.
+	IgnoreValue bool
+	// PastReadEvery, if not zero, is how often it makes a transaction that writes, and reads at a named revision.
+	PastReadEvery time.Duration
 }
 
 // A Burst multiplies the rate for a time, by a factor that moves steadily from From to To.
@@ -76,6 +87,8 @@ type Load struct {
 	Sheet score.Sheet
 	// InZone counts the copies of calls that went to a machine in their client's zone.
 	InZone int
+	// HogBytes counts the real bytes of the values that the Hog has written.
+	HogBytes int
 
 	cfg     Config
 	scale   int
@@ -170,6 +183,7 @@ func (l *Load) Start(lasts time.Duration) {
 		}
 	}
 	arrive()
+	l.startHog(lasts)
 }
 
 // Drain lets time pass until every call has ended.

@@ -25,8 +25,7 @@ func scarceProcessors() scarcity {
 }
 
 func scarceDisks() scarcity {
-	s := scarcity{"disks", Zones(), Writes(10_000), 21_500} // 23,000, less what checkpoints and scrubbing take over a minute
-	s.machines.DiskStated = true                            // They are far slower than a replica would assume, which keeps the load cheap to simulate.
+	s := scarcity{"disks", Zones(), Writes(10_000), 23_000}
 	s.machines.DiskBytesASecond, s.traffic.Renewals, s.traffic.LeaseTTL = 25e6, 0.02, 12*second
 	return s
 }

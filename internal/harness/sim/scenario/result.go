@@ -37,6 +37,9 @@ type Second struct {
 	InZone    int           // those copies that stayed in their clients' zones
 	Dropped   int           // segments, by full cards
 	Behind    []bool        // at its end, each machine that lacked over a second of entries
+	HogBytes  int           // as in load.Load
+	Troubled  bool          // some replica's status named a trouble at its end
+	DiskUsed  int64         // by the fullest folder then
 	Pending   int           // writes that the replicas held at its end
 	Verdicts  int           // members that some replica held to be slow then
 	Detours   int           // ends of links that were being bypassed then
@@ -186,6 +189,9 @@ func (r *Result) Timeline() string {
 			i, r.Load.RateAt((from+to)/2), r.Goodput(from, to), text(r.Sheet.Quantile(0.5, from, to)),
 			text(r.Sheet.P99(from, to)), r.Sheet.Stalled(from, to).Milliseconds(), r.Sheet.Failures(from, to)*r.Scale,
 			"r", s.Leader+1, s.Cores, calls, megabytes, s.Dropped, s.Detours)
+		if r.Load.Hog.Open > 0 {
+			fmt.Fprintf(&out, "      the hog wrote %d MB; the fullest folder has %d MB; troubled: %v; behind: %v\n", s.HogBytes/1e6, s.DiskUsed/1e6, s.Troubled, s.Behind)
+		}
 		for j, f := range r.Faults {
 			if f.At >= from && f.At < to {
 				fmt.Fprintf(&out, "      %.3f: r%d, %v, for %v\n", f.At.Seconds(), r.Victims[j]+1, f, f.For)

@@ -64,6 +64,8 @@ type Machines struct {
 	LogUncached bool
 	// DiskBytes, if not zero, is the size of each disk. The history then borrows memory, as a server's does, so only the disk limits it.
 	DiskBytes int64
+	// Memory, if not zero, is each replica's budget beside such a disk, in place of 16 GiB.
+	Memory int64
 	// Quota, if not zero, is in cores.
 	Quota float64
 	// Slowdown, if not zero, multiplies the time that all work takes.
@@ -155,8 +157,8 @@ func limits(scale int, m Machines) replica.Limits {
 		l.DiskBytesASecond = int64(m.DiskBytesASecond) / int64(scale)
 	}
 	if m.DiskBytes > 0 {
-		const memory = 16 << 30
-		l.HistoryBorrows, l.StateBytes, l.CatchUpTailBytes = true, memory/2/int64(scale), memory/8/scale
+		memory := cmp.Or(m.Memory, 16<<30)
+		l.HistoryBorrows, l.StateBytes, l.CatchUpTailBytes = true, memory/2/int64(scale), int(memory)/8/scale
 		return l
 	}
 	// With 2 GB of state a checkpoint follows a gigabyte of log, and the state here is small.
@@ -206,6 +208,8 @@ func (r *run) playSecond(clients *load.Load) {
 	slow := map[uint64]bool{}
 	for _, m := range r.cluster.Machines {
 		second.Behind = append(second.Behind, m.Status().Applied < committed)
+		second.Troubled = second.Troubled || len(m.Status().Troubles) > 0
+		second.DiskUsed = max(second.DiskUsed, m.Disk.Used()*int64(r.Scale))
 		second.Pending += m.Pending() * r.Scale
 		for _, peer := range m.Status().Members {
 			if peer.Slow != "" {
@@ -222,6 +226,7 @@ func (r *run) playSecond(clients *load.Load) {
 	}
 	second.Verdicts = len(slow)
 	second.InZone, clients.InZone = clients.InZone, 0
+	second.HogBytes, clients.HogBytes = clients.HogBytes, 0
 	r.Seconds = append(r.Seconds, second)
 }
 
