@@ -31,8 +31,9 @@ func (p *Process) EvidenceOfLaterCluster(v group.View) string {
 	own, recordIsAhead := p.cfg.Forks.Lineage(v), p.recordIsAhead(v)
 	switch {
 	case recordIsAhead && own.Empty():
-		return "the data folder is empty, but this replica last ran on this machine in a cluster whose writes no voter present has; " +
-			"to found a new cluster all the same, stop it, remove the folder and run `steadyhand init`"
+		return "no state could be loaded from the data folder, but this replica last ran on this machine in a cluster whose writes no voter present has; " +
+			"if its log says that files are missing or damaged, stop it and put them back; " +
+			"to found a new cluster all the same, stop it, move the folder aside and run `steadyhand init`"
 	case recordIsAhead && !continues(own, p.record.history):
 		return "the data folder is not of the cluster in which this replica last ran on this machine, with other members; put the right one back"
 	case learnerIsAhead(v):
