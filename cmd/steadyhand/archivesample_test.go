@@ -18,13 +18,13 @@ import (
 var sampleFolder = flag.String("record-archive", "", "the absolute path of a new folder, in which to record a sample for internal/backup/archive/testdata")
 
 // The sample has users, leases that expire, a second backup and a gap. Beside it are the keys that a client saw at each revision.
-// It is of the cluster version before the newest, whose rules can no longer change.
+// The last release writes it.
 func TestRecordASampleArchive(t *testing.T) {
 	if *sampleFolder == "" {
 		t.Skip("it needs -record-archive")
 	}
 	localtest.Binary(t) // It is built before any deadline is set.
-	c, root := withPasswords(t, local.Config{Binary: localtest.PreviousBinary(t), Replicas: 1})
+	c, root := withPasswords(t, local.Config{Binary: localtest.ReleasedBinary(t), Replicas: 1})
 	ctx, url, record := patient(t), filepath.Join(*sampleFolder, "archive"), recordChanges(t, root)
 	must(t, failure(root.Put(ctx, "first", "v")))
 	write := func(round int) {
@@ -42,7 +42,8 @@ func TestRecordASampleArchive(t *testing.T) {
 		if round == 3 {
 			leaveAGap(t, c, root)
 		}
-		archiver := startArchiver(t, c, url, "--user=root:secret", "--allow-unencrypted", "--flush-interval=1s", "--backup-interval="+interval)
+		archiver := startDaemon(t, localtest.ReleasedBinary(t), "archive", endpointsFlag(c), "--to", url, "--timeout=5s",
+			"--user=root:secret", "--allow-unencrypted", "--flush-interval=1s", "--backup-interval="+interval)
 		awaitArchived(t, url)
 		write(round)
 		archiver.end(syscall.SIGTERM)

@@ -23,9 +23,17 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-// The tests with real clusters are in cmd/steadyhand, where TestRecordASampleArchive made the sample. Never record it again:
-// it stands for the archives that users have. Add another for a new format.
+// The tests with real clusters are in cmd/steadyhand, where TestRecordASampleArchive made the samples. Never record one again:
+// they stand for the archives that users have. Add another for each release.
 const sampleFolder = "testdata/format-1"
+
+func forEachSample(t *testing.T, test func(*testing.T, *sample)) {
+	folders, err := filepath.Glob("testdata/*")
+	must(t, err)
+	for _, folder := range folders {
+		t.Run(filepath.Base(folder), func(t *testing.T) { test(t, copySample(t, folder)) })
+	}
+}
 
 // A sample is a copy of the recorded archive, which has one history.
 type sample struct {
@@ -43,10 +51,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newSample(t *testing.T) *sample {
+func newSample(t *testing.T) *sample { return copySample(t, sampleFolder) }
+
+func copySample(t *testing.T, folder string) *sample {
 	s := &sample{T: t, dir: t.TempDir()}
-	must(t, os.CopyFS(s.dir, os.DirFS(sampleFolder+"/archive")))
-	text, err := os.ReadFile(sampleFolder + "/keys.json")
+	must(t, os.CopyFS(s.dir, os.DirFS(folder+"/archive")))
+	text, err := os.ReadFile(folder + "/keys.json")
 	must(t, errors.Join(err, json.Unmarshal(text, &s.keys)))
 	s.Bucket, err = bucket.Open(s.dir, nil)
 	must(t, err)
@@ -97,8 +107,9 @@ func (s *sample) verify() error {
 	return err
 }
 
-func TestTheRecordedSampleRestoresEveryRevision(t *testing.T) {
-	s := newSample(t)
+func TestTheRecordedSampleRestoresEveryRevision(t *testing.T) { forEachSample(t, checkEveryRevision) }
+
+func checkEveryRevision(t *testing.T, s *sample) {
 	must(t, s.verify())
 	if spans := s.whole.Spans; len(spans) != 2 || spans[0].Backups() < 2 || len(s.keys) < 20 {
 		t.Fatalf("it has %d revisions, in %+v", len(s.keys), spans)
@@ -114,8 +125,9 @@ func TestTheRecordedSampleRestoresEveryRevision(t *testing.T) {
 	}
 }
 
-func TestATimeGivesTheLastEntryBeforeIt(t *testing.T) {
-	s := newSample(t)
+func TestATimeGivesTheLastEntryBeforeIt(t *testing.T) { forEachSample(t, checkTimes) }
+
+func checkTimes(t *testing.T, s *sample) {
 	for _, span := range s.whole.Spans {
 		for _, segment := range span.segments {
 			if !segment.last.Time.After(span.First.Time) {
