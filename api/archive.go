@@ -12,7 +12,13 @@ const (
 	ArchiveLog = "/" + ArchiveService + "/Log"
 	// ArchiveReportTo takes an ArchiveReport, and returns an ArchiveReportResponse.
 	ArchiveReportTo = "/" + ArchiveService + "/Report"
+	// ArchiveSet takes a SetArchivedRequest, and returns an empty message.
+	ArchiveSet = "/" + ArchiveService + "/SetArchived"
 )
+
+// ErrCannotRecordArchive refuses a SetArchivedRequest while members may run a program that does not know it.
+var ErrCannotRecordArchive = status.Error(codes.FailedPrecondition,
+	"steadyhand: below cluster version 5 the cluster keeps no record of its archive, and each replica forgets it when it restarts")
 
 // These end a stream of the log.
 var (

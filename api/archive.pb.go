@@ -440,6 +440,7 @@ type ArchiveVitals struct {
 	Age            int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // of that moment, or else of the first report, in nanoseconds
 	Overdue        bool                   `protobuf:"varint,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	BackupsFailing bool                   `protobuf:"varint,4,opt,name=backups_failing,json=backupsFailing,proto3" json:"backups_failing,omitempty"`
+	Unheard        bool                   `protobuf:"varint,5,opt,name=unheard,proto3" json:"unheard,omitempty"` // the roster says that the cluster is archived, and no archiver has reported to any replica since it started
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -502,20 +503,73 @@ func (x *ArchiveVitals) GetBackupsFailing() bool {
 	return false
 }
 
+func (x *ArchiveVitals) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+// A SetArchivedRequest says whether the replicas are to expect an archiver. It is for root.
+type SetArchivedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archived      bool                   `protobuf:"varint,1,opt,name=archived,proto3" json:"archived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchivedRequest) Reset() {
+	*x = SetArchivedRequest{}
+	mi := &file_api_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchivedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchivedRequest) ProtoMessage() {}
+
+func (x *SetArchivedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchivedRequest.ProtoReflect.Descriptor instead.
+func (*SetArchivedRequest) Descriptor() ([]byte, []int) {
+	return file_api_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetArchivedRequest) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
 // An ArchiveReportResponse says how suitable the replica is as a source of the log.
 type ArchiveReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HasQuorum     bool                   `protobuf:"varint,1,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
 	Slow          bool                   `protobuf:"varint,2,opt,name=slow,proto3" json:"slow,omitempty"`
 	Leader        bool                   `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Notice        []byte                 `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"` // a Notice, with just what a Directory needs to follow the members
+	Notice        []byte                 `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`          // a Notice, with just what a Directory needs to follow the members
+	Unrecorded    bool                   `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"` // the report is of this history, and the roster could say that the cluster is archived, but does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveReportResponse) Reset() {
 	*x = ArchiveReportResponse{}
-	mi := &file_api_archive_proto_msgTypes[7]
+	mi := &file_api_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +581,7 @@ func (x *ArchiveReportResponse) String() string {
 func (*ArchiveReportResponse) ProtoMessage() {}
 
 func (x *ArchiveReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_archive_proto_msgTypes[7]
+	mi := &file_api_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +594,7 @@ func (x *ArchiveReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReportResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReportResponse) Descriptor() ([]byte, []int) {
-	return file_api_archive_proto_rawDescGZIP(), []int{7}
+	return file_api_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArchiveReportResponse) GetHasQuorum() bool {
@@ -569,6 +623,13 @@ func (x *ArchiveReportResponse) GetNotice() []byte {
 		return x.Notice
 	}
 	return nil
+}
+
+func (x *ArchiveReportResponse) GetUnrecorded() bool {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return false
 }
 
 var File_api_archive_proto protoreflect.FileDescriptor
@@ -609,18 +670,24 @@ const file_api_archive_proto_rawDesc = "" +
 	"\x06newest\x18\x02 \x01(\v2\x1b.steadyhand.api.LogPositionR\x06newest\x12\x1f\n" +
 	"\vflush_every\x18\x03 \x01(\x03R\n" +
 	"flushEvery\x12'\n" +
-	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\"\x99\x01\n" +
+	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\"\xb3\x01\n" +
 	"\rArchiveVitals\x123\n" +
 	"\x06newest\x18\x01 \x01(\v2\x1b.steadyhand.api.LogPositionR\x06newest\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\aoverdue\x18\x03 \x01(\bR\aoverdue\x12'\n" +
-	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\"z\n" +
+	"\x0fbackups_failing\x18\x04 \x01(\bR\x0ebackupsFailing\x12\x18\n" +
+	"\aunheard\x18\x05 \x01(\bR\aunheard\"0\n" +
+	"\x12SetArchivedRequest\x12\x1a\n" +
+	"\barchived\x18\x01 \x01(\bR\barchived\"\x9a\x01\n" +
 	"\x15ArchiveReportResponse\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x12\n" +
 	"\x04slow\x18\x02 \x01(\bR\x04slow\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\bR\x06leader\x12\x16\n" +
-	"\x06notice\x18\x04 \x01(\fR\x06noticeB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x06notice\x18\x04 \x01(\fR\x06notice\x12\x1e\n" +
+	"\n" +
+	"unrecorded\x18\x05 \x01(\bR\n" +
+	"unrecordedB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_archive_proto_rawDescOnce sync.Once
@@ -634,7 +701,7 @@ func file_api_archive_proto_rawDescGZIP() []byte {
 	return file_api_archive_proto_rawDescData
 }
 
-var file_api_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_archive_proto_goTypes = []any{
 	(*LogPosition)(nil),           // 0: steadyhand.api.LogPosition
 	(*LoggedEntry)(nil),           // 1: steadyhand.api.LoggedEntry
@@ -643,7 +710,8 @@ var file_api_archive_proto_goTypes = []any{
 	(*LogSource)(nil),             // 4: steadyhand.api.LogSource
 	(*ArchiveReport)(nil),         // 5: steadyhand.api.ArchiveReport
 	(*ArchiveVitals)(nil),         // 6: steadyhand.api.ArchiveVitals
-	(*ArchiveReportResponse)(nil), // 7: steadyhand.api.ArchiveReportResponse
+	(*SetArchivedRequest)(nil),    // 7: steadyhand.api.SetArchivedRequest
+	(*ArchiveReportResponse)(nil), // 8: steadyhand.api.ArchiveReportResponse
 }
 var file_api_archive_proto_depIdxs = []int32{
 	0, // 0: steadyhand.api.LoggedEntry.position:type_name -> steadyhand.api.LogPosition
@@ -671,7 +739,7 @@ func file_api_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_archive_proto_rawDesc), len(file_api_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,7 @@ const (
 	Op_OP_FINALIZE_UPGRADE   Op = 25  // FinalizeRequest, below
 	Op_OP_STANDBY_ADD        Op = 240 // MemberAddRequest, from cluster version 4
 	Op_OP_SWAP               Op = 241 // SwapRequest, in standbys.proto, from cluster version 4
+	Op_OP_SET_ARCHIVED       Op = 242 // SetArchivedRequest, in archive.proto, from cluster version 5; the response is empty
 	Op_OP_ALARM              Op = 30  // AlarmRequest
 	Op_OP_HASH               Op = 31  // HashRequest
 	Op_OP_HASH_KV            Op = 32  // HashKVRequest
@@ -95,6 +96,7 @@ var (
 		25:  "OP_FINALIZE_UPGRADE",
 		240: "OP_STANDBY_ADD",
 		241: "OP_SWAP",
+		242: "OP_SET_ARCHIVED",
 		30:  "OP_ALARM",
 		31:  "OP_HASH",
 		32:  "OP_HASH_KV",
@@ -141,6 +143,7 @@ var (
 		"OP_FINALIZE_UPGRADE":            25,
 		"OP_STANDBY_ADD":                 240,
 		"OP_SWAP":                        241,
+		"OP_SET_ARCHIVED":                242,
 		"OP_ALARM":                       30,
 		"OP_HASH":                        31,
 		"OP_HASH_KV":                     32,
@@ -419,7 +422,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\bat_least\x18\x01 \x01(\rR\aatLeast\"<\n" +
 	"\x10FinalizeResponse\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xb6\a\n" +
+	"\x02to\x18\x03 \x01(\rR\x02toJ\x04\b\x01\x10\x02*\xcc\a\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -443,7 +446,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0eOP_MEMBER_LIST\x10\x18\x12\x17\n" +
 	"\x13OP_FINALIZE_UPGRADE\x10\x19\x12\x13\n" +
 	"\x0eOP_STANDBY_ADD\x10\xf0\x01\x12\f\n" +
-	"\aOP_SWAP\x10\xf1\x01\x12\f\n" +
+	"\aOP_SWAP\x10\xf1\x01\x12\x14\n" +
+	"\x0fOP_SET_ARCHIVED\x10\xf2\x01\x12\f\n" +
 	"\bOP_ALARM\x10\x1e\x12\v\n" +
 	"\aOP_HASH\x10\x1f\x12\x0e\n" +
 	"\n" +

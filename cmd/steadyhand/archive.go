@@ -3,14 +3,20 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/archive"
 	"github.com/quarrystone/steadyhand/internal/backup/bucket"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
@@ -19,7 +25,7 @@ import (
 
 func init() {
 	cmd := archiveCommand()
-	cmd.AddCommand(archiveListCommand(), archiveVerifyCommand(), archiveGetCommand())
+	cmd.AddCommand(archiveListCommand(), archiveVerifyCommand(), archiveGetCommand(), archiveRetireCommand())
 	root.AddCommand(cmd)
 }
 
@@ -121,5 +127,39 @@ With authentication on, it needs the root role and --encrypt-to. See docs/backup
 	flags.DurationVar(&archiver.BackupEvery, "backup-interval", time.Hour, "how often a backup is taken, and so the most log that a restore replays")
 	flags.DurationVar(&archiver.Keep, "keep", 7*24*time.Hour, "how far back every moment stays restorable")
 	_ = cmd.MarkFlagRequired("to")
+	return cmd
+}
+
+func archiveRetireCommand() *cobra.Command {
+	var cluster clusterFlags
+	cmd := &cobra.Command{
+		Use:   "retire",
+		Short: "Tell the cluster that it is no longer archived",
+		Long: `A cluster remembers that it has had an archiver, and "steadyhand status" fails while none keeps up.
+To do without one, stop it and then run this. The archive itself is left as it is.
+With authentication on, this needs the root role.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := cluster.check(); err != nil {
+				return err
+			}
+			if cluster.mixed(cmd.Context()) {
+				return errMixed
+			}
+			cli, err := clientv3.New(cluster.config())
+			if err != nil {
+				return err
+			}
+			defer cli.Close()
+			ctx, cancel := context.WithTimeout(cmd.Context(), cluster.timeout)
+			defer cancel()
+			if err := cli.ActiveConnection().Invoke(ctx, api.ArchiveSet, new(api.SetArchivedRequest), new(emptypb.Empty), grpc.WaitForReady(true)); err != nil {
+				return errors.New(strings.TrimPrefix(status.Convert(err).Message(), "steadyhand: "))
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "The cluster expects no archiver, until one reports to it again.")
+			return err
+		},
+	}
+	cluster.register(cmd, 10*time.Second)
 	return cmd
 }

@@ -101,6 +101,16 @@ func archiveThroughALaggard(t *testing.T, binary string) (url, at string, keys [
 }
 
 // B2310
+func TestATimeDoesNotDependOnWhoSentTheLog(t *testing.T) {
+	t.Parallel()
+	url, at, keys := archiveThroughALaggard(t, localtest.Binary(t))
+	sameKeys(t, "the moment in the follower's pause", archivedKeys(t, url, at), keys)
+	if _, stderr, _ := steadyhand(t, "archive", "get", "--from", url, at, ""); strings.Contains(stderr, "Warning") {
+		t.Error(stderr)
+	}
+}
+
+// B2310
 func TestATimeIsRefusedIfAnOlderLeaderLeftItInDoubt(t *testing.T) {
 	t.Parallel()
 	url, at, _ := archiveThroughALaggard(t, localtest.ReleasedBinary(t))
@@ -123,6 +133,38 @@ func TestAnArchiverFollowsTheMembers(t *testing.T) {
 	must(t, failure(cli.Put(patient(t), "after", "v")))
 	awaitArchived(t, url)
 	sameKeys(t, "the archive", archivedKeys(t, url), everythingAt(t, cli, 0))
+}
+
+// B2313
+func TestAClusterRemembersItsArchiveUntilItIsRetired(t *testing.T) {
+	t.Parallel()
+	c, root := withPasswords(t, local.Config{Replicas: 3})
+	const asRoot = "--user=root:secret"
+	says := func(want string, absent bool) {
+		t.Helper()
+		eventually(t, func() error {
+			if out, _, code := steadyhand(t, "status", endpointsFlag(c), asRoot); code != 0 || strings.Contains(out, want) == absent {
+				return errors.New(out)
+			}
+			return nil
+		})
+	}
+	archiver := startArchiver(t, c, t.TempDir(), asRoot, "--allow-unencrypted")
+	eventually(t, func() error { return logged(archiver.log(), "has recorded that it is archived") })
+	archiver.end(syscall.SIGTERM)
+	must(t, failure(root.Put(patient(t), "key", "v")))
+	for i := range 3 {
+		must(t, c.Roll(patient(t), i))
+	}
+	says("no archiver has reported", false)
+	mustRefuse(t, "user name is empty", "archive", "retire", endpointsFlag(c))
+	mustSay(t, "expects no archiver", "archive", "retire", endpointsFlag(c), asRoot)
+	says("archive", true)
+
+	older := localtest.StartWith(t, local.Config{Binary: localtest.ReleasedBinary(t), Replicas: 1})
+	older.Install(0, localtest.Binary(t))
+	must(t, older.Roll(patient(t), 0))
+	mustRefuse(t, "below cluster version 5", "archive", "retire", endpointsFlag(older))
 }
 
 // B2313

@@ -10,7 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/limits/linkowner"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -113,9 +115,36 @@ func (n *node) NoteArchive(ctx context.Context, credential []byte, report *api.A
 	}
 	encoded, err := notice.MarshalVT()
 	return &api.ArchiveReportResponse{
-		Notice:    encoded,
-		HasQuorum: st.Serving && !st.CutOff && st.Leader != 0,
-		Slow:      st.Behind || slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Slow != "" }),
-		Leader:    st.Leader == st.MemberID,
+		Unrecorded: st.ClusterVersion >= version.Fifth && report.History == st.HistoryID && !n.monitor.latest.Load().Archived,
+		Notice:     encoded,
+		HasQuorum:  st.Serving && !st.CutOff && st.Leader != 0,
+		Slow:       st.Behind || slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Slow != "" }),
+		Leader:     st.Leader == st.MemberID,
 	}, err
+}
+
+// refuseEarlyArchiveRecord keeps that command out of the log while an older program may have to apply it.
+func refuseEarlyArchiveRecord(c *api.Command, clusterVersion uint32) error {
+	if c.Op == api.Op_OP_SET_ARCHIVED && clusterVersion < version.Fifth {
+		return api.ErrCannotRecordArchive
+	}
+	return nil
+}
+
+// describeArchive returns this replica's vitals of the archive, and what is wrong with it, if anything.
+// An archiver may reach only some replicas, so one that has had no report leaves the judgement to a peer that has.
+func (n *node) describeArchive(status *service.Status) (_ *api.ArchiveVitals, trouble string) {
+	peerHears := slices.ContainsFunc(status.Members, func(m service.Member) bool {
+		theirs := m.Vitals.GetArchive()
+		return m.ID != status.MemberID && m.VitalsAge < snapshot.Stall && theirs != nil && !theirs.Unheard
+	})
+	n.archiveHealth.Expect(n.monitor.latest.Load().Archived, peerHears, time.Now())
+	v := n.archiveHealth.Vitals(status.HistoryID, time.Now())
+	switch {
+	case v.GetOverdue():
+		trouble = "the archive is over a minute behind, and the archiver's log says why; if it has been stopped for good, run `steadyhand archive retire`"
+	case v.GetBackupsFailing():
+		trouble = "the archiver's backups are failing, and its log says why"
+	}
+	return v, trouble
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -107,7 +108,7 @@ func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
 	kind, err := n.cfg.Budget.Requests.Check(call.Command.Op, call.Command.Body)
 	if err == nil && status.Serving {
-		err = n.refuseOpenPort(call.Command)
+		err = cmp.Or(n.refuseOpenPort(call.Command), refuseEarlyArchiveRecord(call.Command, status.ClusterVersion))
 	}
 	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
 		call.Room = nil

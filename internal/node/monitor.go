@@ -118,10 +118,9 @@ func (n *node) addTroubles(v *api.Vitals, status *service.Status) {
 	if trouble := n.backupTrouble(); trouble != "" {
 		v.Troubles = append(slices.Clip(v.Troubles), trouble)
 	}
-	if v.Archive = n.archiveHealth.Vitals(status.HistoryID, time.Now()); v.Archive.GetOverdue() {
-		v.Troubles = append(slices.Clip(v.Troubles), "the archive is over a minute behind, and the archiver's log says why")
-	} else if v.Archive.GetBackupsFailing() {
-		v.Troubles = append(slices.Clip(v.Troubles), "the archiver's backups are failing, and its log says why")
+	var ofArchive string
+	if v.Archive, ofArchive = n.describeArchive(status); ofArchive != "" {
+		v.Troubles = append(slices.Clip(v.Troubles), ofArchive)
 	}
 	if damage := n.describeDamage(); damage != "" {
 		v.Troubles = append(slices.Clip(v.Troubles), damage)

@@ -100,26 +100,16 @@ func (r *recording) begin(ctx context.Context) error {
 		return err
 	}
 	r.source = now.source
-	if err := r.checkKin(ctx); err != nil {
-		return err
-	}
-	own, err := r.history(ctx, r.source.History, r.listRecent)
+	own, err := r.findOwnHistory(ctx)
 	if err != nil {
 		return err
 	}
-	if own.headErr == nil && !own.listed[headName(own.ID)] {
-		return errUnlisted
-	}
-	// The log has moved on meanwhile, and another archiver may have stored some of that.
-	if now, err = r.replicas.head(ctx); err != nil {
-		return err
-	} else if now.source.History != own.ID {
-		return api.ErrOtherHistory
-	}
 	r.claimed, r.claimedLineage = own.last(), own.Head.Lineage
-	err = r.chooseStart(ctx, own, now)
-	if err == nil && own.headErr != nil {
+	if own.headErr != nil {
 		err = r.putFirstHead(ctx)
+	}
+	if err == nil {
+		err = r.chooseStart(ctx, own)
 	}
 	if err != nil {
 		if !errors.Is(err, errForeign) {
@@ -133,28 +123,43 @@ func (r *recording) begin(ctx context.Context) error {
 	return nil
 }
 
-// checkKin refuses a cluster that was not restored from those whose histories the archive has.
-func (r *recording) checkKin(ctx context.Context) error {
+// findOwnHistory refuses a cluster that was not restored from those whose histories the archive has.
+func (r *recording) findOwnHistory(ctx context.Context) (*History, error) {
 	ids, err := r.historyIDs(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	histories := make([]*History, len(ids))
 	for i, id := range ids {
 		if histories[i], err = r.readHead(ctx, id); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if others := unrelated(histories, r.source.Ancestry); len(others) > 0 {
-		return fmt.Errorf("the archive has history %x, of a cluster that this one was not restored from: %w", others[0].ID, errForeign)
+		return nil, fmt.Errorf("the archive has history %x, of a cluster that this one was not restored from: %w", others[0].ID, errForeign)
 	}
-	return nil
+	own, err := r.history(ctx, r.source.History, func(ctx context.Context, h *History) error {
+		if isNew := h.headErr != nil && !slices.Contains(ids, h.ID); isNew {
+			return nil
+		}
+		return r.listRecent(ctx, h)
+	})
+	if err == nil && own.headErr == nil && !own.listed[headName(own.ID)] {
+		return nil, errUnlisted
+	}
+	return own, err
 }
 
 // chooseStart goes on from the archive's end if a backup leads there, and the replicas then check that position's hash.
 // Otherwise it begins after a gap, at the log's present end. Nothing ties that to what came before, so it first looks
 // for any sign that the cluster has gone back.
-func (r *recording) chooseStart(ctx context.Context, own *History, now logEnd) error {
+func (r *recording) chooseStart(ctx context.Context, own *History) error {
+	now, err := r.replicas.head(ctx) // The log has moved on during the listing, and another archiver may have stored some of that.
+	if err != nil {
+		return err
+	} else if now.source.History != own.ID {
+		return api.ErrOtherHistory
+	}
 	endsInGap := slices.ContainsFunc(own.gaps, func(g gap) bool { return g.from.Index == r.claimed.Index && !g.parted })
 	if span := own.spanAt(r.claimed.Index); span != nil && !endsInGap {
 		newest := span.bases[len(span.bases)-1]

@@ -199,10 +199,11 @@ func (r *recording) gather(pieces <-chan *api.LogPiece, batches chan<- *batch) {
 }
 
 func (b *batch) add(piece *api.LogPiece, decoder *wire.Decoder) {
+	now := time.Now()
 	for _, e := range piece.Entries {
 		decoder.Reset()
 		decoded := decodeEntry(decoder, e.Data)
-		b.last = positionOf(e.Position).seenAt(b.last.Time) // The replicas' clocks differ, and time must not go back.
+		b.last = Position{e.Position.Index, e.Position.Revision, e.Position.Hash, b.timeOf(e, decoded, now)}
 		b.latest = b.last.seenAt(b.latest).Time
 		unsealTokens(decoded)
 		b.body = appendEntry(b.body, &api.LoggedEntry{Position: b.last.encode(), Term: e.Term, BadTokens: e.BadTokens, Data: e.Data})
@@ -210,6 +211,22 @@ func (b *batch) add(piece *api.LogPiece, decoder *wire.Decoder) {
 	if piece.CurrentUnixMicros != 0 {
 		b.current, b.lineage = time.UnixMicro(piece.CurrentUnixMicros).UTC(), piece.Lineage
 	}
+}
+
+// clockTolerance is how far a leader's clock may be ahead of the archiver's, and still date its entries.
+const clockTolerance = time.Second
+
+// timeOf dates the next entry. That is by its leader's clock if possible, so that it is the same whichever replica
+// sends it, and whenever. Otherwise it is by when the sender applied it, and a restore can tell: see Plan.noteExcluded.
+func (b *batch) timeOf(logged *api.LoggedEntry, e *wire.Entry, now time.Time) time.Time {
+	proposed := time.UnixMicro(e.GetProposedMicros()).UTC()
+	switch {
+	case e == nil: // A new leader's first entry changes nothing.
+		return b.last.Time
+	case e.GetProposedMicros() != 0 && proposed.Sub(now) <= clockTolerance:
+		return proposed
+	}
+	return positionOf(logged.Position).seenAt(b.last.Time).Time // The replicas' clocks differ, and time must not go back.
 }
 
 // checkBase fails only if the backup that the log follows has gone, as when the folder's disk has been unmounted.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -50,6 +51,7 @@ type replicas struct {
 	configured []string
 	running    *sync.WaitGroup
 	report     atomic.Pointer[api.ArchiveReport]
+	recording  atomic.Bool // see recordArchive
 
 	mu        sync.Mutex
 	all       []*replica // the configured endpoints, and then those that were found
@@ -92,12 +94,30 @@ func (rs *replicas) add(ctx context.Context, endpoint string, asked func()) {
 				cancel()
 			}
 			rs.hear(ctx, r, &answer, err)
-			asked()
+			if asked(); answer.Unrecorded && answer.HasQuorum {
+				rs.recordArchive(reporting, client)
+			}
 		}
 		if client != nil {
 			client.Close()
 		}
 	})
+}
+
+// recordArchive has the cluster remember that it is archived, so that `status` fails without reports even after its replicas
+// have restarted or been replaced. Every replica asks for that until it has heard of it, and one attempt at a time is enough.
+func (rs *replicas) recordArchive(ctx context.Context, client *clientv3.Client) {
+	if !rs.recording.CompareAndSwap(false, true) {
+		return
+	}
+	defer time.AfterFunc(2*retryEvery, func() { rs.recording.Store(false) })
+	ctx, cancel := context.WithTimeout(ctx, rs.archiver.Cluster().DialTimeout)
+	defer cancel()
+	if err := client.ActiveConnection().Invoke(ctx, api.ArchiveSet, &api.SetArchivedRequest{Archived: true}, new(emptypb.Empty)); err != nil {
+		rs.archiver.Log.Warn("the cluster has yet to record that it is archived", "reason", err)
+	} else {
+		rs.archiver.Log.Info("the cluster has recorded that it is archived")
+	}
 }
 
 // pause reports whether ctx has outlasted it.

@@ -101,7 +101,7 @@ func (p *Plan) replay(ctx context.Context, st *store.Store, progress io.Writer) 
 		case next.Index != at.Index+1: // It is before the backup, or after the target.
 			return nil
 		case p.target.excludes(next) && (p.target.Revision == 0 || at.Revision == p.target.Revision):
-			return p.noteExcluded(at, next)
+			return p.noteExcluded(at, next, e)
 		case p.target.excludes(next): // The revision is amid this entry, so there is no hash for it.
 			st.Rerun(next.Index, logged.Term, e, logged.BadTokens, p.target.Revision)
 			next.Revision, next.Hash = p.target.Revision, st.Hash()
@@ -138,8 +138,8 @@ const longestLull = 2 * time.Second
 // An entry that is dated by when its leader proposed it was not acknowledged any earlier. Any other is dated by when
 // some replica applied it, as are all that release 0.6 archived. If that replica was behind, the entry was acknowledged earlier,
 // perhaps before the target's time. A lull in the log is a sign of that, so such a time is refused.
-func (p *Plan) noteExcluded(at, next Position) error {
-	if p.target.Time.IsZero() {
+func (p *Plan) noteExcluded(at, next Position, e *wire.Entry) error {
+	if p.target.Time.IsZero() || e.GetProposedMicros() == next.Time.UnixMicro() {
 		return nil
 	}
 	if p.Inexact = true; p.target.Time.Sub(at.Time) > longestLull {

@@ -14,6 +14,23 @@ type ArchiveHealth struct {
 	mu      sync.Mutex
 	heardAt time.Time          // of the first report
 	best    *api.ArchiveReport // the one with the newest moment
+
+	archived   bool      // as the roster last said
+	expectedAt time.Time // since when a report has been owed, or zero
+}
+
+// Expect is told whether the roster says that the cluster is archived, and whether any peer has had a report.
+// Once the roster no longer says so, the reports until then are forgotten.
+func (h *ArchiveHealth) Expect(archived, peerHears bool, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.archived && !archived {
+		h.heardAt, h.best = time.Time{}, nil
+	}
+	h.archived, h.expectedAt = archived, cmp.Or(h.expectedAt, now)
+	if !archived || peerHears {
+		h.expectedAt = time.Time{}
+	}
 }
 
 // Note takes a report. Of several archivers, the furthest on counts.
@@ -26,18 +43,18 @@ func (h *ArchiveHealth) Note(report *api.ArchiveReport, now time.Time) {
 	}
 }
 
-// Vitals describes the archive of the replica's history, or returns nil if no archiver has reported.
+// Vitals describes the archive of the replica's history, or returns nil if no archiver has reported or is expected to.
 // It is overdue once its newest moment is a minute older than the archiver meant it to be.
 func (h *ArchiveHealth) Vitals(history uint64, now time.Time) *api.ArchiveVitals {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.best == nil {
+	if h.best == nil && h.expectedAt.IsZero() {
 		return nil
 	}
-	v := &api.ArchiveVitals{Age: int64(now.Sub(h.heardAt)), BackupsFailing: h.best.BackupsFailing}
-	if h.best.Newest != nil && h.best.History == history {
+	v := &api.ArchiveVitals{Age: int64(now.Sub(cmp.Or(h.heardAt, h.expectedAt))), BackupsFailing: h.best.GetBackupsFailing(), Unheard: h.best == nil}
+	if h.best.GetNewest() != nil && h.best.History == history {
 		v.Newest, v.Age = h.best.Newest, int64(now.Sub(time.UnixMicro(h.best.Newest.UnixMicros)))
 	}
-	v.Overdue = time.Duration(v.Age-h.best.FlushEvery) > time.Minute
+	v.Overdue = time.Duration(v.Age-h.best.GetFlushEvery()) > time.Minute
 	return v
 }

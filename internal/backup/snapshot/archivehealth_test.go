@@ -30,3 +30,23 @@ func TestAnArchiveIsOverdueAMinuteAfterItsFlushWas(t *testing.T) {
 	check(1, time.Hour+121*time.Second, 9, true)
 	check(2, time.Hour, 0, true)
 }
+
+// B2313
+func TestAnArchiveThatIsExpectedIsOverdueWithoutAReport(t *testing.T) {
+	var h ArchiveHealth
+	now := time.Unix(1_800_000_000, 0)
+	check := func(archived, peerHears, overdue bool) {
+		t.Helper()
+		h.Expect(archived, peerHears, now)
+		now = now.Add(61 * time.Second)
+		if v := h.Vitals(1, now); v.GetOverdue() != overdue {
+			t.Errorf("archived %v, heard by a peer %v: %v", archived, peerHears, v)
+		}
+	}
+	check(false, false, false)
+	check(true, true, false)
+	check(true, false, true)
+	h.Note(new(api.ArchiveReport), now)
+	check(true, true, true)
+	check(false, false, false)
+}

@@ -45,7 +45,8 @@ type Figures struct {
 	// BackupsFailing says that a scheduled backup has failed, hung or is overdue. BackedUpAt is when the newest began, or zero.
 	BackupsFailing bool
 	BackedUpAt     time.Time
-	Archive        *api.ArchiveVitals // nil unless an archiver has reported
+	Archive        *api.ArchiveVitals // nil unless an archiver has reported, or should have
+	Archived       bool               // as the roster says
 
 	Pending                       int // writes taken and not answered
 	Compacted                     int64

@@ -38,6 +38,9 @@ type Entry struct {
 	ClockMicros int64 `protobuf:"varint,220,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	// From cluster version 4: that jump adds exactly so much, as the operator who accepted a risk has asked.
 	ExactBump int64 `protobuf:"varint,300,opt,name=exact_bump,json=exactBump,proto3" json:"exact_bump,omitempty"`
+	// The leader's time of day when it proposed this entry, so after its commands were sent and before any was answered.
+	// It changes nothing in the state, and dates the entry in an archive. Leaders of release 0.6 leave it out.
+	ProposedMicros int64 `protobuf:"fixed64,14,opt,name=proposed_micros,json=proposedMicros,proto3" json:"proposed_micros,omitempty"`
 	// The keys have used up the leader's memory budget: commands that would grow them are refused.
 	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	// The most keys that the ranges of one command may cover. Zero means any number.
@@ -150,6 +153,13 @@ func (x *Entry) GetClockMicros() int64 {
 func (x *Entry) GetExactBump() int64 {
 	if x != nil {
 		return x.ExactBump
+	}
+	return 0
+}
+
+func (x *Entry) GetProposedMicros() int64 {
+	if x != nil {
+		return x.ProposedMicros
 	}
 	return 0
 }
@@ -325,6 +335,7 @@ type Roster struct {
 	ClusterVersion uint32       `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // as in package version; zero counts as the first
 	RejoinMarks    *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`           // those of the leader that made it, from cluster version 3
 	Swaps          *api.Swaps   `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`                                          // from cluster version 4
+	Archived       bool         `protobuf:"varint,241,opt,name=archived,proto3" json:"archived,omitempty"`                                   // from cluster version 5: an archiver has reported, and no operator has retired it since
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -413,6 +424,13 @@ func (x *Roster) GetSwaps() *api.Swaps {
 		return x.Swaps
 	}
 	return nil
+}
+
+func (x *Roster) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
 }
 
 // A Lineage identifies a history up to one entry. Package lineage explains it.
@@ -1497,7 +1515,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\xad\x06\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\x1a\x12api/standbys.proto\"\xd6\x06\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1506,7 +1524,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\"\n" +
 	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x1e\n" +
 	"\n" +
-	"exact_bump\x18\xac\x02 \x01(\x03R\texactBump\x12\x19\n" +
+	"exact_bump\x18\xac\x02 \x01(\x03R\texactBump\x12'\n" +
+	"\x0fproposed_micros\x18\x0e \x01(\x10R\x0eproposedMicros\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
 	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12'\n" +
 	"\x0fdivide_sessions\x184 \x01(\bR\x0edivideSessions\x12\x19\n" +
@@ -1524,7 +1543,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd3\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf0\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -1533,7 +1552,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x12@\n" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12,\n" +
-	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\"\x85\x04\n" +
+	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12\x1b\n" +
+	"\barchived\x18\xf1\x01 \x01(\bR\barchived\"\x85\x04\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +

@@ -213,6 +213,12 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ProposedMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProposedMicros))
+		i--
+		dAtA[i] = 0x71
+	}
 	if len(m.Rejoins) > 0 {
 		for iNdEx := len(m.Rejoins) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -343,6 +349,18 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Archived {
+		i--
+		if m.Archived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Swaps != nil {
 		if vtmsg, ok := interface{}(m.Swaps).(interface {
@@ -1483,6 +1501,9 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.Rejoins) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Rejoins)*8)) + len(m.Rejoins)*8
 	}
+	if m.ProposedMicros != 0 {
+		n += 9
+	}
 	if m.Change != nil {
 		l = m.Change.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1600,6 +1621,9 @@ func (m *Roster) SizeVT() (n int) {
 			l = proto.Size(m.Swaps)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Archived {
+		n += 3
 	}
 	if m.RejoinMarks != nil {
 		l = m.RejoinMarks.SizeVT()
@@ -2167,6 +2191,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejoins", wireType)
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposedMicros", wireType)
+			}
+			m.ProposedMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProposedMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Change", wireType)
@@ -2918,6 +2952,26 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Archived = bool(v != 0)
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)

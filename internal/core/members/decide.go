@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -24,7 +25,7 @@ var (
 // Changes reports whether op asks for a change of the roster.
 func Changes(op api.Op) bool {
 	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE ||
-		op == api.Op_OP_FINALIZE_UPGRADE || op == api.Op_OP_STANDBY_ADD || op == api.Op_OP_SWAP
+		op == api.Op_OP_FINALIZE_UPGRADE || op == api.Op_OP_STANDBY_ADD || op == api.Op_OP_SWAP || op == api.Op_OP_SET_ARCHIVED
 }
 
 // A View is what the leader knows of the members just now.
@@ -83,6 +84,7 @@ type request struct {
 	votes    *bool // as in api.MemberRemoveExtension
 	atLeast  uint32
 	swap     *api.SwapRequest
+	archived bool
 }
 
 // Check does the validation of a change that needs no roster.
@@ -110,6 +112,12 @@ func parse(op api.Op, body []byte) (r request, err error) {
 	case api.Op_OP_SWAP:
 		r.swap, err = parseSwap(body)
 		return r, err
+	case api.Op_OP_SET_ARCHIVED:
+		m := new(api.SetArchivedRequest)
+		if proto.Unmarshal(body, m) != nil {
+			return r, errMalformed
+		}
+		return request{archived: m.Archived}, nil
 	default:
 		m, seen := new(pb.MemberRemoveRequest), new(api.MemberRemoveExtension) // a promotion looks the same
 		if proto.Unmarshal(body, m) != nil || proto.Unmarshal(body, seen) != nil {
@@ -142,6 +150,8 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	m := Find(next, r.id)
 	var response proto.Message
 	switch {
+	case op == api.Op_OP_SET_ARCHIVED:
+		next.Archived, response = r.archived, new(emptypb.Empty)
 	case op == api.Op_OP_SWAP:
 		err = decideSwap(next, r.swap, view)
 		response = &api.SwapResponse{Swaps: next.Swaps}

@@ -136,7 +136,7 @@ func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision
 	}
-	e.MaxCost = r.limits.MaxCost
+	e.MaxCost, e.ProposedMicros = r.limits.MaxCost, r.cfg.TimeOfDay()
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	if e.ClockMicros = clockForJump(r.view(), r.cfg.TimeOfDay, r.log); e.ClockMicros != 0 {
 		e.ExactBump = r.election.ExactBump(r.view())

@@ -66,7 +66,7 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 	case api.Op_OP_LEASE_RENEW:
 		w.renew(r.First)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE, api.Op_OP_FINALIZE_UPGRADE,
-		api.Op_OP_STANDBY_ADD, api.Op_OP_SWAP:
+		api.Op_OP_STANDBY_ADD, api.Op_OP_SWAP, api.Op_OP_SET_ARCHIVED:
 		return s.changeMembers()
 	case api.Op_OP_ALARM:
 		err = w.alarm(r)

@@ -20,7 +20,7 @@ import (
 func isAdministrative(c *api.Command) bool {
 	switch c.Op {
 	case api.Op_OP_COMPACT, api.Op_OP_QUOTA_SET, api.Op_OP_QUOTA_REMOVE, api.Op_OP_FINALIZE_UPGRADE, api.Op_OP_STANDBY_ADD, api.Op_OP_SWAP,
-		api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
+		api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE, api.Op_OP_SET_ARCHIVED:
 		return true
 	case api.Op_OP_ALARM:
 		return decode[pb.AlarmRequest](c.Body).Action != pb.AlarmRequest_GET
@@ -124,6 +124,8 @@ func memberDetails(c *api.Command) Details {
 		return Details{"member": ID(decode[pb.MemberRemoveRequest](c.Body).ID)}
 	case api.Op_OP_FINALIZE_UPGRADE:
 		return Details{"at_least": ifSet(decode[api.FinalizeRequest](c.Body).AtLeast)}
+	case api.Op_OP_SET_ARCHIVED:
+		return Details{"archived": fmt.Sprint(decode[api.SetArchivedRequest](c.Body).Archived)}
 	case api.Op_OP_SWAP:
 		r := decode[api.SwapRequest](c.Body)
 		details := Details{"from": ID(r.From), "to": ID(r.To), "delay": ifSet(time.Duration(r.DelayMs) * time.Millisecond)}

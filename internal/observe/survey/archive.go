@@ -13,6 +13,8 @@ type Archive struct {
 	Revision int64     `json:"revision"`
 	Time     time.Time `json:"time,omitzero"`
 	Age      float64   `json:"age_s"`
+	// Unheard says that the cluster has had an archive, but no archiver has reported since the replicas started.
+	Unheard bool `json:"unheard,omitempty"`
 }
 
 // archiveOf believes the member that has heard of the newest moment. It returns nil if none has heard of an archiver.
@@ -27,12 +29,15 @@ func archiveOf(witness *api.Status) *Archive {
 	case best == nil:
 		return nil
 	case best.Newest == nil:
-		return new(Archive)
+		return &Archive{Unheard: best.Unheard}
 	}
-	return &Archive{best.Newest.Revision, time.UnixMicro(best.Newest.UnixMicros).UTC(), roundSeconds(max(best.Age, 0))}
+	return &Archive{best.Newest.Revision, time.UnixMicro(best.Newest.UnixMicros).UTC(), roundSeconds(max(best.Age, 0)), false}
 }
 
 func (a *Archive) String() string {
+	if a.Unheard {
+		return "The cluster is meant to be archived, but no archiver has reported to it."
+	}
 	if a.Revision == 0 {
 		return "The archive has no whole backup yet."
 	}

@@ -15,7 +15,7 @@ import (
 func (g *generation) archiveService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
 		ServiceName: api.ArchiveService,
-		Methods:     []grpc.MethodDesc{operation(g, path.Base(api.ArchiveReportTo), g.noteArchive)},
+		Methods:     []grpc.MethodDesc{operation(g, path.Base(api.ArchiveReportTo), g.noteArchive), g.command(path.Base(api.ArchiveSet), api.Op_OP_SET_ARCHIVED)},
 		Streams:     []grpc.StreamDesc{g.stream(path.Base(api.ArchiveLog), false, g.sendLog)},
 	}
 }

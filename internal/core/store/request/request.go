@@ -177,7 +177,7 @@ func (r *Request) parseAnySize(op api.Op, body []byte, limits Limits) (Kind, err
 	case api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST:
 		return Read, r.parseNumbers(body)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE, api.Op_OP_FINALIZE_UPGRADE,
-		api.Op_OP_STANDBY_ADD, api.Op_OP_SWAP:
+		api.Op_OP_STANDBY_ADD, api.Op_OP_SWAP, api.Op_OP_SET_ARCHIVED:
 		return Write, members.Check(op, body)
 	case api.Op_OP_QUOTA_SET, api.Op_OP_QUOTA_REMOVE:
 		_, err := quota.Parse(op, body)
