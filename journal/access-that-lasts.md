@@ -27,6 +27,7 @@ What R shows is bounded. Its users and its keys come from one prefix of the log,
 
 **Tried.** etcd needs a quorum for a login, and a replica here does not, so a user whose password has been changed can still log in at R. Refusing such logins for all but root takes two lines, and the 13 tests of logins, tokens and cut-off replicas that were run passed with it.
 It was not kept. Whoever knew the password could have kept a token in use, so it stops nobody who means harm, and it would end the serializable reads of every client that starts during an outage.
+It was [made later](bugs/b2335-old-password-logs-in.md), since a right answer outranks those reads.
 
 ## A stolen simple token
 

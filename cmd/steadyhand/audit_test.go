@@ -17,6 +17,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
@@ -160,6 +162,39 @@ func TestTheAuditLogHasWritesAndDenialsByEveryRoute(t *testing.T) {
 		if strings.Contains(string(text), unwanted) {
 			t.Errorf("the log has %q:\n%s", unwanted, text)
 		}
+	}
+}
+
+// B2332, B2333.
+func TestTheAuditLogNamesAnArchiverAndMarksAKeptResult(t *testing.T) {
+	t.Parallel()
+	c, file := startAudited(t)
+	ctx := patient(t)
+	for user, outcome := range map[string]string{"root": "ok", "a": "denied"} {
+		conn := c.login(clientv3.New, user, c.Endpoints()[0]).ActiveConnection()
+		stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, api.ArchiveLog)
+		must(t, err)
+		_ = stream.SendMsg(new(api.LogRequest)) // A denial may come first.
+		if line := file.await(t, "ArchiveLog "+user+" "+outcome); !strings.HasPrefix(line.Client, "127.") {
+			t.Errorf("the line is %+v", line)
+		}
+		_ = conn.Invoke(ctx, api.ArchiveReportTo, new(api.ArchiveReport), new(api.ArchiveReportResponse))
+	}
+	file.await(t, "ArchiveReport a denied")
+
+	// Only the native protocol lets two different requests have one identity.
+	login, err := c.login(clientv3.New, "b", c.Endpoints()[0]).Authenticate(ctx, "b", "b")
+	must(t, err)
+	known, err := client.Inspect(ctx, c.Endpoints()[0], nil)
+	must(t, err)
+	send := func(op api.Op, request proto.Message) {
+		body, _ := proto.Marshal(request)
+		membersTold(t, c.Endpoints()[0], &api.Command{Op: op, Body: body, Credential: []byte(login.Token), Session: 7, Sequence: 1, Born: known.Applied})
+	}
+	send(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("/b/x")})
+	send(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("/a/in/k")})
+	if line := file.await(t, "DeleteRange b unknown key=/a/in/k"); !line.Repeated || file.await(t, "Put b ok put /b/x").Repeated {
+		t.Errorf("the line is %+v", line)
 	}
 }
 

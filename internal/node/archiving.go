@@ -29,11 +29,12 @@ const (
 
 var errTooManyArchivers = status.Error(codes.ResourceExhausted, "steadyhand: this replica is already sending its log to several archivers")
 
-func (n *node) SendLog(ctx context.Context, credential []byte, req *api.LogRequest, send func(*api.LogPiece) error) (err error) {
-	defer n.auditor.Begin(ctx, "ArchiveLog", credential, nil)(&err)
+func (n *node) SendLog(ctx context.Context, credential []byte, req *api.LogRequest, send func(*api.LogPiece) error) error {
+	audit := n.auditor.Begin(ctx, "ArchiveLog", credential, nil)
 	credential = n.resolved(credential)
 	permit := func() error { return n.replica.RequireRoot(credential) }
-	if err := n.admit(ctx, permit); err != nil {
+	err := n.admit(ctx, permit)
+	if audit(&err); err != nil { // The line does not wait for the stream's end, which may be months away.
 		return err
 	}
 	defer n.logStreams.Add(-1)

@@ -150,6 +150,10 @@ type Answer struct {
 	Congested bool
 	// NotRun and Conclusive are as in api.Answer.
 	NotRun, Conclusive bool
+	// Logged is the command whose run gave a write's result, if that is known. It has the call's identity, and is valid only during Done.
+	Logged *api.Command
+	// Kept says that the result is of an earlier run of some command with that identity.
+	Kept bool
 	// Unconfirmed, with a token, says that no quorum has confirmed the users that it rests on.
 	Unconfirmed bool
 	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.

@@ -37,7 +37,7 @@ func (f *Frontend) TakeLookup(v View, lookup state.Lookup) {
 	}
 	f.tally.Duplicates++
 	a := loggedAnswer(lookup.Result)
-	a.Index = f.view.Applied
+	a.Index, a.Kept = f.view.Applied, true
 	if queuedAt := asked.cameAt - asked.call.Queued; asked.call.Tracing.WantsTiming(f.view.Now-queuedAt, len(a.Body)) {
 		a.Timing = new(f.cfg.Timing.LocalRead(timing.Stamps{Queued: queuedAt, Taken: asked.cameAt}, f.view.Now))
 	}

@@ -91,6 +91,7 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 	default:
 		f.calls.remove(c)
 		a := c.answerFor(result)
+		a.Logged, a.Kept = b.Commands[i], result.Kept
 		tooOld := result.Err == api.ErrForgotten && f.sawNoCopyRun(c, b.Commands[i])
 		// A later copy would run if the session's owner had been deleted by then.
 		notOwner := result.Err == api.ErrNotOwner && !c.mayHaveRun

@@ -107,7 +107,9 @@ func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal er
 	return result
 }
 
-func resultFrom(kept session.Result) Result { return Result{Body: kept.Body, Err: kept.Err} }
+func resultFrom(kept session.Result) Result {
+	return Result{Body: kept.Body, Err: kept.Err, Kept: true}
+}
 
 // payer says who is charged for the result of a user's command, even in a session that a frontend has lent.
 func (s *Store) payer(user *auth.User) uint32 {

@@ -46,6 +46,8 @@ type Result struct {
 	Excess int64
 	// Needed, with ErrDeferred, is the least that the command costs. It was counted only until that proved too much.
 	Needed int
+	// Kept says that the command did not run now, and that this is what its session has for its identity.
+	Kept bool
 
 	unbuilt bool // the response would have been too large to keep
 }

@@ -196,7 +196,7 @@ func TestDenialsAreHeldToTheirRate(t *testing.T) {
 func TestEveryOperationCanBeDescribed(t *testing.T) {
 	for number := range int32(300) {
 		for _, body := range []string{"", "\xff\xff", "\x0a\x01x\x12\x01y"} {
-			if line := describe(&api.Command{Op: api.Op(number), Body: []byte(body)}); line.Action == "" {
+			if line := (&Auditor{limits: request.Limits{Bytes: 100, TxnOps: 1}}).describe(&api.Command{Op: api.Op(number), Body: []byte(body)}); line.Action == "" {
 				t.Errorf("operation %d has no name", number)
 			}
 		}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -54,19 +55,25 @@ func (a *Auditor) AddFigures(f *service.Figures) {
 type caller struct {
 	name        string
 	known, root bool // With authentication off everyone is both.
+
+	users *auth.State // as they were then
+	user  *auth.User
 }
 
 func (a *Auditor) identify(resolved []byte) caller {
-	user, err := a.replica.RecentAuth().Identify(resolved)
+	users := a.replica.RecentAuth()
+	user, err := users.Identify(resolved)
 	if err != nil {
 		certified, _ := api.Vouched(resolved)
 		if claim, ok := service.ParseClaim(resolved); ok {
 			certified = claim.Name
 		}
-		return caller{name: escape(certified)}
+		return caller{name: escape(certified), users: users}
 	}
-	return caller{name: escape(user.Name()), known: true, root: user.Unlimited()}
+	return caller{name: escape(user.Name()), known: true, root: user.Unlimited(), users: users, user: user}
 }
+
+func (c caller) mayWrite(key, end []byte) bool { return c.known && c.users.MayWrite(c.user, key, end) }
 
 // A pending is a call that has yet to be answered.
 type pending struct {
@@ -75,8 +82,8 @@ type pending struct {
 	// The rest is unset for a call that is logged only if it is denied.
 	line    *Line
 	class   class
-	changes *branches
-	caller  caller // at the start, since the call may void its own token
+	changes *branches // nil for a write whose caller may not make it, which is not worth describing
+	caller  caller    // at the start, since the call may void its own token
 }
 
 // Track has a client's call logged when it is answered, if it deserves a line. It must come before the backend has the call.
@@ -90,20 +97,20 @@ func (a *Auditor) track(call *service.Call) {
 	c, p := call.Command, pending{call: call}
 	switch c.Op {
 	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN:
-		if p.changes = a.log.prefixes.changesOf(c, a.limits); p.changes != nil {
-			p.line, p.class = &Line{Action: actionOf(c.Op)}, writes
-		}
+		a.log.prefixes.ifWritten(c, a.limits, func(success, failure []request.Operation) {
+			p.line, p.class, p.caller = &Line{Action: actionOf(c.Op)}, writes, a.identify(a.replica.Resolve(c.Credential))
+			if a.log.prefixes.allWrites(p.caller.mayWrite, success, failure) {
+				p.changes = a.log.prefixes.branchesOf(success, failure)
+			}
+		})
 	case api.Op_OP_LEASE_REVOKE: // Only the store knows the lease's keys, so any revoke may concern the prefixes.
 		if len(a.log.prefixes) > 0 {
-			p.line, p.class = describe(c), writes
+			p.line, p.class, p.caller = a.describe(c), writes, a.identify(a.replica.Resolve(c.Credential))
 		}
 	default:
 		if !isEveryday(c) && isAdministrative(c) {
-			p.line, p.class = describe(c), administration
+			p.line, p.class, p.caller = a.describe(c), administration, a.identify(a.replica.Resolve(c.Credential))
 		}
-	}
-	if p.line != nil {
-		p.caller = a.identify(a.replica.Resolve(c.Credential))
 	}
 	if p.line != nil || !isEveryday(c) {
 		a.await(p)
@@ -157,13 +164,18 @@ func (a *Auditor) answered(p *pending, answer service.Answer) {
 	if outcome != Denied && (line == nil || answer.Outcome == service.Refused) || isProbe(c, answer.Err) {
 		return
 	}
-	if line == nil {
-		line = describe(c)
-	}
 	if c.Op == api.Op_OP_AUTHENTICATE {
 		p.caller.name = a.existingUser(firstName(c.Body))
 	} else if !p.caller.known { // The users may have caught up with its token meanwhile.
 		p.caller = a.identify(c.Credential)
+	}
+	repeated := outcome == OK && isAnotherCallsResult(c, answer)
+	permitted := outcome != Denied && a.isPermitted(p, outcome == OK && !repeated)
+	if line == nil || p.class == writes && p.changes == nil {
+		line = a.describe(c)
+	}
+	if line.Repeated = repeated; repeated && !permitted {
+		outcome = Unknown
 	}
 	if outcome == OK {
 		line.Revision = feeds.RevisionOf(answer.Body)
@@ -178,7 +190,35 @@ func (a *Auditor) answered(p *pending, answer service.Answer) {
 			return
 		}
 	}
+	if !permitted { // Anyone can send a command that ends before its caller is checked, so its line must not take the room of others.
+		p.class = denials
+	}
 	a.add(p.class, line, p.caller, p.call.From, outcome, answer.Err)
+}
+
+// isAnotherCallsResult reports whether an answer may be that of another request, whose identity the command shares.
+func isAnotherCallsResult(c *api.Command, a service.Answer) bool {
+	return a.Kept || a.Logged != nil && (a.Logged.Op != c.Op || !bytes.Equal(a.Logged.Body, c.Body))
+}
+
+// isPermitted reports whether a call's sender had the right to make it, as is certain if it ran. If so, it sees that p has its changes.
+func (a *Auditor) isPermitted(p *pending, ran bool) bool {
+	c := p.call.Command
+	switch {
+	case p.changes != nil:
+		return true
+	case p.class == administration, c.Op == api.Op_OP_LEASE_REVOKE:
+		return ran || p.caller.root
+	}
+	if ran || p.caller.users != a.replica.RecentAuth() { // The right may have been granted just before the call.
+		now := a.identify(c.Credential)
+		a.log.prefixes.ifWritten(c, a.limits, func(success, failure []request.Operation) {
+			if ran || a.log.prefixes.allWrites(now.mayWrite, success, failure) {
+				p.changes = a.log.prefixes.branchesOf(success, failure)
+			}
+		})
+	}
+	return p.changes != nil
 }
 
 // existingUser hides any other name, which may be a password that was typed in the wrong place.
@@ -228,11 +268,6 @@ func (a *Auditor) add(c class, line *Line, by caller, from service.Sender, outco
 		line.Error = escape(status.Convert(err).Message())
 	}
 	maps.DeleteFunc(line.Details, func(_, text string) bool { return text == "" })
-	// Anyone can send a command that fails before its caller is checked, so such lines must not take the room of root's.
-	entitled := by.root || by.known && (c == writes || outcome == Unknown)
-	if outcome == Denied || outcome != OK && !entitled {
-		c = denials
-	}
 	a.log.add(c, line)
 }
 
@@ -258,7 +293,11 @@ func (a *Auditor) Begin(ctx context.Context, action string, credential []byte, d
 		case ctx.Err() != nil, status.Code(err) == codes.Unavailable: // The wait has ended, and perhaps not the action.
 			outcome = Unknown
 		}
-		a.add(administration, line, by, from, outcome, err)
+		if outcome == OK || outcome != Denied && by.root {
+			a.add(administration, line, by, from, outcome, err)
+		} else {
+			a.add(denials, line, by, from, outcome, err)
+		}
 	}
 }
 

@@ -44,25 +44,44 @@ type step struct {
 	nested *branches
 }
 
-// changesOf returns nil, without allocating, unless a put, a delete or a transaction may write under a prefix.
-func (p prefixes) changesOf(c *api.Command, limits request.Limits) *branches {
+// ifWritten passes on the branches of a put, a delete or a transaction that may write under a prefix. Otherwise it allocates nothing.
+func (p prefixes) ifWritten(c *api.Command, limits request.Limits, use func(success, failure []request.Operation)) {
 	if len(p) == 0 {
-		return nil
+		return
 	}
 	if c.Op == api.Op_OP_PUT {
 		if key, _ := request.Subject(c.Op, c.Body); !p.overlap(key, nil) {
-			return nil
+			return
 		}
 	}
 	r := request.Borrow()
 	defer r.Release()
 	if _, err := r.Parse(c.Op, c.Body, limits); err != nil {
-		return nil // The replica refuses it for the same reason.
+		return // The replica refuses it for the same reason.
 	}
-	if c.Op == api.Op_OP_TXN {
-		return p.branchesOf(r.Txn.Success, r.Txn.Failure)
+	success, failure := r.Txn.Success, r.Txn.Failure
+	if c.Op != api.Op_OP_TXN {
+		success, failure = []request.Operation{r.Op}, nil
 	}
-	return p.branchesOf([]request.Operation{r.Op}, nil)
+	if !p.allWrites(func(_, _ []byte) bool { return false }, success, failure) {
+		use(success, failure)
+	}
+}
+
+// allWrites reports whether every put and delete under a prefix passes a test of its key or range.
+func (p prefixes) allWrites(pass func(key, end []byte) bool, branches ...[]request.Operation) bool {
+	for _, operations := range branches {
+		for i := range operations {
+			o := &operations[i]
+			switch {
+			case o.Kind == request.OpPut && p.overlap(o.Key, nil) && !pass(o.Key, nil),
+				o.Kind == request.OpDelete && p.overlap(o.Key, o.End) && !pass(o.Key, o.End),
+				o.Kind == request.OpTxn && !p.allWrites(pass, o.Txn.Success, o.Txn.Failure):
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (p prefixes) branchesOf(success, failure []request.Operation) *branches {

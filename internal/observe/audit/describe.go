@@ -40,11 +40,14 @@ func actionOf(op api.Op) string {
 	return cmp.Or(strings.Join(words, ""), "Unknown")
 }
 
-// describe returns a line with a command's action and details.
-func describe(c *api.Command) *Line {
-	line := &Line{Action: actionOf(c.Op), Details: detailsOf(c)}
+// describe returns a line with a command's action. It has the details only of a request that is within the limits, since decoding
+// any other could cost far more than refusing it.
+func (a *Auditor) describe(c *api.Command) *Line {
+	line := &Line{Action: actionOf(c.Op)}
 	if c.Op == api.Op_OP_AUTHORIZE {
 		line.Action = cmp.Or(escape(service.GuardedAction(c.Body)), line.Action)
+	} else if _, err := request.Check(c.Op, c.Body, a.limits); err == nil {
+		line.Details = detailsOf(c)
 	}
 	return line
 }
@@ -151,6 +154,9 @@ func ifSet[T comparable](value T) string {
 func joinURLs(urls []string) string {
 	var joined []byte
 	for _, text := range urls {
+		if len(text) > textBytes {
+			continue
+		}
 		if u, err := url.Parse(text); err == nil {
 			joined = fmt.Appendf(joined, ",%s://%s", u.Scheme, u.Host)
 		}

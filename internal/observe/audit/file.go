@@ -2,6 +2,8 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"os"
 	"slices"
@@ -41,14 +43,14 @@ func (f *file) open() error {
 		return errors.Join(err, out.Close())
 	}
 	var first []byte
-	end := f.lastBytes(info)
+	end := f.lastBytes(info, lineBytes)
 	if len(end) > 0 && !bytes.HasSuffix(end, []byte("\n")) {
 		first = []byte("\n")
 	}
 	if f.begun {
 		first = append(first, f.encode(&Line{Time: time.Now(), Action: "Reopen"})...)
 	} else if len(end) > 0 && !bytes.HasSuffix(end, []byte(`"action":"Stop"}`+"\n")) {
-		gap := &Line{Time: time.Now(), Action: "Gap", Since: info.ModTime().UTC(), Error: "the last run ended without writing all its lines"}
+		gap := &Line{Time: time.Now(), Action: "Gap", Since: f.lastLineTime(info), Error: "the last run ended without writing all its lines"}
 		first = append(first, f.encode(gap)...)
 	}
 	f.out, f.info, f.begun, f.written = out, info, true, false
@@ -56,17 +58,30 @@ func (f *file) open() error {
 	return nil
 }
 
-// lastBytes returns the end of a regular file. If that cannot be read it returns zeros, which pass for no clean stop.
-func (f *file) lastBytes(info os.FileInfo) []byte {
+// lastBytes returns up to so much of the end of a regular file. If that cannot be read it returns zeros, which pass for no clean stop.
+func (f *file) lastBytes(info os.FileInfo, most int64) []byte {
 	if !info.Mode().IsRegular() {
 		return nil
 	}
-	end := make([]byte, min(info.Size(), lineBytes))
+	end := make([]byte, min(info.Size(), most))
 	if in, err := os.Open(f.path); err == nil {
 		_, _ = in.ReadAt(end, info.Size()-int64(len(end)))
 		_ = in.Close()
 	}
 	return end
+}
+
+// lastLineTime returns the time from which lines may be missing, or zero if no whole line tells. The file's
+// time of modification would not do, since a write that fails for want of space sets it too.
+func (f *file) lastLineTime(info os.FileInfo) time.Time {
+	for _, text := range slices.Backward(bytes.Split(f.lastBytes(info, queueBytes), []byte("\n"))) {
+		var line Line
+		// A line that a process adds of its own accord may have overtaken lines that were lost.
+		if json.Unmarshal(text, &line) == nil && line.Action != "Reopen" {
+			return cmp.Or(line.Since, line.Time)
+		}
+	}
+	return time.Time{}
 }
 
 // wasRotated reports whether the open file has been renamed, removed or emptied.

@@ -16,8 +16,10 @@ type Line struct {
 	Outcome  Outcome   `json:"outcome,omitempty"`
 	Error    string    `json:"error,omitempty"`
 	Revision int64     `json:"revision,omitempty"`
-	Details  Details   `json:"details,omitempty"`
-	Changes  []Change  `json:"changes,omitempty"`
+	// Repeated says that the call was answered with the result of an earlier one, whose request ID it had.
+	Repeated bool     `json:"repeated,omitempty"`
+	Details  Details  `json:"details,omitempty"`
+	Changes  []Change `json:"changes,omitempty"`
 	// Since and Lost are a gap's. Lost counts lines by their class, and is absent if a crash has lost the count too.
 	Since time.Time         `json:"since,omitzero"`
 	Lost  map[string]uint64 `json:"lost,omitempty"`

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
 )
 
@@ -73,6 +74,21 @@ func TestTheLogIsBoundedAndCountsWhatItLeavesOut(t *testing.T) {
 	}
 	if f := o.Figures(); f.Slow != 2000 || f.Kinds[service.WriteCall].Stage(service.StageSync).Count() != 2000 {
 		t.Errorf("%d calls were slow, and %d are in a stage that they skipped", f.Slow, f.Kinds[service.WriteCall].Stage(service.StageSync).Count())
+	}
+}
+
+// B2334.
+func TestWhatAStrangerSaysOfItsAgeHidesNoSlowCall(t *testing.T) {
+	o, _ := newObserver(false)
+	for i := range 2 * activity.NotableASecond {
+		forged := putFrom(2+i, "forged")
+		forged.Tenant = share.Unauthenticated
+		o.serve(forged, time.Hour)
+	}
+	o.serve(putFrom(1, "victim"), slowTime)
+	o.endSecond(arrival.Now())
+	if slow := o.slowCalls(0).Slow; len(slow) != 1 || slow[0].Client != "192.0.2.1:1" {
+		t.Errorf("the slow calls are %v", slow)
 	}
 }
 

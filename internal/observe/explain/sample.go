@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/arrival"
 	"github.com/quarrystone/steadyhand/internal/base/callstats"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/observe/activity"
 )
 
@@ -34,6 +35,9 @@ func (o *Observer) Begin(c *service.Call, arrivedAt time.Duration) *service.Trac
 	}
 	t, now := &c.Tracing, arrival.Now()
 	arrivedAt = min(cmp.Or(arrivedAt, now), now)
+	if c.Tenant == share.Unauthenticated {
+		t.Client = 0 // Only its sender says how old it is.
+	}
 	t.Began, t.Socket, t.SlowAfter = arrivedAt-t.Client, now-arrivedAt, time.Duration(o.slowAfter.Load())
 	t.Weight, t.Exported = o.stripes[c.Client%callstats.Stripes].sample(), o.cfg.Spans.Samples(t.Parent)
 	if t.Outstanding(t.Age(), 0) {

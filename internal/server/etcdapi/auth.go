@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tunnel"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
@@ -186,30 +187,37 @@ func secondChance(s *h2.Stream) (rest time.Duration, given bool) {
 	return v.restEnds.Sub(now), v.refusals <= secondChances
 }
 
-// guard returns the check that comes before a method, if any. Commands and watches need none, since
-// the store checks them. As in etcd the cluster's affairs are for root, but for a few looks at it.
-func guard(serviceName, method string) func(context.Context, service.Backend, []byte) service.Answer {
-	switch {
-	case serviceName != "etcdserverpb.Maintenance" && serviceName != "etcdserverpb.Cluster":
+// A guard checks a call's credential, at its user's rate, and has a denial audited.
+type guard func(context.Context, service.Backend, []byte) service.Answer
+
+// guardOf returns the guard that comes before a method, if any. As in etcd the cluster's affairs are for
+// root, but for a few looks at it. So is any service that is not named here.
+func guardOf(serviceName, method string) guard {
+	switch serviceName {
+	case "etcdserverpb.KV", "etcdserverpb.Watch", "etcdserverpb.Lease", "etcdserverpb.Auth", "v3lockpb.Lock", "v3electionpb.Election", tunnel.Service:
+		return nil // They are made of commands and watches, which the store checks.
+	case "grpc.health.v1.Health":
 		return nil
-	case method == "Status" || method == "MemberList" || method == "Alarm": // raising or clearing one is a command
+	}
+	if method == "Status" || method == "MemberList" || method == "Alarm" { // raising or clearing one is a command
 		return service.RequireUser
 	}
 	return service.RequireRoot
 }
 
-// guarded returns a service whose handlers apply guard, and pin their credentials if they can
+// guarded returns a service whose handlers apply their guards, and pin their credentials if they can
 // last. Interceptors would not do, since local calls bypass them.
 func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	out := *desc
 	out.Methods, out.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
+	actionPrefix := map[string]string{api.ArchiveService: "Archive"}[desc.ServiceName]
 	enter := func(ctx context.Context, method string) (context.Context, error) {
 		ctx = s.pinCredential(ctx)
 		if service.IsDoubtedToken(s.credentialOf(ctx)) { // which it would stay, however long the call tried
 			return ctx, api.ErrDoubtedToken
 		}
-		if check := guard(desc.ServiceName, method); check != nil {
-			ctx = service.WithAction(ctx, senderOf(ctx), method)
+		if check := guardOf(desc.ServiceName, method); check != nil {
+			ctx = service.WithAction(ctx, senderOf(ctx), actionPrefix+method)
 			a := check(ctx, s.backend, s.credentialOf(ctx))
 			if a.Err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
 				return ctx, errTryElsewhere
@@ -219,7 +227,7 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 		return ctx, nil
 	}
 	for i, m := range desc.Methods {
-		if guard(desc.ServiceName, m.MethodName) == nil && strings.HasPrefix(desc.ServiceName, "etcdserverpb.") {
+		if guardOf(desc.ServiceName, m.MethodName) == nil && strings.HasPrefix(desc.ServiceName, "etcdserverpb.") {
 			continue // a single command
 		}
 		out.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {

@@ -181,7 +181,7 @@ func fail(call *service.Call, err error, current bool) {
 }
 
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
-// replica knows them, since an operator must be able to log in to a cluster that is stuck. A token
+// replica knows them, since root must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
 func (d *Authenticator) state(ctx context.Context, holder share.Holder, timeout time.Duration) (s *auth.State, current bool, err error) {
 	if current, err = d.catchUp(ctx, holder, timeout); err != nil {
@@ -264,6 +264,9 @@ func (d *Authenticator) authenticate(ctx context.Context, call *service.Call) {
 		err = rpctypes.ErrGRPCAuthNotEnabled
 	default:
 		err = d.passwords.check(ctx, call, state, request.Name, request.Password)
+	}
+	if err == nil && !current && !state.User(request.Name).Unlimited() {
+		err = api.ErrNotServing // The password may have been changed since.
 	}
 	var token string
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
@@ -78,6 +79,38 @@ func TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown(t *testing.T) 
 	if a := <-answer; a.Err != nil || !a.Unconfirmed {
 		t.Errorf("got %+v", a)
 	}
+}
+
+// logInWithoutAQuorum has a user with some roles show the password that a cut-off replica still has for it.
+func logInWithoutAQuorum(t *testing.T, roles ...string) service.Answer {
+	hash, err := bcrypt.GenerateFromPassword([]byte("old"), bcrypt.MinCost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	users := auth.Import(true, 1, []*authpb.User{
+		{Name: []byte(auth.Root), Password: hash, Roles: []string{auth.Root}}, {Name: []byte("ann"), Password: hash, Roles: roles},
+	}, nil)
+	desk := NewDesk(&oldDisk{service.Status{Serving: true, Leader: 2}, users}, Config{})
+	defer desk.Close()
+	body, _ := proto.Marshal(&pb.AuthenticateRequest{Name: "ann", Password: "old"})
+	answer := make(chan service.Answer, 1)
+	desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}, Done: func(a service.Answer) { answer <- a }})
+	return <-answer
+}
+
+// B2335.
+func TestWithoutAQuorumAnOrdinaryUserGetsNoToken(t *testing.T) {
+	if a := logInWithoutAQuorum(t); !errors.Is(a.Err, api.ErrNotServing) || a.Outcome != service.Refused {
+		t.Errorf("got %+v, want a refusal", a)
+	}
+}
+
+func TestWithoutAQuorumRootsOldPasswordGetsNoToken(t *testing.T) {
+	var outcome error
+	if logInWithoutAQuorum(t, auth.Root).Err == nil {
+		outcome = errors.New("it got a token")
+	}
+	knownbug.Expect(t, "B2480", "got a token", outcome)
 }
 
 func TestWithoutAQuorumOnlyAnExpiryIsFinal(t *testing.T) {

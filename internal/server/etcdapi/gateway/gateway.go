@@ -96,7 +96,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
 			r.URL.Path = "/v3/" + rest
 		}
-		body.unary = r.URL.Path != "/v3/watch" && !strings.HasSuffix(r.URL.Path, "/lease/keepalive")
+		body.unary = !isStream(r)
 		if wantsWebSocket(r) {
 			open, cancel := context.WithCancel(ctx)
 			defer cancel()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,9 @@ func paceRequest(ctx context.Context, m *etcdapi.Meter) error {
 // goroutine and its buffers, and the kernel holds a body that waits to be paced. A stream of HTTP/2 pays for those itself.
 func costOfRequest(r *http.Request, m *etcdapi.Meter) int {
 	cost := costOfHeaders(r)
+	if m.IsStranger() && (isStream(r) || wantsWebSocket(r)) {
+		cost += StreamWindow / 2 * 3 // It may stay open without ever showing a credential, and holds more goroutines and buffers.
+	}
 	if r.ProtoMajor == 1 {
 		return cost
 	}
@@ -64,6 +68,11 @@ func costOfRequest(r *http.Request, m *etcdapi.Meter) int {
 		return cost + StreamWindow
 	}
 	return cost + int(min(r.ContentLength, StreamWindow))
+}
+
+// isStream reports whether a request's body is a series of messages.
+func isStream(r *http.Request) bool {
+	return strings.HasSuffix(r.URL.Path, "/watch") || strings.HasSuffix(r.URL.Path, "/lease/keepalive")
 }
 
 // costOfHeaders counts the server's copy of a request's headers, and those that are made for its call.

@@ -14,7 +14,10 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+
 	"time"
+
+	"github.com/coder/websocket"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -180,6 +183,31 @@ func TestHeadersAreChargedToo(t *testing.T) {
 	f := start(t, Config{Enabled: true}, withMemory(128<<10, 16<<20))
 	f.expect(http.StatusOK, "header", "/v3/auth/authenticate", "{}", "Authorization: expired")
 	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/auth/authenticate", "{}", "Authorization: expired", "A: "+strings.Repeat("a", 15<<10))
+}
+
+// B2334.
+func TestAStrangersIdleStreamsAreChargedToItsShare(t *testing.T) {
+	const tries = 100
+	f := start(t, Config{Enabled: true}, withMemory(8<<20, 16<<20))
+	opened := func(credential string) (count int) {
+		for range tries {
+			options := &websocket.DialOptions{HTTPHeader: http.Header{}}
+			if credential != "" {
+				options.HTTPHeader.Set("Authorization", credential)
+			}
+			socket, response, err := websocket.Dial(t.Context(), f.http.URL+"/v3/lease/keepalive", options)
+			if err != nil {
+				response.Body.Close()
+				continue
+			}
+			t.Cleanup(func() { _ = socket.CloseNow() })
+			count++
+		}
+		return count
+	}
+	if strangers, users := opened("expired"), opened(""); strangers == 0 || strangers > tries/2 || users != tries {
+		t.Errorf("of %d idle WebSockets each, a stranger has %d and a user %d", tries, strangers, users)
+	}
 }
 
 // A stalledReader is a client that takes nothing, until its deadline is set.
