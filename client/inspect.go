@@ -44,6 +44,9 @@ func inspectAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, user
 		return status, err
 	}
 	token, err := logInAt(ctx, endpoint, tlsConfig, user, password)
+	if errors.Is(err, api.ErrNotServing) { // Without a quorum only root can log in, and anyone may be told why there is none.
+		return status, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("logging in at %s: %w", endpoint, err)
 	}

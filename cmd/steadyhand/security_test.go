@@ -189,7 +189,12 @@ func TestOnlyRootAcceptsRisk(t *testing.T) {
 	flags = append(flags, "--yes", "--data-dir", s.DataDir(1))
 	says(t, "the emptied replica", client.AcceptRisk(patient(t), s.Endpoints()[2], s.guest), "not serving")
 	mustRefuse(t, denied, append([]string{"accept-risk"}, flags...)...)
-	mustRefuse(t, denied, append([]string{"accept-risk", "--user", "alice:alice"}, flags...)...)
+	mustRefuse(t, "not serving", append([]string{"accept-risk", "--user", "alice:alice"}, flags...)...) // B2335: she cannot log in.
+	alice := issue(t, s.ca, "alice")
+	mustRefuse(t, denied, slices.Concat([]string{"accept-risk"}, flags, []string{"--cert", alice.CertFile, "--key", alice.KeyFile})...)
+	if status, err := client.InspectAs(patient(t), s.Endpoints()[1], s.guest, "alice", "alice"); err != nil || status.Waiting == "" {
+		t.Errorf("she is not told why the cluster waits: %v, %v", status, err)
+	}
 	mustRefuse(t, "authentication failed", append([]string{"accept-risk", "--user", "root:wrong"}, flags...)...)
 	if out, stderr, code := steadyhand(t, append([]string{"accept-risk", "--user", "root:root's password"}, flags...)...); code != 0 {
 		t.Fatalf("exit code %d\n%s%s", code, out, stderr)

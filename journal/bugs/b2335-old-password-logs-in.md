@@ -8,7 +8,7 @@
 
 **Fix.** It now refuses, as unavailable, unless the user has the root role.
 
-**Cost.** As on etcd, a client that starts during an outage gets no serializable reads. `status` and `top` need root's password then, or a token or a certificate.
+**Cost.** As on etcd, a client that starts during an outage gets no serializable reads. With another user's password, `status` then shows only what a stranger is told, and `top` needs root's, a token or a certificate.
 
 **Test.** `login.TestWithoutAQuorumAnOrdinaryUserGetsNoToken`.
 
