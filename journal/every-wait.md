@@ -167,5 +167,5 @@ A system call cannot be abandoned, so none of these has a limit in time. Each ha
 | | its reader, or its disk | none | only that backup waits |
 | A backup, before it begins | a quorum's read index, and its own replica to apply that | the caller's deadline; `confirmTimeout` without a quorum | it is refused, unless the caller accepts a stale one |
 | `steadyhand snapshot save` | a replica's next bytes | `snapshot.Stall` | it asks the next replica |
-| `steadyhand archive` | a replica's next piece; S3 | `--timeout`; a minute | it moves to another replica; it tries again. No replica waits for it. |
+| `steadyhand archive` | the next byte from a replica; from S3 | `--timeout`; 5 or 10 s, doubled at each attempt up to 40 s | it moves to another replica; it tries again. No replica waits for it. |
 | `steadyhand accept-risk` | each endpoint; then a leader | `--timeout`; `electionWait` | an error |

@@ -221,24 +221,22 @@ const clockTolerance = time.Second
 func (b *batch) timeOf(logged *api.LoggedEntry, e *wire.Entry, now time.Time) time.Time {
 	proposed := time.UnixMicro(e.GetProposedMicros()).UTC()
 	switch {
-	case e == nil: // A new leader's first entry changes nothing.
-		return b.last.Time
 	case e.GetProposedMicros() != 0 && proposed.Sub(now) <= clockTolerance:
 		return proposed
+	case e == nil || e.Tag != 0 && e.Change == nil: // A new leader's first entry has no time, and no write.
+		return b.last.Time
 	}
 	return positionOf(logged.Position).seenAt(b.last.Time).Time // The replicas' clocks differ, and time must not go back.
 }
 
-// checkBase fails only if the backup that the log follows has gone, as when the folder's disk has been unmounted.
+// checkBase fails only if the backup that the log follows has gone or is damaged, as when the folder's disk has been unmounted.
 func (r *recording) checkBase(ctx context.Context) error {
 	r.mu.Lock()
 	defer r.mu.Unlock() // Retention may remove it as soon as there is a newer one.
 	if r.newestBase == "" {
 		return nil
 	}
-	if marker, err := r.open(ctx, r.newestBase); err == nil {
-		marker.Close()
-	} else if errors.Is(err, ErrDamaged) {
+	if _, err := r.readMarker(ctx, r.newestBase); errors.Is(err, ErrDamaged) {
 		return err
 	}
 	return nil

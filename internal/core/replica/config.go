@@ -77,7 +77,7 @@ type Config struct {
 	Stopwatch func() time.Duration
 	// HeapHasRoom, if not nil, says whether an oversized response to a watch may be built. The state loop calls it.
 	HeapHasRoom func(bytes int) bool
-	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins, and to date swaps.
+	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins, and to date swaps and entries.
 	TimeOfDay func() (micros int64)
 	// TokenSecret, if not nil, returns a new auth.Secret, which this replica logs if it leads a cluster that has none.
 	TokenSecret func() []byte

@@ -156,7 +156,7 @@ func (s scrape) backups() {
 	s.gauge("steadyhand_backup_failing", "1 while this replica's scheduled backups fail, hang or are overdue.", bit(s.figures.BackupsFailing))
 	s.gauge("steadyhand_backup_last_success_timestamp_seconds", "When its newest scheduled backup began, or 0 if it knows of none.",
 		float64(max(s.figures.BackedUpAt.Unix(), 0)))
-	s.gauge("steadyhand_archive_overdue", "1 while the archive is over a minute behind, if an archiver has reported to this replica.", bit(s.figures.Archive.GetOverdue()))
+	s.gauge("steadyhand_archive_overdue", "1 while the archive is over a minute behind, if the cluster has an archiver, or has had one that was not retired.", bit(s.figures.Archive.GetOverdue()))
 	s.gauge("steadyhand_archive_newest_timestamp_seconds", "The archive's newest restorable moment, or 0 if it knows of none.",
 		float64(s.figures.Archive.GetNewest().GetUnixMicros())/1e6)
 }
