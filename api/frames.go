@@ -143,6 +143,9 @@ func (r *FrameReader) NextSize() (int, error) {
 // NextAnswerID returns the ID of the next frame, which must be a large one, without reading it. It is zero unless that is an answer.
 func (r *FrameReader) NextAnswerID() uint64 { return r.nextID(Kind_KIND_ANSWER) }
 
+// NextStreamID is NextAnswerID for the stream of a WatchData.
+func (r *FrameReader) NextStreamID() uint64 { return r.nextID(Kind_KIND_WATCH_DATA) }
+
 // SkipRequest discards the next frame, which must be a large one, and returns its ID. Any but a request is ErrFrameTooLarge.
 func (r *FrameReader) SkipRequest() (id uint64, _ error) {
 	h, err := r.peek()

@@ -9,20 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
-// A connection delivers in order, so on a slow link a renewal can wait for seconds behind a large answer, a burst of
-// events or the client's own writes. It is then sent by the bypass as well: a second router, which carries nothing else.
-
-const (
-	// A link is clogged if it is carrying other traffic, and a ping has had no reply for cloggedAfter. It is
-	// pinged when a renewal has waited that long.
-	cloggedAfter = 200 * time.Millisecond
-	// bulkyBytes of unanswered calls count as traffic, though nothing arrives.
-	bulkyBytes = 64 << 10
-	// bypassIdle is how long a bypass outlives its last renewal.
-	bypassIdle = 10 * time.Second
-)
+// This file takes late renewals round links that are clogged; see routing.Router.Clogged. The bypass is a second router.
 
 // A bypass is guarded by the mutex of the router that has it.
 type bypass struct {
@@ -47,7 +37,7 @@ func (r *router) bypassIfLate(c *call, now time.Time) time.Time {
 	if !r.mayBypass(c) {
 		return time.Time{}
 	}
-	if lateAt := c.began.Add(cloggedAfter); now.Before(lateAt) {
+	if lateAt := c.began.Add(routing.CloggedAfter); now.Before(lateAt) {
 		return lateAt
 	}
 	r.beginBypassing(c)
@@ -60,7 +50,7 @@ func (r *router) beginBypassing(c *call) {
 	c.ctx = ctx
 	c.bypassing.cancel = cancel
 	body := bytes.Clone(c.command.Body)
-	time.AfterFunc(cloggedAfter-time.Since(c.began), func() {
+	time.AfterFunc(routing.CloggedAfter-time.Since(c.began), func() {
 		result := r.renewByBypass(ctx, body)
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -98,7 +88,7 @@ func (r *router) renewByBypass(ctx context.Context, body []byte) *pb.LeaseKeepAl
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(cloggedAfter):
+		case <-time.After(routing.CloggedAfter):
 			b = r.takeBypass()
 		}
 	}
@@ -121,7 +111,10 @@ func (r *router) usedHistory() api.History {
 func (r *router) takeBypass() *bypass {
 	r.mu.Lock()
 	defer r.unlock()
-	if !r.pool.clogged(r.calls.bytes, r.account.token, time.Now()) {
+	now := time.Now()
+	r.pool.reportHeard()
+	clogged := r.policy.Clogged(r.calls.bytes, r.clock.read(now))
+	if r.schedulePlan(now); !clogged {
 		return nil
 	}
 	if r.bypass == nil {
@@ -141,7 +134,7 @@ func (r *router) leaveBypass(b *bypass) {
 	if b.users--; b.users > 0 || r.closed {
 		return
 	}
-	b.idle = time.AfterFunc(bypassIdle, func() {
+	b.idle = time.AfterFunc(routing.BypassIdle, func() {
 		r.mu.Lock()
 		unused := b.users == 0 && r.bypass == b
 		if unused {
@@ -152,22 +145,6 @@ func (r *router) leaveBypass(b *bypass) {
 			b.close()
 		}
 	})
-}
-
-// clogged reports whether any link is, and pings those of which it cannot tell. If it is the cluster that is
-// slow, the replies come at once, and so a bypass adds nothing to an overload.
-func (p *pool) clogged(callBytes int, token []byte, now time.Time) (found bool) {
-	for _, l := range p.links {
-		switch {
-		case l.inFlight == 0 || l.endpoint.route.State() > p.policy.Best(): // No renewal depends on it.
-		case l.probedAt.IsZero():
-			l.probedAt = now
-			l.ping(token)
-		case now.Sub(l.probedAt) >= cloggedAfter:
-			found = found || callBytes >= bulkyBytes || time.Duration(l.heard.Load()) > p.clock.read(l.probedAt)
-		}
-	}
-	return found
 }
 
 func (l *link) ping(token []byte) {

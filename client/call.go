@@ -217,6 +217,9 @@ func (r *router) recycle(c *call) {
 	r.scheduler.timers.Delete(&c.slot)
 	r.retries.leave(c)
 	r.leaveWindow(c)
+	if r.policy.End(&c.route); c.route.Copies() > 0 {
+		r.schedulePlan(time.Now())
+	}
 	r.calls.remove(c)
 }
 
@@ -267,5 +270,8 @@ func (r *router) beginRouting(c *call) {
 	if r.noHedging {
 		kind = routing.Costly
 	}
-	r.policy.Begin(&c.route, c.id, kind, len(c.command.Body))
+	r.policy.End(&c.route)
+	if r.policy.Begin(&c.route, c.id, kind, len(c.command.Body)); c.class == write && mayReturnKeys(&c.command) {
+		r.policy.Retain(&c.route)
+	}
 }

@@ -31,12 +31,13 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	if c.login != nil {
 		return time.Time{}
 	}
-	refusal := c.Inconclusive
 	ownsIdentity := c.session != nil && !c.history.Differs(r.pool.history)
 	switch step := c.Next(c.route.Copies(), ownsIdentity); step {
 	case routing.GoOn:
 	case routing.Reissue:
-		r.reissue(c, refusal)
+		r.reissue(c, false)
+	case routing.ReissueInNewSession:
+		r.reissue(c, true)
 	case routing.AwaitCopies, routing.End:
 		if step == routing.End && len(c.abandonedOn) == 0 {
 			c.done, c.err = true, c.Inconclusive
@@ -111,9 +112,8 @@ func (r *router) routeCopy(c *call, now time.Time) time.Time {
 }
 
 // reissue gives c a later born.
-// If its copies were refused because the client is now another user, c gets another session too.
-func (r *router) reissue(c *call, refusal error) {
-	if errors.Is(refusal, api.ErrNotOwner) {
+func (r *router) reissue(c *call, inNewSession bool) {
+	if inNewSession {
 		c.settle()
 		r.sessions.retire(c.session)
 		c.session, c.command.Session = nil, 0
@@ -215,9 +215,6 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.release()
 	}
 	l.inFlight, l.arrival = l.inFlight-1, nil
-	if l.inFlight == 0 {
-		r.policy.Keep(l.endpoint.route, false)
-	}
 	elsewhere := r.triesElsewhere(l, a, now)
 	if elsewhere {
 		a.Outcome = api.Outcome_OUTCOME_REFUSED
@@ -250,9 +247,9 @@ func (r *router) takeAnswer(l *link, a *api.Answer, frames *api.FrameReader) {
 // awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
 func (r *router) awaitOthers(c *call, err error, notRun bool) {
 	c.Doubt(err, notRun)
+	r.policy.Retain(&c.route)
 	for _, l := range r.pool.links {
 		if c.route.Awaits(l.endpoint.route) {
-			r.policy.Keep(l.endpoint.route, true)
 			l.release() // It may have been gathered.
 		}
 	}

@@ -52,7 +52,6 @@ type link struct {
 	inFlight    int                  // every request gets one answer, whether or not its call still waits
 	owedSince   time.Time            // when the first request since the last answer was sent
 	unreadAt    time.Duration        // when input was found waiting; it still is while this is later than heard
-	probedAt    time.Time            // when it was pinged to see if it is clogged, unless a notice has come since
 	receiptDue  time.Time            // when it may next be asked for a receipt
 	refusedAt   time.Time            // when it last refused the token of a renewal; see shuns
 	arrival     *arrival

@@ -304,7 +304,7 @@ func (p *pool) noticed(l *link, n *api.Notice, now time.Time) {
 		}
 		p.identify(n.Members)
 	}
-	l.notice, l.probedAt, l.endpoint.refusals.hasWorked = n, time.Time{}, true
+	l.notice, l.endpoint.refusals.hasWorked = n, true
 	p.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow, Zone: n.Zone,
 	}, p.clock.read(now))

@@ -23,7 +23,7 @@ func (r *router) reroute(now time.Time) {
 		r.pool.logFailure(e.Value, errSilent)
 	}
 	for _, e := range plan.Close {
-		r.abandonTransfer(e.Value.link)
+		r.pool.drop(e.Value.link)
 	}
 	for _, e := range plan.Dial {
 		r.pool.connect(e.Value)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A replica that has been left never replies to a ping, and what the client has sent elsewhere passes for its traffic.
@@ -17,7 +19,7 @@ func TestASlowReplicaCausesNoBypass(t *testing.T) {
 		time.Sleep(noticePeriod)
 		slow.freeze()
 		c.follow(c.serveAfter(time.Second))
-		go put(t, cli, "k", strings.Repeat("v", bulkyBytes))
+		go put(t, cli, "k", strings.Repeat("v", routing.LargeBytes))
 		before := c.dials()
 		if _, err := cli.KeepAliveOnce(t.Context(), 1); err != nil || c.dials() > before {
 			t.Errorf("%v, after %d more dials", err, c.dials()-before)

@@ -59,16 +59,12 @@ type arrival struct {
 	from, bytes int64 // where it lies in all that the link receives
 }
 
-// arrives is told that a large frame has begun. It may be, or hold up, the only copy of a write's result,
-// and all that waits behind it makes the replica look slow.
+// arrives is told that a large frame has begun.
 func (r *router) arrives(l *link, answerID uint64, bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if l.closed {
 		return
-	}
-	if bytes > api.MaxKeptResultBytes && r.calls.owesWrite(l) {
-		r.policy.Keep(l.endpoint.route, true)
 	}
 	if answerID != 0 {
 		a := &arrival{id: answerID, began: time.Now(), from: l.received.Load(), bytes: int64(bytes)}
@@ -132,7 +128,7 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 	}
 	if c != nil {
 		c.arrivesOn = sooner
-		r.policy.Keep(sooner.endpoint.route, true)
+		r.policy.Retain(&c.route)
 	}
 	r.policy.Reset(l.endpoint.route)
 	r.abandonTransfer(l)

@@ -40,7 +40,7 @@ type Kind uint8
 const (
 	Read Kind = iota
 	Write
-	// A Costly call is never hedged. It is sent again only if its replica is lost or found slow.
+	// A Costly call is not hedged for being late. It is sent again only if its replica is lost or found slow; see also Repeatable.
 	Costly
 )
 
@@ -54,6 +54,8 @@ type Call[T any] struct {
 	earned      bool          // see shareOf
 	queued      bool          // see Queued
 	undelivered bool          // see NoteUpload
+	retained    bool          // see Retain
+	repeatable  bool          // see Repeatable
 	copies      []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
 	refusedBy   *Endpoint[T]
 	pingedAt    time.Duration // when it last asked whether its first replica was running
@@ -73,6 +75,9 @@ func (c *Call[T]) Copies() int { return len(c.copies) }
 
 // Follow has c's next copy go where the last of any call went, if that is as good, so that they can share a packet.
 func (c *Call[T]) Follow() { c.follows = true }
+
+// Repeatable lets a Costly call leave an endpoint that answers no ping. Nobody gives a verdict on a relay that has frozen.
+func (c *Call[T]) Repeatable() { c.repeatable = true }
 
 // Queued records that c has had to wait in a Window, and so is being sent into an overload.
 func (c *Call[T]) Queued() { c.queued = true }
@@ -208,7 +213,7 @@ func (r *Router[T]) Await() {
 // hedge is Route for a call that has a copy on one of the best endpoints.
 func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*Endpoint[T], time.Duration) {
 	if c.kind == Costly {
-		return nil, Never
+		return r.leaveIfStopped(c, now, allowed)
 	}
 	if c.bulky && !c.undelivered {
 		if until := r.awaitBulky(c, now); now < until {
@@ -263,6 +268,22 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	}
 	// In an outage every call is here, so each asks ever more rarely.
 	return nil, now + max(delay, now-first.at)
+}
+
+// leaveIfStopped is hedge for a Costly call.
+func (r *Router[T]) leaveIfStopped(c *Call[T], now time.Duration, allowed Filter[T]) (*Endpoint[T], time.Duration) {
+	if !c.repeatable || len(c.copies) >= maxCopies {
+		return nil, Never
+	}
+	last := c.copies[len(c.copies)-1]
+	if now < last.at+pingTimeout {
+		return nil, last.at + pingTimeout
+	}
+	to := r.pick(c, max(r.Best(), Slow), allowed)
+	if to != nil && r.hasStopped(last.to, to, pingTimeout, now) {
+		return to, r.send(c, sentCopy[T]{to: to, at: now})
+	}
+	return nil, now + pingTimeout
 }
 
 // awaitBulky keeps asking whether the replica with c's latest copy is running, and returns until when to believe so.
@@ -351,11 +372,15 @@ func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	if len(c.copies) > 0 {
 		s.to.ask(s.at)
 	}
-	s.to.outstanding++
+	if s.to.outstanding++; c.retained {
+		r.changeOwed(s.to, 1)
+	}
 	r.lastUsed, s.to.usedAt = s.to, s.at
 	c.copies = append(c.copies, s)
 	c.undelivered, c.follows = false, false
 	switch {
+	case c.kind == Costly && c.repeatable:
+		return s.at + pingTimeout
 	case c.kind == Costly:
 		return Never
 	case len(c.copies) == 1:
@@ -404,7 +429,9 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	i := c.copyOn(e)
 	answered := c.copies[i]
 	r.noteRead(&e.reading, answered.at, now)
-	c.copies = slices.Delete(c.copies, i, i+1)
+	if c.copies = slices.Delete(c.copies, i, i+1); c.retained {
+		r.changeOwed(e, -1)
+	}
 	if outcome == Retry {
 		c.refusedBy = e
 		return

@@ -16,7 +16,7 @@ type RetryState struct {
 	MayRun bool
 	// Inconclusive, unless nil, is how the call ends if the copies that are out do no better. With MayRun, it does not show that the write had no effect.
 	Inconclusive error
-	// Rebirths counts the times that Next has said Reissue.
+	// Rebirths counts the times that Next has had the command reissued.
 	Rebirths int
 }
 
@@ -49,6 +49,9 @@ const (
 	// Reissue does so with a later born, since all copies were refused as too old and none can have run. That happens
 	// when others open sessions so fast that the cluster has forgotten some since the command's born.
 	Reissue
+	// ReissueInNewSession does so in a session of the command's own, since its sender has become another user, as by a new
+	// certificate. The sender must give later commands another session too.
+	ReissueInNewSession
 	// AwaitCopies sends no more, but one that is out may bring the result.
 	AwaitCopies
 	// End ends the call with Inconclusive.
@@ -65,9 +68,13 @@ func (f *RetryState) Next(copiesOut int, ownsIdentity bool) Step {
 	case !ownsIdentity || f.MayRun || !api.Unsettled(f.Inconclusive) || f.Rebirths == api.MaxRebirths:
 		return End
 	}
+	step := Reissue
+	if errors.Is(f.Inconclusive, api.ErrNotOwner) {
+		step = ReissueInNewSession
+	}
 	f.Inconclusive = nil
 	f.Rebirths++
-	return Reissue
+	return step
 }
 
 // Judge says what an answer does for a write that has so many other copies out. A replica refuses a copy by its own flags,

@@ -120,6 +120,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.due = now + SilentAfter
 	r.judge(now)
 	r.replenish(&plan, min(r.needed(), want), now)
+	r.sweep(&plan, now)
 	r.rebalance(&plan, want, now)
 	r.seek(&plan, now)
 	r.pending(r.extraUntil, now)
@@ -170,7 +171,7 @@ func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
 
 // retryAt returns when to close e's connection in the hope of a better one to the same address.
 func (r *Router[T]) retryAt(e *Endpoint[T]) time.Duration {
-	if e.state != NotServing || r.Best() <= Slow {
+	if e.state != NotServing || r.Best() <= Slow || e.OwesResult() {
 		return Never
 	}
 	return e.servedAt + scale(min(firstRetryDelay<<min(e.retries, 16), maxRetryDelay), r.tolerance)
@@ -179,7 +180,7 @@ func (r *Router[T]) retryAt(e *Endpoint[T]) time.Duration {
 func (r *Router[T]) retry(plan *Plan[T], now time.Duration) {
 	for _, e := range r.endpoints {
 		if now >= r.retryAt(e) {
-			e.retries++
+			e.retries, e.triedAt = e.retries+1, now
 			r.disconnect(e)
 			plan.Close, r.urgent = append(plan.Close, e), true
 		}
@@ -253,7 +254,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 		e := r.connected[i]
 		e.surplus = i >= want
 		owesAnswers := e.state == Healthy && e.outstanding > 0 && e.race.id == 0
-		if !e.surplus || e.kept || owesAnswers || r.worthAwaiting(e) || r.awaitsRecheck(e, now) {
+		if !e.surplus || e.kept || e.OwesResult() || owesAnswers || r.worthAwaiting(e) || r.awaitsRecheck(e, now) {
 			continue
 		}
 		if e.state >= Leaderless {
@@ -262,7 +263,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 			if e.state == Leaderless && r.Best() == Slow {
 				rest = electionGrace
 			}
-			e.redialAt = now + r.jitter(rest)
+			e.redialAt, e.triedAt = now+r.jitter(rest), now
 		}
 		e.penalty += e.race.lag(now)
 		r.disconnect(e)
@@ -273,7 +274,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 	}
 	for _, e := range r.endpoints {
 		if e.phase == dialing && !e.sought && now >= e.dialedAt+dialWait {
-			e.redialAt = now + r.jitter(maxRedialDelay)
+			e.redialAt, e.triedAt = now+r.jitter(maxRedialDelay), now
 			r.disconnect(e)
 			plan.Close = append(plan.Close, e)
 		}
@@ -356,12 +357,43 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 	}
 }
 
-// candidate returns the best endpoint that can be dialled now, if it promises to beat a state.
+// sweep dials the endpoints that have not been tried lately, while nothing at all answers. A whole zone of relays may be dark, and
+// a client that paid for each of those would lose its leases before it reached a live one. Each endpoint has one such dial in earnDialEvery.
+//
+// Dials are left to run out of time, a few at once, since they may be slow only because a whole fleet is reconnecting. But if
+// the client's connections have fallen silent, and were not closed, it adds a dial in every dialWait.
+func (r *Router[T]) sweep(plan *Plan[T], now time.Duration) {
+	if r.Best() != Silent && r.Best() != Absent {
+		return
+	}
+	dials, latest := 0, time.Duration(0)
+	for _, e := range r.endpoints {
+		if e.phase == dialing {
+			dials, latest = dials+1, max(latest, e.dialedAt)
+		}
+	}
+	wait := dialWait
+	if dials < r.config.Connections+maxExtraDials {
+		wait = urgentDialWait
+	} else if r.Best() == Absent {
+		return
+	}
+	e := r.candidate(Absent, now)
+	untried := e != nil && !e.alias && (e.triedAt == 0 || now >= e.triedAt+earnDialEvery)
+	if untried && (r.Best() == Silent || now < r.affordableAt(true)) && !r.pending(latest+wait, now) {
+		r.dial(plan, e, false, now)
+		r.pending(now+urgentDialWait, now)
+	}
+}
+
+// candidate returns the best endpoint that can be dialled now, if it promises to beat a state. Of those that
+// promise the same, it is the one that has waited longest for another try, or else the most preferred.
 func (r *Router[T]) candidate(toBeat State, now time.Duration) *Endpoint[T] {
 	var best *Endpoint[T]
 	for _, e := range r.endpoints {
 		state := r.reputation(e, now)
-		if r.mayDial(e) && state < toBeat && !r.pending(e.redialAt, now) {
+		isBetter := state < toBeat || state == toBeat && best != nil && e.triedAt < best.triedAt
+		if r.mayDial(e) && isBetter && !r.pending(e.redialAt, now) {
 			best, toBeat = e, state
 		}
 	}

@@ -10,6 +10,7 @@
 //   - The cluster's verdicts arrive in notices. They cover idle clients, and faults too mild to cause a hedge.
 //   - A client that has a zone prefers the healthy endpoints there (zones.go).
 //   - A client holds two healthy connections, and more when it is busy. It dials a spare in advance, or else when none responds.
+//   - Every endpoint is tried before any is tried again.
 //
 // The owner reports what happens with [Router.Noticed], [Router.Heard], [Router.Lost] and [Router.Answered],
 // asks [Router.Route] where to send each call, and carries out a [Router.Plan] whenever [Router.Due] has come.
@@ -85,11 +86,13 @@ type Endpoint[T any] struct {
 	kept            bool // see Keep
 	alias           bool // see AddAlias
 	sought          bool // see Seek
+	owedResults     int  // see Retain
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
 	reading         reading
 	pingDue         bool
 	pingedAt        time.Duration
+	clogAskedAt     time.Duration // see Clogged
 
 	member    uint64 // zero until known
 	notice    Notice
@@ -102,7 +105,8 @@ type Endpoint[T any] struct {
 	draw      uint64 // orders those in one place
 
 	dialedAt, redialAt time.Duration
-	paid               bool // for the dial
+	triedAt            time.Duration // when it was last given up as of no use; zero if it has been of use since
+	paid               bool          // for the dial
 	failures           int
 	lateDials          int           // in a row, that ran out of time
 	servedAt           time.Duration // when it last said that it was serving, or else connected
@@ -183,7 +187,7 @@ func (r *Router[T]) Remove(e *Endpoint[T]) {
 // It may be dialled again at once.
 func (r *Router[T]) Reset(e *Endpoint[T]) {
 	r.disconnect(e)
-	e.failures, e.redialAt, e.penalty = 0, 0, 0
+	e.failures, e.redialAt, e.triedAt, e.penalty = 0, 0, 0, 0
 	r.urgent = true
 }
 
@@ -201,8 +205,8 @@ func (r *Router[T]) Locate(e *Endpoint[T], zone string) {
 	}
 }
 
-// Keep says whether e owes an answer that no other replica can give. While it does and is heard from, its
-// connection is not closed in favour of a better one.
+// Keep says whether e is in the middle of a watch's response that no other replica can finish. While it is and is heard from, its
+// connection is not closed in favour of a better one. For a call there is Retain.
 func (r *Router[T]) Keep(e *Endpoint[T], keep bool) {
 	if e.kept && !keep {
 		r.due = 0
@@ -223,6 +227,9 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	}
 	if e.lateDials = 0; n.Serving {
 		e.retries = 0
+	}
+	if n.Serving && n.HasLeader {
+		e.triedAt = 0
 	}
 	if e.phase == dialing { // A replica that was far gets no calls until a probe has shown that it has healed.
 		e.way.until = now + wayLasts
@@ -258,7 +265,7 @@ func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
 		r.dialWasQuick = true
 	}
 	e.failures++
-	e.lateDials = 0
+	e.lateDials, e.triedAt = 0, now
 	e.redialAt = now + r.jitter(min(firstRedialDelay<<min(e.failures-1, 16), maxRedialDelay))
 	e.penalty += e.race.lag(now)
 	r.disconnect(e)
@@ -270,7 +277,7 @@ func (r *Router[T]) disconnect(e *Endpoint[T]) {
 		r.statesChanged = true
 	}
 	e.generation++
-	e.kept = false
+	e.kept, e.owedResults = false, 0
 	e.reading = reading{}
 	e.phase, e.state, e.surplus, e.outstanding, e.race = disconnected, Absent, false, 0, race[T]{}
 	r.due = 0

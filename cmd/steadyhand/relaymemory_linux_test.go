@@ -71,3 +71,27 @@ func TestARelayPassesOnNoResponseThatWouldOverrunItsMemory(t *testing.T) {
 	_, err = cli.Get(patient(t), "u", clientv3.WithFromKey())
 	must(t, err)
 }
+
+// B2368
+func TestARelayEndsAWatchWhoseResponseWouldOverrunItsMemory(t *testing.T) {
+	c := localtest.Start(t, 1)
+	t.Setenv("GOMEMLIMIT", "32MiB")
+	cli := connect(t, namedRelay(t, c, "small").Endpoint())
+	for key := 'a'; key <= 'z'; key++ {
+		_, err := cli.Put(patient(t), string(key), strings.Repeat("v", 1e6))
+		must(t, err)
+	}
+	watchFrom := func(key string) clientv3.WatchChan {
+		watch := clientv3.NewWatcher(cli).Watch(patient(t), key, clientv3.WithFromKey(), clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
+		<-watch
+		return watch
+	}
+	all, few := watchFrom("a"), watchFrom("u")
+	_, err := cli.Delete(patient(t), "a", clientv3.WithFromKey())
+	must(t, err)
+	tooLarge := <-all
+	says(t, "a watch of 26 MB", tooLarge.Err(), "do not fit this relay's memory")
+	if got := <-few; got.Err() != nil || len(got.Events) != 6 || got.Events[0].PrevKv == nil {
+		t.Errorf("a watch of 6 MB got %d events, and %v", len(got.Events), got.Err())
+	}
+}

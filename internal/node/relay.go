@@ -38,14 +38,15 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	memory := budget.ShareForRelay(upstream.RequestBytes)
 	upstream.UnreadBytes, upstream.WatchBytes, upstream.AnswerBytes = memory.UnreadBytes, memory.WatchBytes, memory.AnswerBytes
 	upstream.AwaitHeap = func(bytes int) bool { return awaitHeap(bytes, memory.HeapBytes) }
-	r, err := relay.New(upstream)
-	if err != nil {
-		return err
-	}
 	keys.peers = upstream.TLS
 	defer keys.watch()()
 	listeners, err := cfg.listenForClients(keys.clients)
 	defer ports.CloseAll(listeners)
+	if err != nil {
+		return err
+	}
+	upstream.ClientURLs = strings.Split(ports.URLs(listeners), ",")
+	r, err := relay.New(upstream)
 	if err != nil {
 		return err
 	}

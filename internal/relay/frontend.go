@@ -74,6 +74,7 @@ type call struct {
 	returnsKeys     bool   // it began in resultLane
 	requeued        bool   // it has begun, and waits its turn for another copy
 	inquired        bool   // see furtherCopy
+	bypassed        bool   // the bypass has a copy
 	lentNumber      uint64 // zero unless the relay has given it its identity
 	loginKey        uint64 // see homeOf
 	upload          routing.Upload
@@ -199,6 +200,12 @@ func (r *Relay) begin(c *call) {
 	r.lastID++
 	c.id, r.calls[r.lastID] = r.lastID, c
 	r.policy.Begin(&c.route, c.id, c.kind(), len(c.Command.Body))
+	if c.returnsKeys {
+		r.policy.Retain(&c.route)
+	}
+	if c.lane == largeReadLane && c.isRead && r.cfg.Greet == nil {
+		c.route.Repeatable()
+	}
 	r.forward(c)
 }
 
@@ -239,6 +246,9 @@ func (r *Relay) forward(c *call) {
 	}
 	switch c.Next(c.route.Copies(), c.isWrite) {
 	case routing.GoOn:
+	case routing.ReissueInNewSession:
+		r.seed, c.Command.Session = maphash.MakeSeed(), rand.Uint64()|1
+		fallthrough
 	case routing.Reissue:
 		c.Command.Born = max(c.Command.Born, c.doubtful.Index)
 	case routing.AwaitCopies:
@@ -402,6 +412,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		if c.Doubt(answer.Err, answer.NotRun) {
 			c.doubtful = new(answer)
 		}
+		r.policy.Retain(&c.route)
 		r.forward(c)
 	default:
 		r.turnedDown(c, l, answer)
@@ -487,6 +498,9 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	} else if c.MayRun && c.saysNotApplied(a) && !c.changesNothing() {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
+	if c.Command.Op == api.Op_OP_MEMBER_LIST && r.cfg.Sidecar && a.Err == nil {
+		a.Body = r.withOwnURLs(a.Body)
+	}
 	a.NotRun = a.NotRun && !c.MayRun
 	if a.Timing == nil && (c.set != nil || c.Tracing.WantsTiming(r.now.Sub(c.takenAt), len(a.Body))) {
 		a.Timing = r.unexplained(c)
@@ -495,6 +509,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
+	r.policy.End(&c.route)
 	r.lent.Settle(c.lentNumber)
 	c.forgoOffers()
 	if c.set == nil {

@@ -227,6 +227,20 @@ func TestALentWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {
 	})
 }
 
+// B2367. The certificate that a sidecar lends has come to name another user.
+func TestALentWriteLeavesASessionThatIsAnotherUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := passWrite(t)
+		taken := p.call.Command.Session
+		p.answered(p.holder(), &api.Answer{Id: p.call.id, Failure: api.NewFailure(api.ErrNotOwner), NotRun: true})
+		if p.holder(); p.call.Command.Session == taken || p.sessionFor(nil) == taken {
+			t.Error("this write, or the next, is in the same session")
+		}
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		p.expect(service.Final, nil)
+	})
+}
+
 func TestALoginOrAReadOnALostLinkIsRefusedAndNotInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, op := range []api.Op{api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_RANGE} {

@@ -149,7 +149,8 @@ func (r *Relay) renewReceipt(p purpose, kept *receipt) {
 
 func (r *Relay) gotReceipt(encoded []byte) {
 	kept := r.receipts[purposeOf(encoded)]
-	if kept == nil {
+	// A relay hands back a receipt that it has only just adopted. That renews nothing, so it is asked for again soon.
+	if kept == nil || kept.encoded != nil && api.LapseOfReceipt(encoded) <= api.LapseOfReceipt(kept.encoded) {
 		return
 	}
 	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(api.RenewReceiptEvery)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -59,5 +60,21 @@ func TestAReceiptIsRenewedOnlyWhileItIsNeeded(t *testing.T) {
 	r.dropReceipt(token, api.Scope{})
 	if pass(receiptMargin + time.Second); pass(time.Hour) > 0 || len(r.receipts) > 0 {
 		t.Error("a receipt that nothing needs is still renewed")
+	}
+}
+
+// B2367. A relay that has just been shown a receipt has no newer one to give.
+func TestAReceiptThatIsNoNewerIsAskedForAgainSoon(t *testing.T) {
+	r, l := linked(t)
+	token := api.Token{User: 7, Expires: r.now.Unix()}.String()
+	receipt := binary.BigEndian.AppendUint64([]byte(token), uint64(r.now.Add(api.ReceiptLife).Unix()))
+	r.keepReceipt([]byte(token), api.Scope{})
+	r.gotReceipt(receipt)
+	for _, wait := range []time.Duration{api.RenewReceiptEvery, renewRest, renewRest} {
+		l.out, r.now = nil, r.now.Add(wait)
+		if r.tendReceipts(); len(l.out) == 0 {
+			t.Fatalf("it had not asked again after %v", wait)
+		}
+		r.gotReceipt(receipt)
 	}
 }

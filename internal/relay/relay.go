@@ -60,6 +60,8 @@ type Config struct {
 	ClientTLS *secure.Keys
 	// Sidecar says that the relay runs beside its clients, and is their only endpoint; see sidecar.go.
 	Sidecar bool
+	// ClientURLs are where a sidecar's clients reach it.
+	ClientURLs []string
 	// LendCertificate lets a client without a credential act as the user that the relay's own certificate names.
 	LendCertificate bool
 	// RequestBytes is the largest request. Zero leaves the default.
@@ -88,6 +90,7 @@ type Relay struct {
 	tally             tally
 	room, renewalRoom *share.Limit
 	renewals          *renewals.Gatherer
+	isBypass          bool
 
 	// The loop's.
 	ctx    context.Context // of Run, from which the links' contexts descend
@@ -98,6 +101,7 @@ type Relay struct {
 
 	routes
 	frontend
+	bypass      *bypass // nil unless renewals have lately needed one
 	watches     *feeds.Set
 	receipts    receipts
 	receiptsDue queue.Schedule[purpose]
@@ -124,6 +128,9 @@ func New(cfg Config) (*Relay, error) {
 	inbox := queue.New[event](min(cmp.Or(cfg.AnswerBytes/8, inboxBytes), inboxBytes))
 	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: inbox, tick: tickEvery, frontend: newFrontend()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
+	if cfg.Sidecar {
+		r.watches.KeepStreams()
+	}
 	r.watches.LimitMemory(cfg.UnreadBytes, cfg.WatchBytes)
 	r.receipts = receipts{}
 	r.room, r.renewalRoom = share.NewLimit(frontendBytes-renewalBytes), share.NewLimit(renewalBytes-freeRenewalBytes)
@@ -175,6 +182,7 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendSideLinks()
 			r.tendReceipts()
 			r.tendLanes()
+			r.tendBypass()
 			r.pingWatchedRelays()
 			r.takeFigures()
 			r.tickedAt = r.clock()

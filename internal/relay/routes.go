@@ -229,6 +229,7 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	r.cfg.Log.Warn("the endpoints now have another history; serving that",
 		"was", r.history.String(), "now", history.String())
 	r.watches.EndAll()
+	r.closeBypass()
 	r.directory.MoveTo(history)
 	r.followDirectory()
 	for _, kept := range r.voters {

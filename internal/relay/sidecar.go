@@ -17,6 +17,7 @@ import (
 //   - It holds two connections, or three over TLS, and more only while it is busy or those are silent. Other relays hold one to every endpoint.
 //   - It sends no reports. No replica lists it, judges it, or spares the leases behind it when its machine dies.
 //   - A call waits while no connection can take it. Other relays refuse it, so that its client tries another.
+//   - So does a watch. And a list of the members names only the sidecar's URLs, so that no client goes round it.
 
 // connections is how many links the relay holds at least. While the poll for the first cluster is undecided it wants more.
 func (r *Relay) connections(isPolling bool) int {

@@ -72,6 +72,11 @@ func (r *Relay) inTransit(c *call) (until time.Duration) {
 		}
 		c.route.NoteUpload(&c.upload)
 	}
+	for _, v := range r.voters { // A side link that is busy may starve the pings on its main link.
+		if l := v.link; c.lane == largeReadLane && l != nil && l.side != nil && l.side.arriving.Load() != 0 && c.route.Awaits(v.route) {
+			until = max(until, l.side.lastHeard()+l.meter.timeout())
+		}
+	}
 	return max(until, r.answerMovesUntil(c))
 }
 

@@ -42,6 +42,7 @@ type mover struct {
 
 	best         routing.State // of any link
 	noUpstreamAt time.Duration // routing.Never while some link is heard from
+	keepsStreams bool
 }
 
 func newMover() mover {
@@ -267,7 +268,7 @@ func (f *feed) visit(now time.Duration) {
 
 	// A replica that is cut off before f's place answers no probe, which a stream awaits before it is sent elsewhere.
 	stuck := set.cutOff() && f.probing && now-f.freshAt > watching.ProbeInterval+noUpstreamAfter
-	if stuck || now >= set.mover.noUpstreamAt {
+	if !set.mover.keepsStreams && (stuck || now >= set.mover.noUpstreamAt) {
 		f.letGo()
 	}
 	f.endUnread(now)
@@ -277,6 +278,9 @@ func (f *feed) visit(now time.Duration) {
 		f.probe()
 	}
 }
+
+// KeepStreams has every stream wait while no link can serve it. It is for a sidecar, whose clients have nowhere else to go.
+func (set *Set) KeepStreams() { set.mover.keepsStreams = true }
 
 // letGo ends the streams that lose nothing by it: those still waiting for a first watch, and those whose clients resume.
 func (f *feed) letGo() {
