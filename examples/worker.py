@@ -1,5 +1,8 @@
 """Usage: worker.py QUEUE unix:///path/of/relay | IP:PORT[,IP:PORT...]"""
 import json, os, sys, threading, time
+
+# While every call fails at once, nothing but this poll completes new connections.
+os.environ.setdefault("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100")
 import etcd3
 
 queue, endpoints = sys.argv[1:]

@@ -138,6 +138,25 @@ func TestAWorkerDoesItsJobsUntilItLosesItsLeaseToAnother(t *testing.T) {
 	})
 }
 
+// B2362
+func TestADirectWorkerReturnsFromAnOutageOfEveryEndpoint(t *testing.T) {
+	withEachWorker(t, func(t *testing.T, command []string) {
+		c := localtest.Start(t, 3)
+		worker := tool{t: t, command: command}.start("q", strings.Join(c.Endpoints(), ","))
+		worker.reaches("locked /locks/q")
+		for i := range 3 {
+			c.Kill(i)
+		}
+		for worker.nextLine() && !strings.HasPrefix(worker.lines.Text(), "failed ") {
+		}
+		time.Sleep(time.Second) // in which its calls fail at once
+		for i := range 3 {
+			must(t, c.Restart(i))
+		}
+		queue{t, target.Stock.Connect(t, c.Endpoints())}.finishes(worker, "afterwards")
+	})
+}
+
 // openWatches returns the number of streams of watches that each replica has.
 func openWatches(t *testing.T, endpoints []string) (open []int) {
 	series := regexp.MustCompile(`(?m)^grpc_server_(started|handled)_total\{.*etcdserverpb\.Watch.*\} (\d+)$`)
