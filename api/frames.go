@@ -141,10 +141,10 @@ func (r *FrameReader) NextSize() (int, error) {
 }
 
 // NextAnswerID returns the ID of the next frame, which must be a large one, without reading it. It is zero unless that is an answer.
-func (r *FrameReader) NextAnswerID() uint64 { return r.nextID(Kind_KIND_ANSWER) }
+func (r *FrameReader) NextAnswerID() uint64 { return r.nextID(Kind_KIND_ANSWER, 0) }
 
-// NextStreamID is NextAnswerID for the stream of a WatchData.
-func (r *FrameReader) NextStreamID() uint64 { return r.nextID(Kind_KIND_WATCH_DATA) }
+// NextStreamID is NextAnswerID for the stream of a WatchData. That is the first field of its message, and is not in the header.
+func (r *FrameReader) NextStreamID() uint64 { return r.nextID(Kind_KIND_WATCH_DATA, r.next.lead) }
 
 // SkipRequest discards the next frame, which must be a large one, and returns its ID. Any but a request is ErrFrameTooLarge.
 func (r *FrameReader) SkipRequest() (id uint64, _ error) {
@@ -155,7 +155,7 @@ func (r *FrameReader) SkipRequest() (id uint64, _ error) {
 	if h.kind != Kind_KIND_REQUEST {
 		return 0, fmt.Errorf("%w: %d bytes", ErrFrameTooLarge, h.size)
 	}
-	id = r.nextID(h.kind)
+	id = r.nextID(h.kind, 0)
 	return id, r.Skip()
 }
 
@@ -169,12 +169,14 @@ func (r *FrameReader) Skip() error {
 	return unexpected(err)
 }
 
-func (r *FrameReader) nextID(kind Kind) uint64 {
-	start, err := r.in.Peek(headerBytes + maxIDBytes)
-	if err != nil || Kind(start[4]) != kind || start[headerBytes] != idTag {
+// nextID reads an ID that lies so many bytes after the next frame's kind.
+func (r *FrameReader) nextID(kind Kind, offset int) uint64 {
+	at := headerBytes + offset
+	start, err := r.in.Peek(at + maxIDBytes)
+	if err != nil || Kind(start[4]) != kind || start[at] != idTag {
 		return 0
 	}
-	id, _ := protowire.ConsumeVarint(start[headerBytes+1:])
+	id, _ := protowire.ConsumeVarint(start[at+1:])
 	return id
 }
 

@@ -60,7 +60,8 @@ type pool struct {
 	rebalanceAt     time.Duration
 	dialsEarnedAt   time.Duration // when it will again have saved maxSavedDials
 	paidAt          time.Duration
-	dialWasQuick    bool // the last that was paid for has failed, or brought a notice within maxRedialDelay
+	ledAt           time.Duration // the latest plan at which a connection led to a leader
+	dialWasQuick    bool          // the last that was paid for has failed, or brought a notice within maxRedialDelay
 }
 
 // affordableAt returns when the client can pay for a dial.
@@ -357,30 +358,31 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 	}
 }
 
-// sweep dials the endpoints that have not been tried lately, while nothing at all answers. A whole zone of relays may be dark, and
-// a client that paid for each of those would lose its leases before it reached a live one. Each endpoint has one such dial in earnDialEvery.
+// sweep dials each endpoint once, free, while no connection leads to a leader. A whole zone of relays may be dark, or cut off
+// from the replicas, and a client that paid for each of those would lose its leases before it reached a live one.
 //
-// Dials are left to run out of time, a few at once, since they may be slow only because a whole fleet is reconnecting. But if
-// the client's connections have fallen silent, and were not closed, it adds a dial in every dialWait.
+// It adds a dial in every dialWait, so that a brief outage of the whole cluster draws few. While nothing answers at all, the first few
+// go at once. But a client whose connections were closed has no more than those under way: its whole fleet may be reconnecting.
 func (r *Router[T]) sweep(plan *Plan[T], now time.Duration) {
-	if r.Best() != Silent && r.Best() != Absent {
+	best := r.Best()
+	if best < Leaderless {
+		r.ledAt = now
 		return
 	}
 	dials, latest := 0, time.Duration(0)
 	for _, e := range r.endpoints {
-		if e.phase == dialing {
-			dials, latest = dials+1, max(latest, e.dialedAt)
+		if latest = max(latest, e.dialedAt); e.phase == dialing {
+			dials++
 		}
 	}
-	wait := dialWait
-	if dials < r.config.Connections+maxExtraDials {
+	few, wait := dials < r.config.Connections+maxExtraDials, dialWait
+	if few && (best == Silent || best == Absent) {
 		wait = urgentDialWait
-	} else if r.Best() == Absent {
+	}
+	if best != Silent && (!few || now >= r.affordableAt(true)) { // While the client can pay, replenish is as quick.
 		return
 	}
-	e := r.candidate(Absent, now)
-	untried := e != nil && !e.alias && (e.triedAt == 0 || now >= e.triedAt+earnDialEvery)
-	if untried && (r.Best() == Silent || now < r.affordableAt(true)) && !r.pending(latest+wait, now) {
+	if e := r.candidate(Absent, now); e != nil && !e.alias && e.triedAt <= r.ledAt && !r.pending(latest+wait, now) {
 		r.dial(plan, e, false, now)
 		r.pending(now+urgentDialWait, now)
 	}

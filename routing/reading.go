@@ -73,6 +73,23 @@ func (r *Router[T]) ignores(e *Endpoint[T], now time.Duration) bool {
 	return e.heardAt < e.reading.askedAt && now >= e.reading.askedAt+minHedgeDelay+r.distance
 }
 
+// NoneResponds reports whether every connection has left a ping or a hedge unanswered for probeAfter. Once one has, the next plan
+// pings the others, unless they have been heard lately.
+func (r *Router[T]) NoneResponds(now time.Duration) bool {
+	isMute := func(e *Endpoint[T]) bool { return r.ignores(e, now-probeAfter) }
+	if !slices.ContainsFunc(r.connected, isMute) {
+		return false
+	}
+	all := true
+	for _, e := range r.connected {
+		if now >= e.heardAt+probeAfter {
+			r.ping(e, now)
+		}
+		all = all && isMute(e)
+	}
+	return all
+}
+
 // probe has the next plan send one, unless one is out.
 func (r *Router[T]) probe(g *reading, now time.Duration) {
 	if !g.probing {

@@ -84,3 +84,22 @@ func TestALongOutageDrawsFewDials(t *testing.T) {
 		}
 	}
 }
+
+// B2461. Every dial succeeds, and shows a relay that is cut off from the replicas, or that reaches only a minority.
+func TestAClientPassesEndpointsThatAnswerAndCannotServe(t *testing.T) {
+	for _, useless := range []Notice{{}, {Serving: true}} {
+		for seed := range uint64(20) {
+			r := newTier(8, seed)
+			live := r.endpoints[7]
+			r.state = func(e *Endpoint[int]) (Notice, bool) {
+				if e == live {
+					return Notice{Serving: true, HasLeader: true}, true
+				}
+				return useless, true
+			}
+			if took := r.runUntil(time.Minute, func() bool { return r.Primary() == live }); took > 3500*ms {
+				t.Fatalf("past %+v it took %v, and the dials were %v", useless, took, r.dials)
+			}
+		}
+	}
+}

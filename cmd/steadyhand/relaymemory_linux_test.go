@@ -12,7 +12,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -68,6 +70,9 @@ func TestARelayPassesOnNoResponseThatWouldOverrunItsMemory(t *testing.T) {
 	}
 	_, err := cli.Get(patient(t), "a", clientv3.WithFromKey())
 	says(t, "a read of 26 MB", err, "does not fit this relay's memory")
+	if code := status.Code(err); code != codes.DataLoss { // B2460
+		t.Errorf("its code is %v, on which Node's client may repeat a write", code)
+	}
 	_, err = cli.Get(patient(t), "u", clientv3.WithFromKey())
 	must(t, err)
 }
@@ -90,6 +95,9 @@ func TestARelayEndsAWatchWhoseResponseWouldOverrunItsMemory(t *testing.T) {
 	_, err := cli.Delete(patient(t), "a", clientv3.WithFromKey())
 	must(t, err)
 	tooLarge := <-all
+	for tooLarge.IsProgressNotify() {
+		tooLarge = <-all
+	}
 	says(t, "a watch of 26 MB", tooLarge.Err(), "do not fit this relay's memory")
 	if got := <-few; got.Err() != nil || len(got.Events) != 6 || got.Events[0].PrevKv == nil {
 		t.Errorf("a watch of 6 MB got %d events, and %v", len(got.Events), got.Err())

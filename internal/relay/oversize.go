@@ -12,7 +12,8 @@ import (
 // An answer of over one part in hugePart of the largest must find room in the heap.
 const hugePart = 32
 
-var errAnswerTooLarge = status.Error(codes.Aborted,
+// errAnswerTooLarge has a code on which no client repeats a call. A write would run again, and its caller get the second result.
+var errAnswerTooLarge = status.Error(codes.DataLoss,
 	"steadyhand: the command ran, but its response does not fit this relay's memory; read in pages, or ask a replica")
 
 var errEventsTooLarge = status.Error(codes.Aborted,

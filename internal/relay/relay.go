@@ -183,6 +183,7 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendReceipts()
 			r.tendLanes()
 			r.tendBypass()
+			r.checkUpstream()
 			r.pingWatchedRelays()
 			r.takeFigures()
 			r.tickedAt = r.clock()
@@ -283,7 +284,7 @@ func (r *Relay) publish() {
 		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id, Zone: r.cfg.Zone,
 		Waiting:  "this relay reaches no replica that is serving",
 		CutOff:   r.policy.Best() >= routing.Leaderless,
-		Shedding: r.tally.currentCondition().Shedding,
+		Shedding: r.tally.currentCondition().Shedding, Unanswered: r.unanswered,
 	}
 	if err := r.poll.Conflict(); errors.Is(err, api.ErrEndpointsInDoubt) {
 		s.Waiting = "half or more of this relay's endpoints are silent, and are not members of the cluster that answers; its log names them"

@@ -36,6 +36,8 @@ type routes struct {
 	ledAt     time.Time    // when a voter of that history last knew a leader
 	policy    *routing.Router[*voter]
 	epoch     time.Time // of the policy's clock
+
+	unanswered bool // see checkUpstream
 }
 
 // clock returns the time of this pass of the loop, on the policy's clock.
@@ -300,6 +302,16 @@ func (r *Relay) reroute() {
 		r.routeCalls(routing.Never)
 	}
 	r.publish()
+}
+
+// checkUpstream has the relay call itself slow while no endpoint responds. It still answers its own clients' pings, so they would
+// otherwise stay until its links had been silent for seconds. A sidecar's clients have nowhere else to go.
+func (r *Relay) checkUpstream() {
+	r.reportHeard()
+	if unanswered := !r.cfg.Sidecar && r.policy.NoneResponds(r.clock()); unanswered != r.unanswered {
+		r.unanswered = unanswered
+		r.publish()
+	}
 }
 
 func (r *Relay) reportHeard() {

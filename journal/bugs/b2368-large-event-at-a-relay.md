@@ -9,3 +9,13 @@
 **Cost.** The relay does not parse what it skips, so it ends every watch of that client's stream. Other answers on the same link wait with a response that has no room.
 
 **Test.** `steadyhand.TestARelayEndsAWatchWhoseResponseWouldOverrunItsMemory`, on real processes.
+
+## B2460
+
+**Found by** an independent test of other languages' clients. Through a small sidecar, with the replicas' limits raised, Node's client took 35 MB of jobs by a delete. The call succeeded with no jobs, and all were gone.
+
+**Cause.** The error for an answer that does not fit the relay had the code `Aborted`, on which that client repeats a call. The second delete found nothing.
+
+**Fix.** The code is `DataLoss`, as for a result that the cluster has not kept. The write still runs: to refuse it first, a relay would have to give the replicas a limit above `--max-command-cost`'s default, which the protocol cannot say.
+
+**Test.** `steadyhand.TestARelayPassesOnNoResponseThatWouldOverrunItsMemory` checks the code.

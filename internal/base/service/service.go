@@ -252,6 +252,8 @@ type Status struct {
 	Waiting string
 	// CutOff says that the replica does not hear from a majority. There may be none anywhere.
 	CutOff bool
+	// Unanswered says that no endpoint of a relay responds, though it has yet to give them up. Its notices then call it slow.
+	Unanswered bool
 	// Troubles are what an operator must mend although the replica may serve, and no verdict names.
 	Troubles []string
 	// Stalled says that there is a leader, and yet no write has completed for seconds. It is among the troubles.

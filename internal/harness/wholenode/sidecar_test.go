@@ -134,3 +134,30 @@ func TestAListLeavesAFrozenRelay(t *testing.T) {
 		}
 	})
 }
+
+// B2461. The relays that are cut off still answer pings. A third of the clients have both of them.
+func TestShortLeasesOutliveRelaysThatAreCutOffFromTheReplicas(t *testing.T) {
+	t.Parallel()
+	addRelay := func(c *cluster) {
+		c.relays = append(c.relays, &machine{name: "relay3", host: "10.0.1.3", scheme: "http://"})
+	}
+	playScene(t, addRelay, func(s *scene) {
+		const workers = 30
+		operator := s.client(waysIn[0])
+		for i := range workers {
+			worker := s.newClient(clientKind{"native-relays", true, allRelays})
+			lease := must(worker.Grant(s.within(callTimeout), 3)).ID
+			must(worker.Put(s.within(callTimeout), fmt.Sprint("worker/", i), "", clientv3.WithLease(lease)))
+			must(worker.KeepAlive(s.within(time.Hour), lease))
+			time.Sleep(37 * ms)
+		}
+		time.Sleep(10 * time.Second)
+		for _, m := range s.relays[:2] {
+			defer s.network.Spoil(toReplicas(s.cluster, m, nil), cut(nil))()
+		}
+		time.Sleep(10 * time.Second)
+		if left := must(operator.Get(s.within(callTimeout), "worker/", clientv3.WithPrefix())).Count; left < workers {
+			s.t.Errorf("%d leases of %d were lost", workers-left, workers)
+		}
+	})
+}

@@ -135,7 +135,7 @@ func sameRole(a, b service.Member) bool { return a.Learner == b.Learner && a.Sta
 
 func slowMembers(s *service.Status) []uint64 {
 	var slow []uint64
-	if s.Shedding {
+	if s.Shedding || s.Unanswered {
 		slow = append(slow, s.MemberID)
 	}
 	for _, m := range s.Members {
