@@ -382,8 +382,12 @@ func (r *Router[T]) sweep(plan *Plan[T], now time.Duration) {
 	if best != Silent && (!few || now >= r.affordableAt(true)) { // While the client can pay, replenish is as quick.
 		return
 	}
-	if e := r.candidate(Absent, now); e != nil && !e.alias && e.triedAt <= r.ledAt && !r.pending(latest+wait, now) {
-		r.dial(plan, e, false, now)
+	// In an overload, each new connection brings one notice and then falls silent too. That is no new outage.
+	untried := slices.IndexFunc(r.endpoints, func(e *Endpoint[T]) bool {
+		return e.phase == disconnected && !e.alias && e.triedAt <= r.ledAt && (e.dialedAt == 0 || now >= e.dialedAt+earnDialEvery)
+	})
+	if untried >= 0 && !r.pending(latest+wait, now) {
+		r.dial(plan, r.endpoints[untried], false, now)
 		r.pending(now+urgentDialWait, now)
 	}
 }
