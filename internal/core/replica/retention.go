@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"math"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -25,12 +28,27 @@ func (l *Limits) historyCeiling(footprint int64) int64 {
 type readers struct {
 	adopted int64
 	until   time.Duration
+
+	// If all replicas have restarted, none knows of the lists that are under way. So a process that did not found its
+	// cluster lets no revision age out before unknownUntil, by when every such list has asked for its next page.
+	started      bool
+	unknownUntil time.Duration
+}
+
+// noteStart sets unknownUntil, which counts from when the process first knows of a leader.
+func (r *readers) noteStart(v group.View) {
+	if !r.started && v.Log.Last().Index > 0 {
+		r.unknownUntil = math.MaxInt64
+	}
+	if r.started = true; r.unknownUntil == math.MaxInt64 && v.Leader != raft.None {
+		r.unknownUntil = v.Now + mvcc.ReaderTimeout
+	}
 }
 
 // adopt takes over the readers of a peer's last report.
 func (r *readers) adopt(p *group.Peer, now time.Duration) {
 	if until := p.HeardAt + mvcc.ReaderTimeout; p.Report.OldestRead != 0 && now < until {
-		*r = readers{mvcc.OlderRead(r.adoptedAt(now), p.Report.OldestRead), max(r.until, until)}
+		r.adopted, r.until = mvcc.OlderRead(r.adoptedAt(now), p.Report.OldestRead), max(r.until, until)
 	}
 }
 
@@ -43,6 +61,7 @@ func (r *readers) adoptedAt(now time.Duration) int64 {
 
 // oldest is what this replica reports.
 func (r *readers) oldest(v group.View) int64 {
+	r.noteStart(v)
 	return mvcc.OlderRead(v.Store.Horizon.Read, r.adoptedAt(v.Now))
 }
 
@@ -50,6 +69,9 @@ func (r *readers) oldest(v group.View) int64 {
 // falls silent, since their next pages will come to another.
 func (r *readers) trimTo(v group.View) int64 {
 	read := r.oldest(v)
+	if v.Now < r.unknownUntil {
+		read = 1
+	}
 	for _, p := range v.Peers() {
 		if v.Now-p.HeardAt < mvcc.ReaderTimeout {
 			read = mvcc.OlderRead(read, p.Report.OldestRead)

@@ -12,9 +12,9 @@ const (
 	// keyOverhead is the memory of a key beside its name and value: its record, its entry, and
 	// its places in three indexes.
 	keyOverhead = index.RecordBytes + index.EntryBytes + 48
-	// Commands are charged these for a record in the history, and for a new key in a full store. They decide
-	// results, which old logs must repeat, so they do not follow the layout.
-	recordCharge, keyCharge = 96, 200
+	// Commands are charged this for a record in the history, and quota.EntryBytes for a new key in a full store.
+	// Both decide results, which old logs must repeat, so they do not follow the layout.
+	recordCharge = 96
 )
 
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike

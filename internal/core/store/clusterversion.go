@@ -58,6 +58,9 @@ func (s *Store) versionedStages() codec.Stages {
 	if s.runs(version.Fourth) {
 		head = s.reserve.Append(s.quotas.Append(head))
 	}
+	if s.runs(version.Fifth) {
+		head = codec.AppendNumbers(head, s.explicitAt)
+	}
 	return append(codec.Stages{codec.BytesStage(&head)}, s.leases.HoldersStages()...)
 }
 
@@ -72,6 +75,9 @@ func (s *Store) importVersioned(d *codec.Decoder, format uint8) (ok bool) {
 	if format >= version.FourthState {
 		s.quotas.Import(d)
 		s.reserve.Import(d)
+	}
+	if s.explicitAt = 0; format >= version.FifthState {
+		s.explicitAt = d.Int()
 	}
 	if versioned {
 		s.leases.ImportHolders(d)

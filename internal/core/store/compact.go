@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
@@ -31,7 +32,10 @@ func (s *Store) compact(rev int64) error {
 	case rev > s.rev:
 		return rpctypes.ErrGRPCFutureRev
 	}
-	s.explicit = rev
+	s.explicit, s.explicitAt = rev, 0
+	if s.runs(version.Fifth) && !s.JumpDue() { // A jump's own compaction is no sign of a client that compacts.
+		s.explicitAt = s.clock + 1
+	}
 	s.raiseCompacted(rev)
 	s.retention.NoteCompaction(s.loggedTime())
 	return nil

@@ -28,7 +28,9 @@ func (s *Store) tickLocks(t *wire.Tick) {
 			s.change(s.table.find(turn.Key), record{}, nil)
 		}
 	}
-	putsRefused := s.noSpace || s.noPuts || s.table.liveBytes > s.quotaLimit || len(s.Alarms()) > 0
+	// A full store still takes a waiter's key back, into its reserve.
+	full := s.noSpace || s.table.liveBytes > s.quotaLimit
+	putsRefused := s.noPuts || len(s.alarms.raised) > 0 || full && !s.runs(version.Fourth)
 	s.locks.TimeTurns(t.ElapsedMs, ExpiryLag(t), !putsRefused)
 }
 

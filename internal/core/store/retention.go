@@ -22,7 +22,8 @@ func (s *Store) loggedTime() time.Duration { return time.Duration(s.clock) * tim
 func (s *Store) moment() mvcc.Moment {
 	return mvcc.Moment{
 		Clock: s.loggedTime(), Revision: s.rev, Compacted: s.compacted, ByClient: s.explicit > 0 && s.explicit == s.compacted,
-		LiveBytes: s.table.liveBytes, PastBytes: s.added - s.table.liveBytes,
+		LastCompaction: time.Duration(s.explicitAt) * time.Millisecond,
+		LiveBytes:      s.table.liveBytes, PastBytes: s.added - s.table.liveBytes,
 	}
 }
 

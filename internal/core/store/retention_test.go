@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
@@ -76,6 +77,33 @@ func TestHistoryLastsFiveMinutesUnlessAClientCompacts(t *testing.T) {
 	}
 	r.write(25*time.Hour, 1)
 	r.expect("a day after the last compaction", 5*time.Minute)
+}
+
+// B2453.
+func TestARestartedReplicaKnowsWhenAClientLastCompacted(t *testing.T) {
+	r := newRetainer(t, mvcc.DefaultPolicy())
+	r.leader.riseTo(version.Fifth)
+	r.follower.riseTo(version.Fifth)
+	restart := func() {
+		restarted := newStore(t)
+		transfer(t, r.leader, restarted, nil, 1<<20)
+		r.leader = restarted
+		r.leader.Retain(mvcc.DefaultPolicy())
+	}
+	r.leader.jump, r.follower.jump = 1, 1
+	r.log(&wire.Entry{ClockMicros: earliestClock + 1})
+	r.write(10*time.Minute, 1)
+	r.expect("after a jump", 5*time.Minute)
+
+	trimmed := r.leader.Compacted()
+	r.log(entryOf(command(&pb.CompactionRequest{Revision: trimmed - 1})))
+	restart()
+	if r.write(24*time.Hour, 1); r.leader.Compacted() != trimmed {
+		t.Fatal("a restarted leader trimmed the history of a client that compacts")
+	}
+	restart()
+	r.write(2*time.Hour, 1)
+	r.expect("26 hours after the last compaction", 5*time.Minute)
 }
 
 func TestARestoreIsNoClientThatCompacts(t *testing.T) {

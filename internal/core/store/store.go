@@ -135,6 +135,7 @@ type counters struct {
 
 	compacted      int64  // the oldest readable revision; -1 at first, as in etcd
 	explicit       int64  // the same, counting only clients' Compact requests
+	explicitAt     int64  // from version.Fifth: the clock, plus one, at the last such request. Otherwise 0.
 	historySeq     uint64 // the first record after the compacted revision
 	compactedSpent int64  // history cost of the records before it
 
@@ -342,7 +343,7 @@ func (s *Store) Bytes() int64 { return s.table.liveBytes }
 func (s *Store) Hash() uint64 {
 	sessions := s.sessions.Digest()
 	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.table.deletionsHash()
-	parts += uint64(s.jump) + s.locks.Hash() + s.quotas.Hash() + s.reserve.Hash()
+	parts += uint64(s.jump) + s.locks.Hash() + s.quotas.Hash() + s.reserve.Hash() + uint64(s.explicitAt)
 	return parts + mix(s.table.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),

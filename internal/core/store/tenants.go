@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"math"
 
+	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
@@ -152,7 +154,7 @@ func (w *writer) admitTxn(t *request.Txn, growth int64) error {
 // other keys: they would have no charge, and deleting the first would return its own.
 func (w *writer) freedWithinReserve(t *request.Txn) (bytes int64) {
 	eachChosen(t, request.OpPut, func(put *request.Operation) {
-		if w.s.reserve.HasKey(put.Key) {
+		if w.s.reserve.ChargeOf(put.Key) > 0 {
 			bytes += max(-w.growthBy(put, w.find(put.Key)).Bytes, 0)
 		}
 	})
@@ -169,32 +171,73 @@ func (w *writer) tryQuotas(t *request.Txn) error {
 	if s.trial.Refusal() == nil {
 		return nil
 	}
+	fifth := s.runs(version.Fifth)
 	counted := map[ref]bool{} // Deletes may overlap each other, and even a put: see request.CheckDuplicates.
-	eachChosen(t, request.OpPut, func(put *request.Operation) { counted[w.find(put.Key)] = true })
+	s.trial.Reset()
+	addPut := func(put *request.Operation) {
+		e := w.find(put.Key)
+		counted[e] = true
+		s.trial.Add(&s.quotas, put.Key, w.growthBy(put, e))
+	}
+	if fifth {
+		eachLastingPut(t, addPut)
+	} else {
+		eachChosen(t, request.OpPut, addPut)
+	}
+	var visits int64 // checkReach has bounded them
 	eachChosen(t, request.OpDelete, func(o *request.Operation) {
 		w.eachLive(o.Key, o.End, func(e ref) bool {
 			if !counted[e] {
 				counted[e] = true
 				s.trial.Add(&s.quotas, w.entry(e).Key(), quota.Usage{}.Minus(w.usageOf(e)))
 			}
-			return s.meter.charge(visitCost)
+			visits++
+			return fifth || s.meter.charge(visitCost)
 		})
 	})
-	if err := s.meter.err(); err != nil {
-		return err
+	refusal := s.trial.Refusal()
+	if fifth && refusal != nil {
+		// Keys that are deleted cost nothing, since that happens to each only once. These can be visited again and again.
+		s.meter.charge(visits * visitCost)
 	}
-	return s.trial.Refusal()
+	return cmp.Or(s.meter.err(), refusal)
+}
+
+// eachLastingPut visits the puts of a decided transaction whose keys no later operation of it deletes.
+func eachLastingPut(t *request.Txn, visit func(*request.Operation)) {
+	var puts btree.Map[string, *request.Operation]
+	eachInOrder(t, func(o *request.Operation) {
+		switch {
+		case o.Kind == request.OpPut:
+			puts.Set(string(o.Key), o)
+		case o.Kind == request.OpDelete && len(o.End) == 0:
+			puts.Delete(string(o.Key))
+		case o.Kind == request.OpDelete:
+			quota.EachInRange(&puts, o.Key, o.End, func(key string) { puts.Delete(key) })
+		}
+	})
+	for _, put := range puts.Scan {
+		visit(put)
+	}
 }
 
 // eachChosen visits the operations of one kind that a decided transaction will run.
 func eachChosen(t *request.Txn, kind request.OpKind, visit func(*request.Operation)) {
+	eachInOrder(t, func(o *request.Operation) {
+		if o.Kind == kind {
+			visit(o)
+		}
+	})
+}
+
+// eachInOrder visits the reads, puts and deletes that a decided transaction will run.
+func eachInOrder(t *request.Txn, visit func(*request.Operation)) {
 	ops := t.Chosen()
 	for i := range ops {
-		switch ops[i].Kind {
-		case kind:
+		if ops[i].Kind == request.OpTxn {
+			eachInOrder(ops[i].Txn, visit)
+		} else {
 			visit(&ops[i])
-		case request.OpTxn:
-			eachChosen(ops[i].Txn, kind, visit)
 		}
 	}
 }
@@ -202,30 +245,44 @@ func eachChosen(t *request.Txn, kind request.OpKind, visit func(*request.Operati
 // drawOnReserve is for a write that the store has no room for. It passes if every key that it adds or enlarges is a small one with a lease.
 func (w *writer) drawOnReserve(t *request.Txn, growth int64) error {
 	s := w.s
-	drawn := func(put *request.Operation) int64 {
-		g := w.growthBy(put, w.find(put.Key))
-		return max(g.Bytes+g.Keys*quota.EntryBytes, 0)
-	}
 	var total int64
-	allowed := s.runs(version.Fourth)
+	allowed, fifth := s.runs(version.Fourth), s.runs(version.Fifth)
 	eachChosen(t, request.OpPut, func(put *request.Operation) {
-		if bytes := drawn(put); bytes > 0 {
-			total += bytes
-			allowed = allowed && put.Lease != 0 && len(put.Key)+len(put.Value) <= quota.MaxNameBytes
+		if w.reserveGrowth(put) > 0 {
+			total += w.drawnBy(put)
+			leased := put.Lease != 0 || fifth && put.IgnoreLease && w.live(w.find(put.Key)).Lease != 0
+			allowed = allowed && leased && len(put.Key)+len(put.Value) <= quota.MaxNameBytes
 		}
 	})
 	// Only such a delete can come before a put of the same key. It would return what that put is about to draw.
 	eachChosen(t, request.OpDelete, func(o *request.Operation) { allowed = allowed && !index.Unbounded(o.End) })
-	if !allowed || !s.reserve.Allows(w.user, total, tenants{s}.reserveBytes()) {
+	paidFor := fifth && total == 0
+	if !allowed || !paidFor && !s.reserve.Allows(w.user, total, tenants{s}.reserveBytes()) {
 		s.noteFull(growth)
 		return rpctypes.ErrGRPCNoSpace
 	}
 	eachChosen(t, request.OpPut, func(put *request.Operation) {
-		if bytes := drawn(put); bytes > 0 {
+		if bytes := w.drawnBy(put); bytes > 0 {
 			s.reserve.TakeKey(w.user, put.Key, bytes)
 		}
 	})
 	return nil
+}
+
+// reserveGrowth is what a valid put adds to the store, as the reserve counts that.
+func (w *writer) reserveGrowth(put *request.Operation) int64 {
+	g := w.growthBy(put, w.find(put.Key))
+	return g.Bytes + g.Keys*quota.EntryBytes
+}
+
+// drawnBy is what a valid put adds to its key's charge. No key is charged beyond the largest that it has been, so one
+// that has shrunk grows back for nothing.
+func (w *writer) drawnBy(put *request.Operation) int64 {
+	bytes := w.reserveGrowth(put)
+	if w.s.runs(version.Fifth) {
+		bytes = min(bytes, int64(quota.EntryBytes+len(put.Key)+len(put.Value))-w.s.reserve.ChargeOf(put.Key))
+	}
+	return max(bytes, 0)
 }
 
 // admitGrant leaves it to the caller to draw on the reserve, since the lease has no ID yet.

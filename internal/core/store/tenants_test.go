@@ -130,8 +130,9 @@ func TestUsageEqualsARecount(t *testing.T) {
 	checkUntil(t, func() bool { return refusals > 0 && counts > 0 && draws > 0 }, func(t *rapid.T) {
 		first, second := New(), New()
 		defer func() { first.Close(); second.Close() }()
-		first.riseTo(version.Fourth)
-		second.riseTo(version.Fourth)
+		cluster := rapid.Uint32Range(version.Fourth, version.Fifth).Draw(t, "cluster version")
+		first.riseTo(cluster)
+		second.riseTo(cluster)
 		slice := rapid.Int64Range(0, 2).Draw(t, "slice")
 		for range 200 {
 			g := generator{t, first.rev}
@@ -470,5 +471,81 @@ func TestRoomFromTheReserveCannotBePassedToAnotherKey(t *testing.T) {
 	}
 	if err := runBy(s, "a", command(&pb.TxnRequest{Success: []*pb.RequestOp{asPut(putOf([]byte("a"), 0)), asPut(putOf([]byte("b"), piece))}})); err != nil {
 		t.Errorf("a key that never drew on the reserve could not pass its room on: %v", err)
+	}
+}
+
+// B2363.
+func TestAKeyIsChargedToTheReserveOnlyForItsLargestSize(t *testing.T) {
+	const limit, longest = 1 << 20, 300
+	for cluster, leaks := range map[uint32]bool{version.Fourth: true, version.Fifth: false} {
+		s := withTeams(storeWithQuotas(t))
+		s.riseTo(cluster)
+		setLimits(s, 0, limit)
+		beat := func(size int) error {
+			return runBy(s, "b", command(&pb.PutRequest{Key: []byte("b"), Value: make([]byte, size-1), Lease: 1}))
+		}
+		err := errors.Join(runBy(s, "b", command(&pb.LeaseGrantRequest{ID: 1, TTL: 60})), runBy(s, "a", command(putOf([]byte("a"), limit-1))))
+		for i := 0; i < 2000 && err == nil; i++ {
+			err = errors.Join(beat(longest), beat(10))
+		}
+		if leaks != (err != nil) || !leaks && s.reserve.Used() != quota.EntryBytes+longest {
+			t.Fatalf("at version %d, heartbeats drew %d bytes and got %v", cluster, s.reserve.Used(), err)
+		}
+		if leaks {
+			continue // Old logs must replay as they ran.
+		}
+		proclaim := &pb.PutRequest{Key: []byte("b"), Value: make([]byte, 2*longest), IgnoreLease: true}
+		if err := runBy(s, "b", command(proclaim)); err != nil {
+			t.Errorf("a key that keeps its lease could not grow: %v", err)
+		}
+		for _, user := range []string{"b", "a"} { // The first now holds more than its share.
+			for runBy(s, user, command(&pb.LeaseGrantRequest{TTL: 60})) == nil {
+			}
+		}
+		if err := errors.Join(beat(10), beat(2*longest)); err != nil || beat(3*longest) == nil {
+			t.Errorf("with its user's share used up, a key must grow back and no further: %v", err)
+		}
+	}
+}
+
+// B2370.
+func TestATransactionIsJudgedByWhatItLeaves(t *testing.T) {
+	large := asPut(putOf([]byte("a/1"), 200))
+	nested := func(op *pb.RequestOp) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: []*pb.RequestOp{op}}}}
+	}
+	for name, each := range map[string]struct {
+		ops  []*pb.RequestOp
+		fits bool
+	}{
+		"put and deleted":     {[]*pb.RequestOp{large, asDelete("a/", "\x00")}, true},
+		"the same, nested":    {[]*pb.RequestOp{nested(large), nested(asDelete("a/1", ""))}, true},
+		"deleted and put":     {[]*pb.RequestOp{asDelete("a/", "\x00"), large}, false},
+		"another key deleted": {[]*pb.RequestOp{large, asDelete("a/2", "\x00")}, false},
+		"credited only once":  {[]*pb.RequestOp{asPut(putOf([]byte("a/0"), 98)), large, asDelete("a/1", "\x00")}, false},
+	} {
+		for _, cluster := range []uint32{version.Fourth, version.Fifth} {
+			s := storeWithQuotas(t, prefixQuota("a/", 100, 0))
+			s.riseTo(cluster)
+			must[proto.Message](t, s, putOf([]byte("a/1"), 50))
+			if _, err := run(t, s, &pb.TxnRequest{Success: each.ops}); exceeds(err) == (each.fits && cluster == version.Fifth) {
+				t.Errorf("%s, at version %d: %v", name, cluster, err)
+			}
+		}
+	}
+}
+
+// B2370.
+func TestKeysThatATransactionDeletesCostNothingAtAQuota(t *testing.T) {
+	const keys = 2000
+	s := storeWithQuotas(t, prefixQuota("/", 0, keys))
+	s.riseTo(version.Fifth)
+	for i := range keys {
+		must[proto.Message](t, s, putOf(keyName(i), 1))
+	}
+	e := entryOf(command(&pb.TxnRequest{Success: []*pb.RequestOp{asDelete("/r", "/s"), asPut(putOf([]byte("/cleared"), 1))}}))
+	e.MaxCost = CostOfVisiting(keys / 2)
+	if err := apply(s, e).Err; err != nil || recount(t, s, "/").Keys != 1 {
+		t.Errorf("got %v, and the prefix holds %v", err, recount(t, s, "/"))
 	}
 }

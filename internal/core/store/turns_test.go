@@ -231,3 +231,40 @@ func TestNoKeyIsEvictedWhileItCouldNotBePutBack(t *testing.T) {
 		}
 	}
 }
+
+// B2363.
+func TestAFullStoreEvictsAKeyAndTakesItBack(t *testing.T) {
+	key := []byte("l/1")
+	for name, limit := range map[string]int64{"bytes": 1, "memory": DefaultQuotaBytes} {
+		s := storeWithLine(t, version.Fourth, "l", 1)
+		must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: []byte("l/0")})
+		lead := func() int64 {
+			before := s.Revision()
+			for range 100 {
+				tick := &wire.Tick{FromMs: s.Clock(), ElapsedMs: 100, MissedTurns: s.MissedTurns(), QuotaBytes: limit}
+				apply(s, &wire.Entry{Tick: tick, NoSpace: name == "memory"})
+			}
+			return s.Revision() - before
+		}
+		alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+		if must[proto.Message](t, s, alarm); lead() != 0 {
+			t.Errorf("%s: a key was evicted while an operator's alarm closed the reserve", name)
+		}
+		alarm.Action = pb.AlarmRequest_DEACTIVATE
+		must[proto.Message](t, s, alarm)
+		write := func(request proto.Message) error {
+			e := entryOf(command(request))
+			e.NoSpace = name == "memory"
+			return apply(s, e).Err
+		}
+		if write(putOf([]byte("large"), 2000)) == nil {
+			t.Fatalf("%s: the store is not full", name)
+		}
+		if n := lead(); n != 1 {
+			t.Errorf("%s: %d keys were evicted", name, n)
+		}
+		if err := write(joinWith(key, 8)); err != nil {
+			t.Errorf("%s: putting the key back got %v", name, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
+	"github.com/quarrystone/steadyhand/internal/core/store/quota"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -201,7 +202,7 @@ func (s *Store) checkPut(o *request.Operation, old *record) (growth int64, err e
 	case old == nil && (o.IgnoreValue || o.IgnoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
 	case old == nil && s.noSpace && s.rules >= 1:
-		return keyCharge + int64(len(o.Key)+len(o.Value)), nil
+		return quota.EntryBytes + int64(len(o.Key)+len(o.Value)), nil
 	case old == nil:
 		return int64(len(o.Key) + len(o.Value)), nil
 	case o.IgnoreValue:

@@ -79,3 +79,33 @@ func TestAListKeepsItsRevisionWhenTheReplicaThatServedItRestarts(t *testing.T) {
 		t.Errorf("a list that had stopped got %v", err)
 	}
 }
+
+// B2370.
+func TestAListKeepsItsRevisionWhenAllReplicasRestart(t *testing.T) {
+	limits := replica.DefaultLimits()
+	limits.Retention = mvcc.Policy{Period: time.Second}
+	c := founded(t, Config{Replicas: 3, Limits: limits, Load: Load{Every: 100 * ms, MaxOutstanding: 40}})
+	c.Run(10 * time.Second)
+	if c.Leader().process.store.Compacted() <= 1 {
+		t.Error("a new cluster, which can have no old lists, trims nothing")
+	}
+	page := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 1, Revision: c.Leader().process.store.Revision()}
+	if err := settle(t, c, c.Machines[0], command(api.Op_OP_RANGE, page)); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(10 * time.Second)
+	for _, m := range c.Machines {
+		m.Kill()
+	}
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	c.Run(15 * time.Second)
+	if err := settle(t, c, c.Leader(), command(api.Op_OP_RANGE, page)); err != nil {
+		t.Errorf("the next page got %v", err)
+	}
+	c.Run(mvcc.ReaderTimeout + 5*time.Second)
+	if err := settle(t, c, c.Leader(), command(api.Op_OP_RANGE, page)); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		t.Errorf("a list that had stopped got %v", err)
+	}
+}

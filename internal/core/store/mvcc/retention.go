@@ -52,6 +52,8 @@ type Moment struct {
 	ByClient  bool  // a client's request set Compacted
 	LiveBytes int64 // of the keys and values that exist
 	PastBytes int64 // grows by the memory of whatever becomes history
+	// LastCompaction is the Clock at a client's latest request to compact, or zero if the state does not say.
+	LastCompaction time.Duration
 }
 
 // A Horizon is what one replica wants of the history.
@@ -128,7 +130,10 @@ func (r *Retention) NoteRead(clock time.Duration, revision int64) {
 
 // Tick brings the horizon up to date.
 func (r *Retention) Tick(m Moment) {
-	if len(r.samples) == 0 && m.ByClient {
+	switch {
+	case m.LastCompaction > 0:
+		r.NoteCompaction(m.LastCompaction)
+	case len(r.samples) == 0 && m.ByClient:
 		r.NoteCompaction(m.Clock)
 	}
 	r.addSample(m)

@@ -11,7 +11,7 @@ const (
 	// At its largest it holds a lease and a lock for each of 35,000 workers, of which one user can have half.
 	reservePart     = 32
 	maxReserveBytes = 16 << 20
-	// EntryBytes is about the memory of a lease, or of a key beside its name and value.
+	// EntryBytes is about the memory of a lease, or of a key beside its name and value. Old logs must replay with the same.
 	EntryBytes = 200
 
 	// A Census reports the prefixes that have a censusPart of the store, down to censusDepth slashes.

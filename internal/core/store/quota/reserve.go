@@ -42,10 +42,10 @@ func (r *Reserve) Hash() uint64 { return r.hash }
 // HasKeys reports whether ReturnKey could have anything to do.
 func (r *Reserve) HasKeys() bool { return r.keys.Len() > 0 }
 
-// HasKey reports whether a key has drawn on the reserve.
-func (r *Reserve) HasKey(key []byte) bool {
-	_, found := r.keys.Get(string(key))
-	return found
+// ChargeOf is what a key has drawn, or 0.
+func (r *Reserve) ChargeOf(key []byte) int64 {
+	c, _ := r.keys.Get(string(key))
+	return c.bytes
 }
 
 // Allows reports whether a user may draw so many bytes more, from a reserve of a size.
@@ -85,16 +85,21 @@ func (r *Reserve) ReturnKey(key []byte) {
 
 // ReturnRange is ReturnKey for all the keys of an etcd range.
 func (r *Reserve) ReturnRange(key, end []byte) {
-	var deleted []string
-	r.keys.Ascend(string(key), func(name string, _ charge) bool {
+	EachInRange(&r.keys, key, end, func(name string) { r.ReturnKey([]byte(name)) })
+}
+
+// EachInRange visits a map's keys in an etcd range that has an end. Visit may change the map.
+func EachInRange[V any](m *btree.Map[string, V], key, end []byte, visit func(string)) {
+	var names []string
+	m.Ascend(string(key), func(name string, _ V) bool {
 		within := index.Unbounded(end) || name < string(end)
 		if within {
-			deleted = append(deleted, name)
+			names = append(names, name)
 		}
 		return within
 	})
-	for _, name := range deleted {
-		r.ReturnKey([]byte(name))
+	for _, name := range names {
+		visit(name)
 	}
 }
 
