@@ -17,10 +17,15 @@ The proof is right, but it takes the growth for granted. The flags are the one t
 
 Also, a member that missed the growth is as good as an old disk. So a cluster grows to an odd size only while every voter has the present roster ([B2431](bugs/b2431-growth-past-an-absent-voter.md)).
 
-Each replica works out from its own flags how many voters they allow, and reports that number. The leader refuses an addition or a promotion beyond any member's number. Nothing is logged, so the rule works at cluster version 4 too.
+Each replica works out from its own flags how many voters they allow, and reports that number. The leader refuses an addition or a promotion beyond any member's number. No replicated rule changes, so it works at cluster version 4 too.
 A cluster that has grown already is checked when it is finalized. From version 5, a sole founder exits if it is given its first flags back.
 
 No history of the sets is kept. Every former set of three or more that has no removed member includes one of the three oldest members, so it is enough to ask those. That errs on the safe side: a cluster that was founded as five is asked for new flags before its ninth voter, though it never had four.
+
+Flags are no evidence against a disk that has already run with them. The first version of the rule overlooked that: three founders that were given all seven names at once passed the check, and their disks of that day went on.
+So the roster now has, for each member, the fewest voters that the cluster has had under its present flags, and the flags count only against smaller sets. `sim.TestFormerVotersDoNotGoOnWithFlagsThatNamedTheOthersInAdvance` showed it.
+
+The rule leaves out sets whose members have been removed or become standbys: [B2430](bugs/b2430-former-voters-without-votes.md).
 
 A cluster on loopback is left alone, so that trials and test suites stay as they are. It has one machine, and so no minority of machines.
 

@@ -24,8 +24,9 @@ The scenarios with lossy replicas and bad links then raised ten false alarms in 
 
 Of A, B and C, C is cut off. In the first run B is paused at time t, A dies, and the network heals. When B wakes, B and C must go on. In the second B runs on after t and acknowledges a write of A's,
 A dies, B is restored to t, and the network heals. B and C have the same states and messages in both. It could be refused only by making a pause, with one member dead, stop the cluster.
+That case is open, and `sim.TestAMachineRestoredWithItsMemoryElectsNobodyWhoNeverHeardItsLaterLife` shows it.
 
-The rule covers less than the proof leaves open. A peer forgets the position if it restarts before the restored machine reaches it. It also does not remember votes, nor entries acknowledged after the last report that it heard.
+The rule covers less than the proof leaves open. A peer forgets the position if it reboots before the restored machine reaches it, though [no longer if it restarts](b2432-restart-forgets-a-peers-progress.md). It also does not remember votes, nor entries acknowledged after the last report that it heard.
 
 **Tests.** `sim.TestAMachineRestoredWithItsMemoryElectsNobodyWhoHeardItsLaterLife` and `sim.TestAMachineRestoredWithItsMemoryCatchesUpBesideALeader` fail without the fix.
 The simulator cannot copy a process, so a new one that is confirmed from its start stands in. No real virtual machine was restored.

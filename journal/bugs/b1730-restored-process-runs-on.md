@@ -32,7 +32,7 @@ Each part is needed. Without the cut, all three restored leaders of the second t
 - A restored leader can log entries before any such peer answers. They stay in its log if it is killed first, and in that of a member which still lacks the originals: to that member they look like late messages.
   Only the replicas' hashes then show the difference. They also stay if the committed entry has left the log in memory, as one that is larger than the tail does.
 - A restored leader that is cut off can log past the index that its peers heard, if its lost life was short.
-- Peers that have restarted remember nothing, and nothing is sent until an upgrade is finalized.
+- Peers that have rebooted remember nothing. Those that have only restarted [now do](b2432-restart-forgets-a-peers-progress.md).
 
 So the manual again says that such a restore is beyond the promise.
 

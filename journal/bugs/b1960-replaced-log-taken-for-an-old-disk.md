@@ -11,6 +11,6 @@ Its machine's record said 166, and the disk had 161, so it said that its folder 
 
 **Why it holds.** No older copy can end so. Its term is at most the synced one, and within one term a leader's own entries are never replaced by earlier ones. And a log that has an entry of a leader has all that was committed before that leader's term.
 
-**What remains.** A leader of the synced term may replace the end with entries of *earlier* terms. If the process ends just then, the disk looks like a copy from before an opposite replacement, as in figure 8 of Raft's paper. It still counts as old, which costs time and nothing else.
+**What remains.** A leader of the synced term may replace the end with entries of *earlier* terms. If the process ends just then, the disk looks like a copy from before an opposite replacement, as in figure 8 of Raft's paper. It still counts as old, which costs time and nothing else. That was later fixed, as [B2433](b2433-end-replaced-by-earlier-entries.md).
 
 **Test.** `rejoin.TestALogWhoseEndALaterLeaderReplacedHasNotGoneBack` fails without the fix.

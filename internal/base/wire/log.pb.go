@@ -674,6 +674,7 @@ type Member struct {
 	// A digest of the --initial-cluster and token that it last ran with. By this it knows its cluster
 	// when none of those that they name is left.
 	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
+	FewestVoters  uint32 `protobuf:"varint,71,opt,name=fewest_voters,json=fewestVoters,proto3" json:"fewest_voters,omitempty"` // that the cluster has had while it ran with those, or zero if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +775,13 @@ func (x *Member) GetZone() string {
 func (x *Member) GetFlags() uint64 {
 	if x != nil {
 		return x.Flags
+	}
+	return 0
+}
+
+func (x *Member) GetFewestVoters() uint32 {
+	if x != nil {
+		return x.FewestVoters
 	}
 	return 0
 }
@@ -1391,8 +1399,9 @@ type RunRecord struct {
 	RosterVersion  uint64 `protobuf:"varint,9,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // the newest that it knew of
 	HadPeers       bool   `protobuf:"varint,10,opt,name=had_peers,json=hadPeers,proto3" json:"had_peers,omitempty"`
 	// What it had reached when it heard of a later epoch, and a term of that. It claims this again once it is shown that epoch's rejoin marks.
-	Suspended     *Mark  `protobuf:"bytes,11,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	SuspendedIn   uint64 `protobuf:"varint,12,opt,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
+	Suspended     *Mark        `protobuf:"bytes,11,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	SuspendedIn   uint64       `protobuf:"varint,12,opt,name=suspended_in,json=suspendedIn,proto3" json:"suspended_in,omitempty"`
+	Heard         *RejoinMarks `protobuf:"bytes,13,opt,name=heard,proto3" json:"heard,omitempty"` // not marks yet: how far it has heard each peer get, and which process that was
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1520,13 @@ func (x *RunRecord) GetSuspendedIn() uint64 {
 	return 0
 }
 
+func (x *RunRecord) GetHeard() *RejoinMarks {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
 var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
@@ -1576,7 +1592,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\x8d\x02\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xb2\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1589,7 +1605,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\astandby\x18\xf0\x01 \x01(\bR\astandby\x12\"\n" +
 	"\fmissed_swaps\x18\xf1\x01 \x01(\rR\vmissedSwaps\x12\x13\n" +
 	"\x04zone\x18\xf2\x01 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05flags\x18F \x01(\x06R\x05flags\"\xd4\x01\n" +
+	"\x05flags\x18F \x01(\x06R\x05flags\x12#\n" +
+	"\rfewest_voters\x18G \x01(\rR\ffewestVoters\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12/\n" +
@@ -1639,7 +1656,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
 	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\">\n" +
 	"\vRejoinMarks\x12/\n" +
-	"\x04list\x18\x01 \x03(\v2\x1b.steadyhand.wire.RejoinMarkR\x04list\"\xeb\x03\n" +
+	"\x04list\x18\x01 \x03(\v2\x1b.steadyhand.wire.RejoinMarkR\x04list\"\x9f\x04\n" +
 	"\tRunRecord\x122\n" +
 	"\alineage\x18\x01 \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12/\n" +
 	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12?\n" +
@@ -1654,7 +1671,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\thad_peers\x18\n" +
 	" \x01(\bR\bhadPeers\x123\n" +
 	"\tsuspended\x18\v \x01(\v2\x15.steadyhand.wire.MarkR\tsuspended\x12!\n" +
-	"\fsuspended_in\x18\f \x01(\x04R\vsuspendedInB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
+	"\fsuspended_in\x18\f \x01(\x04R\vsuspendedIn\x122\n" +
+	"\x05heard\x18\r \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\x05heardB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_log_proto_rawDescOnce sync.Once
@@ -1711,11 +1729,12 @@ var file_internal_base_wire_log_proto_depIdxs = []int32{
 	13, // 19: steadyhand.wire.RunRecord.rejoin_marks:type_name -> steadyhand.wire.RejoinMarks
 	11, // 20: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
 	11, // 21: steadyhand.wire.RunRecord.suspended:type_name -> steadyhand.wire.Mark
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 22: steadyhand.wire.RunRecord.heard:type_name -> steadyhand.wire.RejoinMarks
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }

@@ -42,7 +42,8 @@ type Flags struct {
 // MostVoters returns how many voters the flags of the member self let the cluster have, or zero for any number.
 // named is the other members that they name.
 func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uint32 {
-	switch seniority := slices.IndexFunc(r.Members, func(m *wire.Member) bool { return m.Id == self }); {
+	seniority := slices.IndexFunc(r.Members, func(m *wire.Member) bool { return m.Id == self })
+	switch {
 	case !f.Reachable || seniority < 0:
 		return 0
 	case !f.Existing && (f.FoundedAlone || slices.Equal(Voters(r), []uint64{self})):
@@ -56,8 +57,21 @@ func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uin
 			known++
 		}
 	}
-	stopped := max(known-TelltaleGrowth, FewVoters) // No former set of up to this size goes on.
-	return uint32(2 * (stopped + 1))
+	stopped := known - TelltaleGrowth // No former set of up to this size goes on.
+	if own := r.Members[seniority]; own.FewestVoters != 0 && len(named) > 0 && named[0].Flags == own.Flags {
+		stopped = min(stopped, int(own.FewestVoters)-1) // Flags are no evidence against a disk that has run with them: see SortNamed.
+	}
+	return uint32(2 * (max(stopped, FewVoters) + 1))
+}
+
+// NoteVoters brings each member's FewestVoters up to date in next, which is from Next of before.
+func NoteVoters(before, next *wire.Roster) {
+	voters := uint32(len(Voters(next)))
+	for _, m := range next.Members {
+		if m.FewestVoters == 0 || m.FewestVoters > voters || m.Flags != Find(before, m.Id).GetFlags() {
+			m.FewestVoters = voters
+		}
+	}
 }
 
 // checkGrowth says why the learner newcomer of r may not have a vote, or returns nil. Those that are ahead of it count too, if any are.
@@ -103,7 +117,7 @@ func checkPastGrowth(r *wire.Roster, view View) error {
 // A sole founder always counts, and the others only if all is set.
 func flagsToChange(r *wire.Roster, voters int, all bool, view View) string {
 	var names, initial []string
-	flags := "--initial-cluster-state existing"
+	flags, hint := "--initial-cluster-state existing", ""
 	for _, m := range r.Members {
 		for _, url := range m.PeerUrls {
 			if m.Name != "" {
@@ -118,12 +132,13 @@ func flagsToChange(r *wire.Roster, voters int, all bool, view View) string {
 		}
 		if names = append(names, Name(r, m.Id)); most > 1 {
 			flags = "--initial-cluster-state existing --initial-cluster " + strings.Join(initial, ",")
+			hint = " (where a member has just that --initial-cluster already, leave the last name out)"
 		}
 	}
 	if names == nil {
 		return ""
 	}
-	return fmt.Sprintf("restart %s with %s, keep that for every later start", strings.Join(names, ", then "), flags)
+	return fmt.Sprintf("restart %s with %s, keep that for every later start%s", strings.Join(names, ", then "), flags, hint)
 }
 
 // An uninformedError names the voters that may not know who the voters are.

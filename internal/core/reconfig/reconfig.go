@@ -146,6 +146,9 @@ func (pl *Planner) Complete(v group.View, c *wire.Change) {
 		// Rosters are numbered on from the epoch, so that they outrank whatever the members left behind may have made.
 		c.Roster.Version = max(c.Roster.Version, v.Epoch())
 		c.Roster.Token = cmp.Or(c.Roster.Token, pl.cfg.Founders.GetToken()) // earlier versions recorded none
+		if pl.cfg.Flags.Reachable {
+			members.NoteVoters(v.Roster(), c.Roster)
+		}
 		if restored := v.Store.SwapSettings; c.Roster.Swaps == nil && restored != nil {
 			c.Roster.Swaps = &api.Swaps{Settings: restored}
 		}

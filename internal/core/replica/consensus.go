@@ -143,6 +143,9 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
 		r.memLog.Reset(*record.Reset)
 	}
+	if len(m.Entries) > 0 {
+		r.rejoin.Appending(r.view(), wal.PositionOf(m.Entries[0]))
+	}
 	r.memLog.Append(m.Entries)
 	for _, e := range m.Entries {
 		r.memLog.SetArrival(e.GetIndex(), r.now)

@@ -321,19 +321,27 @@ func TestAnAcceptedRiskServesNoOtherProcessesOnceItHasLedToALeader(t *testing.T)
 
 // B2350. The first commit after the election includes the standby's promotion, and three of four are then needed.
 func TestOneAcceptedRiskIsEnoughAfterAPowerCutAmidASwap(t *testing.T) {
-	for after := time.Duration(0); after < 60*ms; after += 2 * ms {
+	const sync = 50 * ms
+	for after := time.Duration(0); after < 10*sync; after += sync / 2 {
 		c, _ := withStandbys(t, 3, 1)
 		dead := followers(c)[0]
 		rest := slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m == dead })
 		dead.PowerOff()
 		within(t, c, 5*time.Second, "the swap", func() bool { return members.UnderWay(c.ledger.roster()) != nil })
+		for _, m := range rest {
+			m.Fsync = sync
+		}
 		c.Run(after)
-		powerCycle(rest)
-		if !c.RunUntil(3*time.Second, serve(rest...)) {
+		for _, m := range rest {
+			m.PowerOff()
+			m.Fsync = ms
+		}
+		if startAll(rest...); !c.RunUntil(3*time.Second, serve(rest...)) {
 			if err := rest[0].AcceptRisk(); err != nil {
 				t.Fatalf("after %v: %v", after, err)
 			}
 		}
+		c.Run(5 * time.Second) // A leader that has lost its quorum steps down meanwhile.
 		if err := goesOn(c, rest...); err != nil {
 			t.Fatalf("after %v: %v", after, err)
 		}

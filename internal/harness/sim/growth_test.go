@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
 
@@ -51,6 +52,7 @@ func (s *forkStory) obey(t *testing.T, refusal error) bool {
 		}
 		if m.growth.Existing = true; strings.Contains(flags, "--initial-cluster ") {
 			m.named = nil
+			m.flags++
 			nameInFlags(m, s.Members()...)
 		}
 		s.restart(m)
@@ -108,6 +110,23 @@ func TestNoFormerVotersGoOnOnceTheyAreAMinority(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFormerVotersDoNotGoOnWithFlagsThatNamedTheOthersInAdvance(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 3, Spares: 4})
+	const flagsOfSeven = 7
+	for _, m := range s.Machines[:3] {
+		m.named, m.flags = nil, flagsOfSeven
+		for _, other := range slices.DeleteFunc(slices.Clone(s.Machines), func(other *Machine) bool { return other == m }) {
+			m.named = append(m.named, &wire.Member{Name: other.name, Flags: flagsOfSeven})
+		}
+		s.restart(m)
+	}
+	s.copyDisks()
+	for len(members.Voters(s.ledger.roster())) < 7 {
+		s.growAsTold(t)
+	}
+	s.requireNoSecondCluster(t, s.pasts[0])
 }
 
 func TestGrowthIsRefusedOnlyWhereTheFlagsMustChange(t *testing.T) {

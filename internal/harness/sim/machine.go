@@ -75,6 +75,7 @@ type Machine struct {
 
 	listenFirst time.Duration // as in replica.Config
 	growth      members.Flags // the same
+	flags       uint64        // the same
 
 	record   []byte // in its memory
 	promises promises
@@ -141,7 +142,7 @@ func (m *Machine) start(continues bool) {
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Zone: m.Zone, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits,
 		TrustDisk: c.cfg.TrustDisk, Continues: continues,
-		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, Growth: m.growth, ListenFirst: m.listenFirst,
+		Record: m.record, KeepRecord: m.keepRecord, Named: m.named, Growth: m.growth, Flags: m.flags, ListenFirst: m.listenFirst,
 		HeardRoster: datadir.HeardRoster(m.Disk, m.identity()), KeepRoster: p.keepRoster,
 		Processor: p.Usage, Uplink: p.Uplink, CatchUpDemand: p.setCatchUpDemand, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay, TokenSecret: c.newTokenSecret,
 		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(), ReadLog: p.logReader(), Scrub: p.scrubber(),

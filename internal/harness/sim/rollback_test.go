@@ -36,6 +36,27 @@ func TestAMachineRestoredWithItsMemoryElectsNobodyWhoHeardItsLaterLife(t *testin
 	}
 }
 
+// B2432.
+func TestARestartedPeerStillKnowsThatAMachineHasGoneBack(t *testing.T) {
+	for name, runsOn := range restoredProcesses {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, Config{Replicas: 3, Records: true})
+			s := seats(c)
+			c.Link(s[0], s[2]).Cut = true
+			c.Run(10 * ms)
+			restore := saveMachine(s[1])
+			value := mustPut(t, c, s[0], 1)
+			c.Run(300 * ms) // Seat 2 hears seat 1's reports, and no detour brings it the write yet.
+			s[0].PowerOff()
+			c.Link(s[0], s[2]).Cut = false
+			s[2].Kill()
+			s[2].Start()
+			restore(runsOn)
+			requireNoLeaderUntilAllReturn(t, c, value, s[1], s[2])
+		})
+	}
+}
+
 func TestAMachineRestoredWithItsMemoryCatchesUpBesideALeader(t *testing.T) {
 	for name, runsOn := range restoredProcesses {
 		t.Run(name, func(t *testing.T) {

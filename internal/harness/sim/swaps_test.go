@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -213,6 +214,24 @@ func TestAVoteStaysWhileSwapsArePausedAndNeverGoesBack(t *testing.T) {
 	if swaps := c.Swaps().Recent; len(swaps) != 1 || swaps[0].Reason != "disk" || swaps[0].To != standbys[0].id {
 		t.Errorf("the swaps are %v", swaps)
 	}
+	c.Finish()
+}
+
+// B2102. The message is from a process that has ended since, so no later report of that process excuses it.
+func TestALateMessageOfAnEarlierProcessShowsNoConflict(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Spares: 1})
+	c.Run(time.Second)
+	from, to := c.Machines[0], c.Machines[1]
+	late := &wire.Message{Boot: 1, Echo: new(wire.Echo), Lineage: from.store.Lineage().Brief().Encode()}
+	add(t, c, c.Machines[3], false)
+	c.Machines[3].Start()
+	within(t, c, 5*time.Second, "the promotion", func() bool { return !c.Machines[3].Member().Learner })
+	for range manyRestarts {
+		powerCycle(c.Machines)
+		within(t, c, 5*time.Second, "a power cut", c.Whole)
+	}
+	to.process.post(input{from: from.id, message: late})
+	c.Run(time.Second) // An error in a replica's log fails the run.
 	c.Finish()
 }
 

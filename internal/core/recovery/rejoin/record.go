@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -28,6 +29,8 @@ type record struct {
 	history  lineage.Lineage
 	hadPeers bool
 
+	heard *wire.RejoinMarks // as in wire.RunRecord; see rollback.go
+
 	savedAt time.Duration
 	failed  bool // it could not be stored then
 
@@ -39,7 +42,8 @@ type record struct {
 	suspendedIn uint64
 	// The disk is somewhere between these two.
 	synced, queued walqueue.DiskState
-	copiedTerm     uint64 // or else at a copied state of up to this term, whose checkpoint is stored before the log follows
+	staysUpTo      *wire.Mark // if queued entries replace the end of the synced log: the last entry before those
+	copiedTerm     uint64     // or else at a copied state of up to this term, whose checkpoint is stored before the log follows
 }
 
 const wentBackReason = "the data folder is an older copy of the one that this replica last used on this machine"
@@ -78,7 +82,7 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	case !holdsVote(disk, found) || !holdsEntry(from, found.Last) && !overwritten:
 		r.wentBack, r.lost = true, found.Last
 	case !wentOn:
-		r.kept, r.reached = true, found.Reached
+		r.kept, r.reached, r.heard = true, found.Reached, found.Heard
 		r.suspended, r.suspendedIn = found.Suspended, found.SuspendedIn
 		known.merge(found.RejoinMarks, nil)
 	}
@@ -102,6 +106,23 @@ func holdsEntry(from datadir.Recovered, at *wire.Mark) bool {
 	return offset < uint64(len(from.Entries)) && from.Entries[offset].GetTerm() == at.GetTerm()
 }
 
+// Appending is shown the first of some entries, just before the log in memory is given them. LogQueued must follow.
+//
+// If they replace entries on the disk, the process may end with either on it. The replaced ones were never committed, and
+// the new ones are not yet acknowledged, so until the sync the record asks only for the entries before both.
+func (p *Process) Appending(v group.View, first wal.Position) {
+	if term, err := v.Log.Term(first.Index); err != nil || term == first.Term {
+		return
+	}
+	r := &p.record
+	r.staysUpTo = nil // A second replacement could bring the first one's victims back.
+	before, err := v.Log.Term(first.Index - 1)
+	if last, lastErr := v.Log.Term(r.synced.Last.Index); err == nil && lastErr == nil && last == r.synced.Last.Term && first.Index <= r.synced.Last.Index {
+		r.staysUpTo = &wire.Mark{Term: before, Index: first.Index - 1}
+	}
+	p.saveRecord(v)
+}
+
 // LogQueued is told what the disk will hold after a write to the log. It must come before that write is made.
 func (p *Process) LogQueued(v group.View, next walqueue.DiskState) {
 	before := p.record.queued
@@ -116,6 +137,9 @@ func (p *Process) Synced() walqueue.DiskState { return p.record.synced }
 
 // LogSynced is told what the disk now holds. It must come before the messages that waited for the sync leave.
 func (p *Process) LogSynced(v group.View, disk walqueue.DiskState) {
+	if disk.Last != p.record.synced.Last {
+		p.record.staysUpTo = nil
+	}
 	p.record.synced = disk
 	p.saveRecord(v)
 }
@@ -150,8 +174,8 @@ func (p *Process) saveRecord(v group.View) {
 	}
 	stored := wire.RunRecord{
 		Lineage: p.cfg.Forks.LastLineage().Brief().Encode(), RosterVersion: v.Roster().Version, HadPeers: len(v.Roster().Members) > 1,
-		Reached: r.reached, RejoinMarks: p.marks.known, Suspended: r.suspended, SuspendedIn: r.suspendedIn,
-		Term: r.synced.Term, Vote: r.synced.Vote, Last: markOf(r.synced.Last),
+		Reached: r.reached, RejoinMarks: p.marks.known, Suspended: r.suspended, SuspendedIn: r.suspendedIn, Heard: r.heard,
+		Term: r.synced.Term, Vote: r.synced.Vote, Last: cmp.Or(r.staysUpTo, markOf(r.synced.Last)),
 		QueuedTerm: max(r.queued.Term, r.copiedTerm), QueuedLastTerm: max(r.queued.Last.Term, r.synced.Last.Term, r.copiedTerm),
 	}
 	if p.cfg.Forks.WasAbandoned(v) {

@@ -62,6 +62,8 @@ type Process struct {
 	marks    marks
 	furthest group.PerPeer[furthest]
 
+	progressRecordedAt time.Duration // see recordProgress
+
 	heard     group.PerPeer[heardProcesses]
 	sentIndex uint64 // the highest that it has given as its progress
 	restored  bool
@@ -111,7 +113,7 @@ func New(cfg Config, now time.Duration) *Process { return &Process{cfg: cfg, sta
 // Start compares the disk with the machine's record, and confirms the process if it is to trust its disk.
 func (p *Process) Start(v group.View, from datadir.Recovered) Decision {
 	p.record, p.marks = openRecord(p.cfg.Record, from, p.cfg.Forks.Lineage(v), v.Store.Roster.GetVersion())
-	if p.record.wentBack {
+	if p.recallProgress(v); p.record.wentBack {
 		p.cfg.Log.Warn(wentBackReason)
 	} else if (p.cfg.TrustDisk || p.cfg.Continues) && showsNoLoss(from) && !p.named(v).Outnumbered() && !p.AwaitsEpoch(v) {
 		if !p.record.kept { // it must attest to no less than its earlier processes knew
@@ -207,6 +209,7 @@ func (p *Process) LogIsDurableTo(v group.View, logRecord uint64) Decision {
 // Step does what the passing of time and the latest reports have made due. tickAt is when the log last moved.
 func (p *Process) Step(v group.View, tickAt time.Duration) Decision {
 	p.settleTrust(v)
+	p.recordProgress(v)
 	if v.Now-p.record.savedAt >= saveRecordEvery {
 		p.saveRecord(v)
 	}

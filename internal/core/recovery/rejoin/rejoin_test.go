@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -104,6 +105,34 @@ func TestALogWhoseEndALaterLeaderReplacedHasNotGoneBack(t *testing.T) {
 		if next, v := start(disk, &record); (next.recordedPosition(v) != nil) != want {
 			t.Errorf("a shorter log that ends in term %d has the claim %v", lastTerm, next.recordedPosition(v))
 		}
+	}
+}
+
+// B2433. The log ended with two entries of term 3. The leader of term 4 replaces those by one of term 2.
+func TestALogWhoseEndIsBeingReplacedByEarlierEntriesHasNotGoneBack(t *testing.T) {
+	var record []byte
+	p, v := confirmed(t, &record)
+	entry := func(index, term uint64) *raftpb.Entry { return &raftpb.Entry{Index: &index, Term: &term} }
+	v.Log.Append([]*raftpb.Entry{entry(4, term+1), entry(5, term+1)})
+	before := walqueue.DiskState{Term: term + 2, Last: v.Log.Last()}
+	p.LogQueued(v, before)
+	p.LogSynced(v, before)
+
+	p.Appending(v, wal.Position{Term: term, Index: 4})
+	v.Log.Append([]*raftpb.Entry{entry(4, term)})
+	after := walqueue.DiskState{Term: term + 2, Last: v.Log.Last()}
+	p.LogQueued(v, after)
+	hasClaim := func(entries uint64) bool {
+		disk, kept := diskOf(entries), slices.Clone(record)
+		disk.State.Term = term + 2
+		next, v := start(disk, &kept)
+		return next.recordedPosition(v) != nil
+	}
+	if !hasClaim(4) || hasClaim(2) {
+		t.Errorf("the replaced log has a claim: %t, and one that lacks an entry which stays: %t", hasClaim(4), hasClaim(2))
+	}
+	if p.LogSynced(v, after); !hasClaim(4) || hasClaim(3) {
+		t.Errorf("after the sync, the replaced log has a claim: %t, and one without the new entry: %t", hasClaim(4), hasClaim(3))
 	}
 }
 

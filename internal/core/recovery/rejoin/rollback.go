@@ -16,6 +16,8 @@ import (
 // remembered position becomes its member's rejoin mark, and superseded.go does the rest. A process that has not gone back
 // is past that mark already, so a mistake costs only the messages that it sent earlier. model/twins.pml checks both cases.
 //
+// The positions go into the record too, if a little late, so that a restart does not forget them.
+//
 // A peer that was not heard between the snapshot and the restore looks like one that was paused, and no rule can tell.
 
 // furthest is the furthest progress mark that a peer has reported while confirmed.
@@ -23,6 +25,31 @@ type furthest struct {
 	mark        *wire.Mark
 	incarnation uint64
 	heardAt     time.Duration
+}
+
+// recordProgress gives the record the furthest progress of each peer, if it was last given that long enough ago.
+func (p *Process) recordProgress(v group.View) {
+	if v.Now-p.progressRecordedAt < saveRecordEvery {
+		return
+	}
+	heard := new(wire.RejoinMarks)
+	for _, peer := range v.Peers() {
+		if known := p.furthest.Of(peer); known.mark != nil {
+			at := &wire.Mark{Term: known.mark.Term, Index: known.mark.Index, Incarnation: known.incarnation}
+			heard.List = append(heard.List, &wire.RejoinMark{Member: peer.ID, At: at})
+		}
+	}
+	p.record.heard, p.progressRecordedAt = heard, v.Now
+}
+
+// recallProgress takes up what the last process on this machine had heard.
+func (p *Process) recallProgress(v group.View) {
+	for _, heard := range p.record.heard.GetList() {
+		if peer, at := v.Peer(heard.Member), heard.At; peer != nil && at != nil {
+			*p.furthest.Of(peer) = furthest{&wire.Mark{Term: at.Term, Index: at.Index}, at.Incarnation, v.Now}
+			p.heard.Of(peer).note(at.Incarnation, at.Index)
+		}
+	}
 }
 
 // CheckProgress is shown each message from a peer, before IsSuperseded judges it.

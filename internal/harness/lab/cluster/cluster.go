@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/cgroup"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/network"
 	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
@@ -87,7 +86,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err == nil && c.Secure {
 		err = c.makeKeys()
 	}
-	for i := 0; err == nil && c.Scenario.Replicas <= members.FewVoters && i < c.Scenario.Replicas; i++ {
+	for i := 0; err == nil && c.Scenario.Replicas < 3 && i < c.Scenario.Replicas; i++ {
 		err = c.replicas[i].initFolder()
 	}
 	for i := 0; i < c.Scenario.Replicas && err == nil; i++ {
