@@ -32,7 +32,7 @@ type Entry struct {
 	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// The leader's, in an entry with rejoins or a change. They alter nothing in the state.
 	RejoinMarks *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`
-	// An entry with a change has no batches, tick or rejoins.
+	// An entry with a change has no batches, tick or rejoins. It is known by its first bytes, so no other field may have a lower number.
 	Change *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
 	// The leader's time of day, if this entry may be the first of a new history. The revision then jumps, before all else.
 	ClockMicros int64 `protobuf:"varint,220,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
@@ -40,7 +40,7 @@ type Entry struct {
 	ExactBump int64 `protobuf:"varint,300,opt,name=exact_bump,json=exactBump,proto3" json:"exact_bump,omitempty"`
 	// The leader's time of day when it proposed this entry, so after its commands were sent and before any was answered.
 	// It changes nothing in the state, and dates the entry in an archive. Leaders of release 0.6 leave it out.
-	ProposedMicros int64 `protobuf:"fixed64,14,opt,name=proposed_micros,json=proposedMicros,proto3" json:"proposed_micros,omitempty"`
+	ProposedMicros int64 `protobuf:"fixed64,21,opt,name=proposed_micros,json=proposedMicros,proto3" json:"proposed_micros,omitempty"`
 	// The keys have used up the leader's memory budget: commands that would grow them are refused.
 	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	// The most keys that the ranges of one command may cover. Zero means any number.
@@ -1541,7 +1541,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x1e\n" +
 	"\n" +
 	"exact_bump\x18\xac\x02 \x01(\x03R\texactBump\x12'\n" +
-	"\x0fproposed_micros\x18\x0e \x01(\x10R\x0eproposedMicros\x12\x19\n" +
+	"\x0fproposed_micros\x18\x15 \x01(\x10R\x0eproposedMicros\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
 	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12'\n" +
 	"\x0fdivide_sessions\x184 \x01(\bR\x0edivideSessions\x12\x19\n" +

@@ -201,6 +201,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
+	if m.ProposedMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProposedMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.Change != nil {
 		size, err := m.Change.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -212,12 +220,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
-	}
-	if m.ProposedMicros != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProposedMicros))
-		i--
-		dAtA[i] = 0x71
 	}
 	if len(m.Rejoins) > 0 {
 		for iNdEx := len(m.Rejoins) - 1; iNdEx >= 0; iNdEx-- {
@@ -1518,12 +1520,12 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.Rejoins) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Rejoins)*8)) + len(m.Rejoins)*8
 	}
-	if m.ProposedMicros != 0 {
-		n += 9
-	}
 	if m.Change != nil {
 		l = m.Change.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProposedMicros != 0 {
+		n += 10
 	}
 	if m.NoSpace {
 		n += 3
@@ -2215,16 +2217,6 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejoins", wireType)
 			}
-		case 14:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProposedMicros", wireType)
-			}
-			m.ProposedMicros = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProposedMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Change", wireType)
@@ -2261,6 +2253,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposedMicros", wireType)
+			}
+			m.ProposedMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProposedMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 43:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NoSpace", wireType)
