@@ -35,11 +35,12 @@ func (r *Replica) startCatchUp() {
 }
 
 func (r *Replica) fetcherView() *catchup.View {
+	keepsFolder := func() bool { return r.wal.sparesFolder(r.view()) || r.forks.KeepsRestoredState(r.view()) }
 	v := &r.fetcher.view
 	*v = catchup.View{
 		ID: r.cfg.ID, Now: r.now, Summary: &r.summary, Commit: r.raft.Commit(), Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
 		Leading: r.raft.Leads(), Standby: r.group.Fed(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
-		Applying: r.applier.pending > 0, MayAppend: r.windowHasSpace() && (r.rejoin.Admitted() || !r.forks.KeepsRestoredState(r.view())),
+		Applying: r.applier.pending > 0, MayAppend: r.windowHasSpace() && (r.rejoin.Admitted() || !keepsFolder()),
 		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
 	}
 	for _, p := range r.group.Peers() {

@@ -27,11 +27,26 @@ type walWriter struct {
 	unaltered   bool // as in datadir.Recovered
 }
 
-// sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
-// up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
+// sparesFolder reports whether nothing may be written unasked, and so nothing fetched. The first write to a damaged folder
+// gives up all that follows the damage, and that to an unclaimed one shuts older programs out. So it waits for an
 // election, or for a leader that has every write.
 func (w *walWriter) sparesFolder(v group.View) bool {
-	return w.unaltered && w.queue.Written() == 0 && v.ReportedLeader() == nil
+	return w.unaltered && w.queue.Written() == 0 && !leaderHasQuorum(v, w.process.Admitted())
+}
+
+// leaderHasQuorum reports whether a peer leads, and a quorum of admitted voters is in its term. They have said so since this
+// process began, so no later leader can have committed anything with this folder's help. A leader's own report shows nothing:
+// it goes on leading for a while after it has lost its quorum, or been deposed. admitted is this process's standing.
+func leaderHasQuorum(v group.View, admitted bool) bool {
+	leader := v.ReportedLeader()
+	if leader == nil {
+		return false
+	}
+	voters := v.CountVoters(func(p *group.Peer) bool { return p.Admitted() && p.Report.Term == leader.Report.Term })
+	if admitted {
+		voters += v.OwnVote()
+	}
+	return voters >= v.Quorum()
 }
 
 // write queues a record, unless it says nothing new. A new commit index alone is not worth a sync,

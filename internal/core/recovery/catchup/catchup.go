@@ -72,7 +72,7 @@ type View struct {
 	Diverged bool
 	Starved  bool // there is a verdict against its processor
 	Applying bool // entries are with the state loop
-	// MayAppend says that the log has room for entries, and that they would hide no restore.
+	// MayAppend says that the log has room for entries, and that they would neither hide a restore nor overwrite a damaged folder too soon.
 	MayAppend bool
 }
 
