@@ -23,7 +23,7 @@ logs the time counted from 2026. The last release applies that entry in the same
 ## What it cannot do
 
 - Two scales are not ordered. A file that was saved before a restore or an `accept-risk`, and is moved after it, ends below that cluster's revisions, though it reuses none. Nothing in the file tells of that jump.
-- A second move of one file passes the first only if that cluster averaged under 62,500 revisions a second.
+- A second move of one file passes the first only if that cluster averaged under 62,500 revisions a second. [B2471](b2471-second-import-repeats-revisions.md) made that 625,000.
 - An exported file holds its jump, so two etcds that are restored from it begin alike.
 
 ## The other ways to begin a history

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
@@ -16,9 +18,10 @@ import (
 //   - While clocks are right, a jump ends at the time in microseconds, which writes never catch up with.
 //     Each history is then above every earlier one, whichever state it began from. So no bump may reach beyond the clock.
 //
-// A move from or to etcd makes a short jump instead, which ends at 13 or 14 digits and not at 16, since Lua's clients
-// can hand back no more. It adds 2^40 and a sixteenth of the microseconds since 2026. That is above whatever the file's
-// source did after it was saved, and above every earlier move of the file. See journal/bugs/b1501-move-reuses-revisions.md.
+// A move from or to etcd makes a short jump instead, which ends at 14 digits and not at 16, since Lua's clients
+// can hand back no more. It adds 2^40, and more for each second since 2026 than a cluster can write. That is above whatever
+// the file's source did after it was saved, and above every earlier move of the file.
+// See journal/bugs/b1501-move-reuses-revisions.md.
 
 const (
 	// A clock outside these limits, in microseconds, is wrong. They are the start of 2026 and of 2200.
@@ -29,8 +32,9 @@ const (
 	blindJump = 1 << 40
 	// Such a jump still grows by one for every blindPace microseconds, so that two from one state end far apart.
 	blindPace = 16
-
-	microsASecond = 1_000_000
+	// A short jump grows shortSpeedUp times as fast, by 625,000 a second. Five replicas have taken at most 400,000 writes a second.
+	// Any more costs years of revisions that Lua can hold: these reach 15 digits in 2031.
+	shortSpeedUp = 10
 )
 
 // A jump is the least that a new history has yet to add to its revision, or zero if none is due.
@@ -44,7 +48,14 @@ const (
 
 // ShortJumpClock returns what a leader logs for a short jump, in place of the time of day. Counted from 2026, the time is not credible,
 // so the jump is the blind one. Replicas of every release therefore agree on where it ends.
-func ShortJumpClock(clockMicros int64) int64 { return max(clockMicros-earliestClock, 1) }
+//
+// Once that count would pass for a time of day, the jump is too long for Lua anyway, and goes to the clock.
+func ShortJumpClock(clockMicros int64) int64 {
+	if clockMicros >= earliestClock+earliestClock/shortSpeedUp {
+		return clockMicros
+	}
+	return max(clockMicros-earliestClock, 1) * shortSpeedUp
+}
 
 // from returns where a jump from a revision ends. For one state, a later clock gives a later end.
 func (j jump) from(revision, clockMicros int64) int64 {
@@ -53,7 +64,7 @@ func (j jump) from(revision, clockMicros int64) int64 {
 		return least + blindJump + min(max(clockMicros, 0), latestClock)/blindPace
 	}
 	// A bump that ends on a whole second was worked out from the clock, and so grows from one restore to the next by itself.
-	if namesATime := least >= earliestClock && least%microsASecond == 0; namesATime {
+	if namesATime := least >= earliestClock && least%time.Second.Microseconds() == 0; namesATime {
 		return max(clockMicros, least)
 	}
 	// Any other may reach beyond the clock. The end then moves at half the clock's pace, until that has caught up.

@@ -37,7 +37,7 @@ func TestALaterJumpFromOneStateEndsBeyondTheWritesSinceAnEarlier(t *testing.T) {
 }
 
 func TestAShortJumpPassesTheSourceAndEveryEarlierMove(t *testing.T) {
-	const second, writesASecond, luaHolds = 1_000_000, 60_000, 1e14
+	const second, writesASecond, luaHolds = 1_000_000, 600_000, 1e14
 	for _, saved := range []int64{1, 1e9, someClock - second} {
 		reached := saved + writesASecond
 		for i := range int64(3) {
@@ -50,6 +50,19 @@ func TestAShortJumpPassesTheSourceAndEveryEarlierMove(t *testing.T) {
 			}
 			reached = s.Revision() + writesASecond
 		}
+	}
+}
+
+// The pace leaves 14 digits behind in 2031, and the logged time would then pass for a time of day.
+func TestShortJumpsStayInOrderAndBehindTheClockAsTheYearsPass(t *testing.T) {
+	const day = 24 * 3600 * 1_000_000
+	var last int64
+	for clock := int64(earliestClock + day); clock < earliestClock+20*365*day; clock += day {
+		end := shortJump.from(1, ShortJumpClock(clock))
+		if end < last+600_000*24*3600 || end > clock {
+			t.Fatalf("with the clock at %d it ends at %d, and a day earlier at %d", clock, end, last)
+		}
+		last = end
 	}
 }
 
