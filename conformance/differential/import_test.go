@@ -42,12 +42,16 @@ func importEtcd(t *testing.T, path string, flags ...string) []string {
 
 // exportToEtcd starts an etcd from a backup of a Steadyhand cluster.
 func exportToEtcd(t *testing.T, cli *clientv3.Client, flags ...string) []string {
-	path := filepath.Join(t.TempDir(), "exported.db")
+	return target.Etcd(t, target.Options{Snapshot: export(t, cli, flags...)})
+}
+
+func export(t *testing.T, cli *clientv3.Client, flags ...string) (path string) {
+	path = filepath.Join(t.TempDir(), "exported.db")
 	args := append([]string{"snapshot", "export", saveEtcd(t, cli), path}, flags...)
 	if out, err := exec.Command(localtest.Binary(t), args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	return target.Etcd(t, target.Options{Snapshot: path})
+	return path
 }
 
 const keepRevisions = "--keep-revisions"

@@ -3,6 +3,7 @@ package differential
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -39,4 +40,29 @@ func TestAMoveReusesNoRevision(t *testing.T) {
 	exported := exportToEtcd(t, imported)
 	seen = do(t, imported, put, put)
 	moveTo("an export", exported)
+}
+
+// etcdutl adds its bump to the file's last change, and an export's revision may be far beyond every key's.
+func TestEtcdutlBumpsTheRevisionOfAnExport(t *testing.T) {
+	t.Parallel()
+	const bump = 1_000_000_000
+	put := clientv3.OpPut("key", "")
+	source := target.Stock.Connect(t, target.Steadyhand(t, target.Options{}))
+	do(t, source, put)
+	file := export(t, source)
+	firstRevision := func(endpoints []string) int64 {
+		cli := target.Stock.Connect(t, endpoints)
+		if all, err := cli.Get(t.Context(), "", clientv3.WithPrefix()); err != nil || all.Count != 1 {
+			t.Fatalf("the keys are %v: %v", all, err)
+		}
+		return do(t, cli, put)
+	}
+	plain := firstRevision(target.Etcd(t, target.Options{Snapshot: file}))
+	bumped := firstRevision(target.Etcd(t, target.Options{Snapshot: file, RestoreFlags: []string{fmt.Sprint("--bump-revision=", bump), "--mark-compacted"}}))
+	if bumped != plain+bump {
+		t.Errorf("the first revision is %d with the bump, and %d without", bumped, plain)
+	}
+	if back := firstRevision(importEtcd(t, file, keepRevisions)); back != plain {
+		t.Errorf("the first revision is %d after an import of the same file, and %d in etcd", back, plain)
+	}
 }

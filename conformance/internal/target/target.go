@@ -38,6 +38,8 @@ type Options struct {
 	CheapPasswords bool
 	// Snapshot is a file for etcdutl to restore, before etcd starts.
 	Snapshot string
+	// RestoreFlags are further flags for that etcdutl.
+	RestoreFlags []string
 }
 
 // Steadyhand starts a new three-replica cluster and returns its endpoints.
@@ -82,6 +84,7 @@ func Etcd(t *testing.T, opts Options) []string {
 	cfg.EnableGRPCGateway = opts.Gateway
 	if opts.Snapshot != "" {
 		restore := exec.Command(tool(t, "go.etcd.io/etcd/etcdutl/v3"), "snapshot", "restore", opts.Snapshot, "--data-dir", cfg.Dir)
+		restore.Args = append(restore.Args, opts.RestoreFlags...)
 		if out, err := restore.CombinedOutput(); err != nil {
 			t.Fatalf("etcdutl: %v\n%s", err, out)
 		}

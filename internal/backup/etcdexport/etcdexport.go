@@ -117,8 +117,9 @@ func writeChanges(w *writer, st *store.Store) {
 		w.put("meta", []byte("scheduledCompactRev"), revisionKey(st.Compacted(), 0))
 		w.put("meta", []byte("finishedCompactRev"), revisionKey(st.Compacted(), 0))
 	}
-	// etcd goes on from its last change or compaction. An empty change tells it of revisions that were used up since.
-	if st.Revision() > max(revision, st.Compacted()) {
+	// An empty change tells etcd of revisions that were used up since the last. A compaction would too,
+	// but `etcdutl snapshot restore --bump-revision` counts from the last change alone.
+	if st.Revision() > revision {
 		w.put("key", revisionKey(st.Revision(), 0), nil)
 	}
 }
