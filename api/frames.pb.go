@@ -203,6 +203,8 @@ type Request struct {
 	RelayWaitMs uint32 `protobuf:"varint,247,opt,name=relay_wait_ms,json=relayWaitMs,proto3" json:"relay_wait_ms,omitempty"`
 	// In a relay's regular ping: the session of its renewals. If the pings stop, the leases that it renewed are spared for a while.
 	Renewer uint64 `protobuf:"fixed64,310,opt,name=renewer,proto3" json:"renewer,omitempty"`
+	// Also in that ping: the renewers of the relays behind the sender that have fallen silent. Their leases are spared too.
+	SilentRenewers []uint64 `protobuf:"fixed64,315,rep,packed,name=silent_renewers,json=silentRenewers,proto3" json:"silent_renewers,omitempty"`
 	// Also in that ping. It is ignored from a stranger.
 	Relay *RelayReport `protobuf:"bytes,411,opt,name=relay,proto3" json:"relay,omitempty"`
 	// A ping with this gets Revocations in place of the notice, unless this connection has been sent the present ones.
@@ -342,6 +344,13 @@ func (x *Request) GetRenewer() uint64 {
 		return x.Renewer
 	}
 	return 0
+}
+
+func (x *Request) GetSilentRenewers() []uint64 {
+	if x != nil {
+		return x.SilentRenewers
+	}
+	return nil
 }
 
 func (x *Request) GetRelay() *RelayReport {
@@ -1543,7 +1552,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\x8d\x06\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\xb7\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1560,7 +1569,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vrelayed_for\x18\x92\x04 \x01(\fR\n" +
 	"relayedFor\x12#\n" +
 	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
-	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x122\n" +
+	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x12(\n" +
+	"\x0fsilent_renewers\x18\xbb\x02 \x03(\x06R\x0esilentRenewers\x122\n" +
 	"\x05relay\x18\x9b\x03 \x01(\v2\x1b.steadyhand.api.RelayReportR\x05relay\x12*\n" +
 	"\x10want_revocations\x18\x9c\x03 \x01(\bR\x0fwantRevocations\x12\x1c\n" +
 	"\theld_back\x18\xb7\x02 \x01(\rR\bheldBack\x12!\n" +

@@ -90,6 +90,17 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.SilentRenewers) > 0 {
+		for iNdEx := len(m.SilentRenewers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SilentRenewers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentRenewers)*8))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.HeldBack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
 		i--
@@ -1404,6 +1415,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HeldBack != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
 	}
+	if len(m.SilentRenewers) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SilentRenewers)*8)) + len(m.SilentRenewers)*8
+	}
 	if m.OfferBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferBytes))
 	}
@@ -2279,6 +2293,58 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 315:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SilentRenewers = append(m.SilentRenewers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SilentRenewers) == 0 {
+					m.SilentRenewers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SilentRenewers = append(m.SilentRenewers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentRenewers", wireType)
 			}
 		case 332:
 			if wireType != 0 {

@@ -38,9 +38,10 @@ imports, so the end of an import has nothing to rebuild.
   A lock does not wait for its crowd, however large: each tick first ends up to 64 leases that clients are asking about. That is by `TimeToLive`, or by a key that is read, compared, watched by itself, or first in a list.
 - While renewals queue at a healthy replica that keeps up with the log, or at a majority, expiry lags by as long as they have waited there, up to **5 s** (`MaxRenewalWaitMillis`).
   After a tick of over 500 ms it lags by twice the excess, and by the excess for 2.5 s more. While the leader and a majority use nine tenths of their cores or quotas, and for 2 s after, renewals may be waiting unread,
-  so it lags by the whole 5 s. These do not add up. A trusted relay says how long each renewal has waited in it, and for 2.5 s that counts as part of the wait at the replica.
+  so it lags by the whole 5 s. These do not add up. A trusted relay says how long each renewal has waited in it, and for 2.5 s that counts as part of the wait at the replica. [A replica that forwards is no relay for this](bugs/b2450-forwarder-delays-expiry.md).
   A renewal that is held up anywhere else is not waited for, with one exception.
 - **Behind a frozen relay** a lease gains up to **5 s**, less any such lag at the time. That applies if the relay renewed it last, for one of etcd's clients, and has been silent to the leader for 1.5 s with its connection open.
+  If it has no connection to the leader, [any other replica's or relay's word counts](bugs/b2451-frozen-relay-far-from-leader.md).
   It ends 2.5 s after the relay is heard again, or its connection closes. No other lease is affected. So a lease that is renewed every third of its TTL outlasts a freeze of two thirds of it and 5 s.
   But etcd's Go client gives up after a TTL without an answer. A relay whose machine loses power looks frozen, so dead holders behind it are found 5 s later.
 - One case has a longer lag. If input that came while those processors were used up is still waiting at any voter, expiry lags by twice as long as it has waited, up to **30 s** (`LongestUnreadMillis`).

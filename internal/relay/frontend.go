@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/relay/renewals"
 	"github.com/quarrystone/steadyhand/routing"
@@ -53,6 +54,7 @@ type frontend struct {
 	hasRenewed   bool
 	loneRenewers map[uint64]uint64 // see loneRenewerFor
 	pingAt       time.Duration     // see pingVoters
+	behind       lease.Relays      // the relays that send to this one
 }
 
 func newFrontend() frontend {

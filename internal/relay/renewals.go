@@ -65,10 +65,10 @@ func (r *Relay) pingVoters() {
 	if r.cfg.Sidecar || r.clock() < r.pingAt {
 		return
 	}
-	ping := &api.Request{Relay: r.tally.report(r.published.Load().Status)}
+	ping := &api.Request{Relay: r.tally.report(r.published.Load().Status), SilentRenewers: r.silentRelays()}
 	if r.hasRenewed {
 		ping.Renewer = r.renewer
-	} else if ping.Relay == nil {
+	} else if ping.Relay == nil && ping.SilentRenewers == nil {
 		return
 	}
 	r.pingAt = r.clock() + lease.RelayPingInterval

@@ -143,4 +143,6 @@ func scanRenewal(b []byte) renewalFields {
 type RelayFollower interface {
 	HeardRelay(renewer uint64)
 	LostRelay(renewer uint64)
+	// HeardOfSilentRelays is told of those that are silent to a relay between them and this backend.
+	HeardOfSilentRelays(renewers []uint64)
 }

@@ -1472,23 +1472,24 @@ type Report struct {
 	UnreadWait     int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
 	RelayWait      int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
-	Tick          *Mark   `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
-	TickAge       int64   `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
-	WantedLeases  []int64 `protobuf:"fixed64,475,rep,packed,name=wanted_leases,json=wantedLeases,proto3" json:"wanted_leases,omitempty"` // as in Tick
-	HistoryBytes  int64   `protobuf:"varint,371,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`         // the size of its history
-	LacksHistory  bool    `protobuf:"varint,515,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`         // some values in that are hollow, and would be so in a copy
-	OldestRead    int64   `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
-	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
-	Donor         uint64  `protobuf:"fixed64,2410,opt,name=donor,proto3" json:"donor,omitempty"`                                         // the member from which it is catching up, so that other laggards ask another; zero if there is none
-	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
-	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"`                                        // of its state at hash_index
-	NewestVersion uint32  `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
-	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	MostVoters    uint32  `protobuf:"varint,266,opt,name=most_voters,json=mostVoters,proto3" json:"most_voters,omitempty"`           // that its flags let the cluster grow to, or zero for any number
-	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
-	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
-	Overloaded    bool    `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only where that holds back a swap or a move of the lead
-	Drained       bool    `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
+	Tick          *Mark    `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
+	TickAge       int64    `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
+	WantedLeases  []int64  `protobuf:"fixed64,475,rep,packed,name=wanted_leases,json=wantedLeases,proto3" json:"wanted_leases,omitempty"` // as in Tick
+	SilentRelays  []uint64 `protobuf:"fixed64,476,rep,packed,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"` // as in Tick: those that are silent to the sender, or to a relay of its own
+	HistoryBytes  int64    `protobuf:"varint,371,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`         // the size of its history
+	LacksHistory  bool     `protobuf:"varint,515,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`         // some values in that are hollow, and would be so in a copy
+	OldestRead    int64    `protobuf:"varint,370,opt,name=oldest_read,json=oldestRead,proto3" json:"oldest_read,omitempty"`               // the oldest revision that its clients' lists are using; zero if there is none
+	KeepAfter     uint64   `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                  // its copy of state needs the entries after this one; zero if there is none
+	Donor         uint64   `protobuf:"fixed64,2410,opt,name=donor,proto3" json:"donor,omitempty"`                                         // the member from which it is catching up, so that other laggards ask another; zero if there is none
+	HashIndex     uint64   `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
+	Hash          uint64   `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"`                                        // of its state at hash_index
+	NewestVersion uint32   `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
+	RosterVersion uint64   `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	MostVoters    uint32   `protobuf:"varint,266,opt,name=most_voters,json=mostVoters,proto3" json:"most_voters,omitempty"`           // that its flags let the cluster grow to, or zero for any number
+	Introduction  *Member  `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
+	YouAreLeaving bool     `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
+	Overloaded    bool     `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only where that holds back a swap or a move of the lead
+	Drained       bool     `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2044,6 +2045,13 @@ func (x *Report) GetTickAge() int64 {
 func (x *Report) GetWantedLeases() []int64 {
 	if x != nil {
 		return x.WantedLeases
+	}
+	return nil
+}
+
+func (x *Report) GetSilentRelays() []uint64 {
+	if x != nil {
+		return x.SilentRelays
 	}
 	return nil
 }
@@ -2995,7 +3003,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12 \n" +
 	"\vcommittable\x18\x04 \x01(\x04R\vcommittable\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\x8c\x18\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb2\x18\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -3092,6 +3100,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04tick\x18\xac\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x04tick\x12\x1a\n" +
 	"\btick_age\x18\xad\x02 \x01(\x03R\atickAge\x12$\n" +
 	"\rwanted_leases\x18\xdb\x03 \x03(\x10R\fwantedLeases\x12$\n" +
+	"\rsilent_relays\x18\xdc\x03 \x03(\x06R\fsilentRelays\x12$\n" +
 	"\rhistory_bytes\x18\xf3\x02 \x01(\x03R\fhistoryBytes\x12$\n" +
 	"\rlacks_history\x18\x83\x04 \x01(\bR\flacksHistory\x12 \n" +
 	"\voldest_read\x18\xf2\x02 \x01(\x03R\n" +

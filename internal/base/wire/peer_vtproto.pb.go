@@ -1439,6 +1439,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if len(m.SilentRelays) > 0 {
+		for iNdEx := len(m.SilentRelays) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SilentRelays[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentRelays)*8))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.WantedLeases) > 0 {
 		for iNdEx := len(m.WantedLeases) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3563,6 +3574,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.WantedLeases) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WantedLeases)*8)) + len(m.WantedLeases)*8
+	}
+	if len(m.SilentRelays) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SilentRelays)*8)) + len(m.SilentRelays)*8
 	}
 	if m.NewestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestVersion))
@@ -9022,6 +9036,58 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantedLeases", wireType)
+			}
+		case 476:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SilentRelays = append(m.SilentRelays, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SilentRelays) == 0 {
+					m.SilentRelays = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SilentRelays = append(m.SilentRelays, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentRelays", wireType)
 			}
 		case 495:
 			if wireType != 0 {

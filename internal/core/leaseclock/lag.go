@@ -14,6 +14,17 @@ import (
 // Relays is to be told of relays' pings, and of the ends of their connections.
 func (c *Clock) Relays() *lease.Relays { return &c.relays }
 
+// silentRelays returns those whose leases a tick should spare. A relay may be connected only to followers or standbys.
+func (c *Clock) silentRelays(v group.View) []uint64 {
+	var reported []uint64
+	for _, p := range v.Peers() {
+		if p.Present(v.Now) {
+			reported = append(reported, p.Report.SilentRelays...)
+		}
+	}
+	return c.relays.ToSpare(&c.timekeeper, reported, v.Now)
+}
+
 // Relayed is told how long a call waited in a relay.
 func (c *Clock) Relayed(wait, now time.Duration) { c.horizon.Relayed(wait, now) }
 

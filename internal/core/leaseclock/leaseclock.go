@@ -110,7 +110,7 @@ func (c *Clock) NextTick(v group.View, needs Needs) *wire.Tick {
 	return &wire.Tick{
 		FromMs: v.Store.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: c.expiryLag(v, needs.RenewalWait), UnreadMs: c.horizon.Lag(v.Now).Milliseconds(),
-		SilentRelays: c.relays.Awaited(&c.timekeeper, v.Now), WantedLeases: wantedLeases(v), MissedTurns: v.Store.MissedTurns,
+		SilentRelays: c.silentRelays(v), WantedLeases: wantedLeases(v), MissedTurns: v.Store.MissedTurns,
 	}
 }
 
@@ -197,9 +197,10 @@ func (c *Clock) Settled(applied uint64, now time.Duration) bool {
 }
 
 // Describe adds to a report what a successor needs: when this replica's last tick was proposed, if leases are waiting
-// for the next, and how long its relays' renewals have waited.
+// for the next, how long its relays' renewals have waited, and which of its relays are silent.
 func (c *Clock) Describe(v group.View, report *wire.Report) {
 	report.RelayWait = int64(c.horizon.RelayWait(v.Now))
+	report.SilentRelays = c.relays.Awaited(&c.timekeeper, v.Now)
 	report.WantedLeases = v.Store.Expiries.Wanted
 	id, at, current := c.origin.Own()
 	age := c.timekeeper.Witnessed(at, v.Now)

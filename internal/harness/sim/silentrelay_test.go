@@ -52,3 +52,22 @@ func TestOnlyALeaseBehindASilentRelayIsSparedAndOnlySoLong(t *testing.T) {
 		})
 	}
 }
+
+// A follower that is starved, or that the relay cannot reach, finds silent a relay that is well.
+func TestAFollowerDoesNotHaveARelaySparedThatTheLeaderHears(t *testing.T) {
+	const relay = 7
+	c := founded(t, Config{Replicas: 3})
+	ping := func(m *Machine) {
+		p := m.process
+		p.post(input{do: func(now time.Duration) { p.replica.Relays().Heard(relay, now) }})
+	}
+	renewal := service.RenewalOf(1)
+	renewal.Session, renewal.Sequence = relay, 1
+	granting := command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 1, TTL: 3})
+	if settle(t, c, c.Leader(), granting) != nil || settle(t, c, c.Leader(), renewal) != nil {
+		t.Fatal("a lease was not granted and renewed")
+	}
+	ping(followers(c)[0])
+	repeat(c, lease.RelayPingInterval, func() { ping(c.Leader()) })
+	within(t, c, 4300*ms, "the lease's end", func() bool { return leases(c) == 0 })
+}

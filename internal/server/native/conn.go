@@ -369,7 +369,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Tracing:  tracingOf(&c.request),
 		Done:     call.done,
 	}
-	if c.relay {
+	if c.relay && c.member == 0 { // A member forwards because it is slow, and a slow minority must not put off expiry.
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
 	}
 	call.Scope, _ = c.standInFor(call.command.Credential, c.request.WantedScope, &call.command)
@@ -554,7 +554,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		return nil
 	}
 	if kind == api.Kind_KIND_PING {
-		c.renewer.pinged(c.server.backend, request.Renewer, c.server.clock())
+		c.renewer.pinged(c.server.backend, &request, c.server.clock())
 		c.noteRelay(request.Relay)
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -44,3 +44,17 @@ func TestOnlyARelayCountsAsManyClients(t *testing.T) {
 		})
 	}
 }
+
+// B2450. Such a wait would put off the expiry of every lease, for one slow replica.
+func TestAWaitAtAReplicaThatForwardsIsNoWaitInARelay(t *testing.T) {
+	simulate(t, func(r rig) {
+		near, far := net.Pipe()
+		go r.server.ServeMember(1, far)
+		synctest.Wait()
+		p := peer{r, near, api.NewFrameReader(near, api.MaxServerFrameBytes)}
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{RelayWaitMs: 2000}))
+		if wait := r.calls[0].RelayWait; wait != 0 {
+			r.Errorf("a wait of %v is believed", wait)
+		}
+	})
+}
