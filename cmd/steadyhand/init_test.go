@@ -246,6 +246,18 @@ func TestASoleFounderGrowsOnlyWithFlagsThatStopItsOldDisk(t *testing.T) {
 	restartIn(t, c, 0, "existing")
 }
 
+// B2511.
+func TestAVoterThatWasLeftAloneExitsIfItLosesItsFlagOnceTheClusterHasGrown(t *testing.T) {
+	t.Parallel()
+	c := reachableFounders(t, 2)
+	member(t, c, 0, "remove", c.Name(1))
+	c.Kill(1)
+	growToThree(t, restartIn(t, c, 0, "existing"))
+	must(t, c.RestartWith(0, "--initial-cluster-state", "new"))
+	eventually(t, func() error { return logged(c.Log(0), "was once its cluster's only voter") })
+	restartIn(t, c, 0, "existing")
+}
+
 // B1910. Its flags do not fit the cluster that calls, so it may not join either.
 func TestAnEmptiedMemberWithALoneContainersFlagsFoundsNothingOnceCalled(t *testing.T) {
 	t.Parallel()

@@ -83,7 +83,7 @@ func (s *setup) growthFlags(c *cluster) members.Flags {
 	}
 }
 
-// checkOutgrownFlags returns an error for a sole founder that has been given its first flags back, although the cluster has grown.
+// checkOutgrownFlags returns an error for a former sole voter that has been given its first flags back, although the cluster has grown.
 // The operator must learn of that while the disk still shows it. Before cluster version 5, it is the finalizing that is refused.
 func (n *node) checkOutgrownFlags(status *service.Status) error {
 	voters := 0
@@ -92,8 +92,9 @@ func (n *node) checkOutgrownFlags(status *service.Status) error {
 			voters++
 		}
 	}
-	if f := n.growth; f.Reachable && f.FoundedAlone && !f.Existing && voters > members.FewVoters && status.ClusterVersion >= version.Fifth {
-		return errors.New("this replica founded its cluster alone, and with these flags an old copy of its disk would go on as a second cluster: " +
+	unsafe := n.growth.Reachable && !n.growth.Existing && n.growth.WasAlone(n.cluster.roster, n.cluster.self)
+	if unsafe && voters > members.FewVoters && status.ClusterVersion >= version.Fifth {
+		return errors.New("this replica was once its cluster's only voter, and with these flags an old copy of its disk would go on as a second cluster: " +
 			"start it with --initial-cluster-state existing")
 	}
 	return nil

@@ -6,7 +6,7 @@
 
 **Cause.** Any two absent learners in the flags were evidence of a later cluster, and standbys were counted among them. But standbys have a rule of their own, which is exact, and lets five voters go on without two.
 
-**Fix.** Standbys that the disk knows are left to that rule. They still count if the flags also name a member that the disk does not know, since that shows a change which is no swap. They also count beside one or two voters, where that rule does not apply.
+**Fix.** Standbys that the disk knows are left to that rule. They still count if the flags also name a member that the disk does not know, or [an absent learner](b2510-gaps-in-the-rule-on-growth.md), since that shows a change which is no swap. They also count beside one or two voters, where that rule does not apply.
 
 **Cost.** None.
 

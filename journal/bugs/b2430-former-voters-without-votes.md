@@ -24,7 +24,8 @@ Calling removed members would stop such a cluster once a cut has ended. But thei
 
 - A cluster removes three or more members that it had added, and then grows from three or four voters to seven or nine. Its disks of that time excuse the new names in the flags.
 - Both of two founders' disks are copied between `init` or a restore and their first election. Those copies found a cluster again.
-- An operator takes back the flags that a growth asked for. Only a sole founder notices that.
+- An operator takes back the flags that a growth asked for. Only a former sole voter notices that.
+- Under release 0.6.0, a cluster shrank to one and grew again, or grew beside standbys. Its roster does not show that, so finalizing asks for no flags.
 
 **What limits the harm.** One machine's record, or one call from a present member, stops them. `existing` on any one founder stops the empty disks. The intact members never take their log.
 

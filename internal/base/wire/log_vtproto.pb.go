@@ -352,6 +352,13 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.FewestBesideStandbys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FewestBesideStandbys))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Archived {
 		i--
 		if m.Archived {
@@ -738,6 +745,18 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.WasAlone {
+		i--
+		if m.WasAlone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FewestVoters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FewestVoters))
@@ -1644,6 +1663,9 @@ func (m *Roster) SizeVT() (n int) {
 	if m.Archived {
 		n += 3
 	}
+	if m.FewestBesideStandbys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FewestBesideStandbys))
+	}
 	if m.RejoinMarks != nil {
 		l = m.RejoinMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1779,6 +1801,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.FewestVoters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FewestVoters))
+	}
+	if m.WasAlone {
+		n += 3
 	}
 	if m.Standby {
 		n += 3
@@ -2998,6 +3023,25 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Archived = bool(v != 0)
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FewestBesideStandbys", wireType)
+			}
+			m.FewestBesideStandbys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FewestBesideStandbys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RejoinMarks", wireType)
@@ -3948,6 +3992,26 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasAlone = bool(v != 0)
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)

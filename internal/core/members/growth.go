@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 //   - A sole voter takes a second only with --initial-cluster-state existing. With that flag it does not go on after a reboot.
 //   - Two voters never go on after both have rebooted.
 //   - Three or four are a minority of seven or nine. By then the oldest members' flags must name two more than that.
+//     With standbys that comes sooner, since some of the set may have lost their votes.
 //   - A member that has missed the growth is as good as an old disk. So every voter must know the present voters,
 //     before the cluster grows to tolerate one more fault.
 //
@@ -35,8 +37,13 @@ type Flags struct {
 	Reachable bool
 	// Existing says that the operator gave --initial-cluster-state existing.
 	Existing bool
-	// FoundedAlone says that the member is known to have been its cluster's sole founder.
+	// FoundedAlone says that the member is known to have been its cluster's sole founder. The rosters of release 0.6.0 do not say.
 	FoundedAlone bool
+}
+
+// WasAlone reports whether the member self is known to have been the only voter at some time.
+func (f Flags) WasAlone(r *wire.Roster, self uint64) bool {
+	return f.FoundedAlone || Find(r, self).GetWasAlone()
 }
 
 // MostVoters returns how many voters the flags of the member self let the cluster have, or zero for any number.
@@ -46,7 +53,7 @@ func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uin
 	switch {
 	case !f.Reachable || seniority < 0:
 		return 0
-	case !f.Existing && (f.FoundedAlone || slices.Equal(Voters(r), []uint64{self})):
+	case !f.Existing && (f.WasAlone(r, self) || slices.Equal(Voters(r), []uint64{self})):
 		return 1
 	case seniority > FewVoters: // Every former set of more than two has one of the first three members, unless it has a removed one.
 		return 0
@@ -64,14 +71,31 @@ func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uin
 	return uint32(2 * (max(stopped, FewVoters) + 1))
 }
 
-// NoteVoters brings each member's FewestVoters up to date in next, which is from Next of before.
+// NoteVoters records in next, which is from Next of before, how small the cluster has been.
 func NoteVoters(before, next *wire.Roster) {
 	voters := uint32(len(Voters(next)))
 	for _, m := range next.Members {
 		if m.FewestVoters == 0 || m.FewestVoters > voters || m.Flags != Find(before, m.Id).GetFlags() {
 			m.FewestVoters = voters
 		}
+		m.WasAlone = m.WasAlone || voters == 1 && !m.Learner
 	}
+	if Standbys(next) != nil {
+		next.FewestBesideStandbys = min(cmp.Or(next.FewestBesideStandbys, voters), voters)
+	}
+}
+
+// toAllow returns how many voters the flags must allow, for r to have so many. That is more if it has had fewer beside its standbys.
+// A swap can take some of those out of the voters, and their disks then no longer count against the minority. A former set whose
+// standbys were half as many as its voters waits for those anyway.
+func toAllow(r *wire.Roster, voters int) int {
+	faults, standbys := (voters-1)/2, len(Standbys(r))
+	for former := voters - TelltaleGrowth; r.FewestBesideStandbys != 0 && former >= int(r.FewestBesideStandbys); former-- {
+		if former-min(standbys, (former-1)/2) <= faults {
+			return max(voters, 2*former+1)
+		}
+	}
+	return voters
 }
 
 // checkGrowth says why the learner newcomer of r may not have a vote, or returns nil. Those that are ahead of it count too, if any are.
@@ -81,7 +105,7 @@ func checkGrowth(r *wire.Roster, newcomer *wire.Member, ahead int, view View) er
 	}
 	present := slices.DeleteFunc(Voters(r), func(id uint64) bool { return id == newcomer.Id || id == UnderWay(r).GetTo() })
 	voters := len(present) + ahead + 1
-	if steps := flagsToChange(r, voters, voters%2 == 1, view); steps != "" {
+	if steps := flagsToChange(r, toAllow(r, voters), voters%2 == 1, view); steps != "" {
 		if ahead > 0 { // The flags must name those too.
 			steps = "start the members that have been added, wait until they vote"
 		}

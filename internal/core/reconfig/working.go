@@ -76,7 +76,7 @@ func (pl *Planner) membersView(v group.View) members.View {
 	}
 	if pl.cfg.Flags.Reachable {
 		view.MostVoters = func(id uint64) uint32 {
-			if p := v.Peer(id); p != nil {
+			if p := v.Peer(id); p != nil && p.Present(v.Now) { // Nobody can restart a dead member with other flags.
 				return p.Report.MostVoters
 			} else if id == v.ID() {
 				return pl.MostVoters(v)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
@@ -125,6 +126,77 @@ func TestFormerVotersDoNotGoOnWithFlagsThatNamedTheOthersInAdvance(t *testing.T)
 	s.copyDisks()
 	for len(members.Voters(s.ledger.roster())) < 7 {
 		s.growAsTold(t)
+	}
+	s.requireNoSecondCluster(t, s.pasts[0])
+}
+
+// B2510. Two of the three former voters are a minority of five, and the third is a standby by then.
+func TestFormerVotersDoNotGoOnOnceASwapAndAGrowthHaveMadeThemAMinority(t *testing.T) {
+	for _, swapsFirst := range []bool{false, true} {
+		s := onManyMachines(t, Config{Replicas: 3, Spares: 3})
+		s.StartStandbys(1)
+		s.Run(time.Second)
+		s.copyDisks()
+		for _, swaps := range []bool{swapsFirst, !swapsFirst} {
+			if swaps {
+				setSwaps(t, s.Cluster, &api.SwapRequest{From: s.Machines[2].id})
+				awaitStandby(t, s.Cluster, s.Machines[2])
+			} else {
+				s.growAsTold(t)
+				s.growAsTold(t)
+			}
+		}
+		s.requireNoSecondCluster(t, s.pasts[0])
+	}
+}
+
+func TestFiveVotersWithStandbysReplaceAMemberEitherWayWithTheirFirstFlags(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 5, Spares: 4})
+	s.StartStandbys(2)
+	remove := func(m *Machine) {
+		if err := answer(t, s.Cluster, func(done func(error)) { s.Remove(m, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	remove(s.Machines[4])
+	if s.growAsTold(t) || s.growAsTold(t) {
+		t.Error("an addition was refused")
+	}
+	remove(s.Machines[3])
+}
+
+// B2511.
+func TestAVoterThatWasLeftAloneIsHeldToItsFlagAfterwards(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 3, Spares: 3})
+	for _, m := range s.Machines[1:3] {
+		if err := answer(t, s.Cluster, func(done func(error)) { s.Remove(m, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.growAsTold(t)
+	s.growAsTold(t)
+	first := s.Machines[0]
+	first.growth.Existing = false
+	if s.restart(first); !first.growth.WasAlone(s.ledger.roster(), first.id) || !s.growAsTold(t) {
+		t.Error("nobody has noticed that it lost the flag")
+	}
+}
+
+// B2512.
+func TestFlagsThatNameALearnerAndAStandbyStopOldDisks(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 3, Spares: 5})
+	s.StartStandbys(1)
+	learner := s.spare()
+	add(t, s.Cluster, learner, true)
+	learner.Start()
+	s.Run(2 * time.Second)
+	s.copyDisks()
+	if err := answer(t, s.Cluster, func(done func(error)) { s.Promote(learner, done) }); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range s.Machines[:3] {
+		m.named = nil
+		nameInFlags(m, s.Members()...)
 	}
 	s.requireNoSecondCluster(t, s.pasts[0])
 }

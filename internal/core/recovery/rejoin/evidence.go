@@ -62,15 +62,17 @@ func (p *Process) evidenceOfFewVoters(v group.View) string {
 // evidenceInFlags is Doubt's part for flags that show a larger cluster than the roster.
 func (p *Process) evidenceInFlags(v group.View) string {
 	named := p.named(v)
-	learners := named.Learners
-	if named.Unknown != nil || len(v.Voters()) <= members.FewVoters { // Otherwise evidenceOfSwaps has the exact rule for standbys.
-		learners = append(learners, named.Standbys...)
-	}
 	var absent []string // A learner that is present would tell of its promotion.
-	for _, id := range learners {
-		if peer := v.Peer(id); !peer.Present(v.Now) {
-			absent = append(absent, peer.Name)
+	addAbsent := func(ids []uint64) {
+		for _, id := range ids {
+			if peer := v.Peer(id); !peer.Present(v.Now) {
+				absent = append(absent, peer.Name)
+			}
 		}
+	}
+	// Standbys alone are left to evidenceOfSwaps, which has the exact rule for them.
+	if addAbsent(named.Learners); absent != nil || named.Unknown != nil || len(v.Voters()) <= members.FewVoters {
+		addAbsent(named.Standbys)
 	}
 	switch {
 	case !named.Outnumbered() && len(named.Unknown)+len(absent) < members.TelltaleGrowth:
