@@ -54,6 +54,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
 - [resume](resume.md): a restarted process votes by a record in its machine's memory, once a quorum knows of no later run (B307).
 - [evidence-of-a-later-cluster](evidence-of-a-later-cluster.md): old disks do not go on against a record, the flags or a call, and what no rule can do.
+- [outgrowing](outgrowing.md): a cluster grows only once its first members could not go on alone by their own flags.
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
 - [standbys](standbys.md): a standby takes a slow voter's vote by a promotion and then a demotion, and the rules that keep former voters from electing a leader.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
@@ -771,7 +772,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1112](bugs/b1112-init-missed-the-record.md): `init` did not end the wait that it was advised for.
 - [B1113 to B1116, B1244 and B1247](bugs/b1113-abandoned-history-resumes.md): an old folder revived an abandoned history, and records and learners were not heeded.
 - [B1117](bugs/b1117-two-runs-two-majorities.md): two runs of one member made two majorities (continued in B1121).
-- [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk` (B1249 and B1250 are open).
+- [B1118 to B1120](bugs/b1118-stopped-after-a-risk.md): a healthy majority stayed stopped around an `accept-risk` (B1249 is open).
 - [B1121, B1122, B1240 to B1243, B1245 and B1246](bugs/b1121-second-run-gaps.md): the run that a move left behind could still make a second majority, and a stray one could oust the rightful one (B1248 is open).
 - [B945](bugs/b945-across-zones.md): across zones, p99 did not always return.
 - [B955](bugs/b955-contradictions.md): the documents contradicted each other.
@@ -877,3 +878,15 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2173](bugs/b2173-brief-overloads-put-swaps-off.md): brief overloads could put a swap off for good.
 - [B1920 to B1922](bugs/b1920-link-measured-falsely.md): slow readers and lost packets falsified the measure of a link.
 - [B1540](bugs/b1540-far-and-lossy.md): far apart, a loss of 0.1% failed many calls, since peers were forced to use CUBIC.
+- [B2301](bugs/b2301-emptied-minority-founds.md): an emptied minority founded a second cluster.
+- [B2302](bugs/b2302-old-founder-answers.md): one old disk of three answered from the past.
+- [B2350](bugs/b2350-risk-spent-too-soon.md): `accept-risk` reported a leader, and the cluster stayed stopped.
+- [B2351](bugs/b2351-flags-name-standbys.md): five intact voters waited for two standbys that their flags named.
+- [B2352](bugs/b2352-replace-amid-swap.md): `member replace` removed a standby that had just become a voter.
+- [B2353](bugs/b2353-long-absent-member-refused.md): a member that had missed 17 swaps was refused.
+- [B2430](bugs/b2430-former-voters-without-votes.md), open: former voters that have lost their votes can go on as a second cluster.
+- [B2431](bugs/b2431-growth-past-an-absent-voter.md): three voters became five while one of them was away.
+- [B2432](bugs/b2432-restart-forgets-a-peers-progress.md): a restart forgot how far a peer had got.
+- [B2433](bugs/b2433-end-replaced-by-earlier-entries.md): a sound disk was taken for an old one, if its end had been replaced by earlier entries.
+- [B2434](bugs/b2434-a-new-field-hid-changes.md): a new field of the log's entries hid changes of members.
+- [B2510 to B2512, and B2514](bugs/b2510-gaps-in-the-rule-on-growth.md): gaps in the rule on growth.
