@@ -43,8 +43,10 @@ func (n *node) forUsers(user, stranger http.Handler) http.HandlerFunc {
 	}
 }
 
-func askForPassword(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("WWW-Authenticate", `Basic realm="steadyhand", charset="UTF-8"`)
+func askForPassword(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("X-Requested-With") == "" { // A browser would hold up the console's own requests to ask, and the page would never know why.
+		w.Header().Set("WWW-Authenticate", `Basic realm="steadyhand", charset="UTF-8"`)
+	}
 	http.Error(w, "steadyhand: authentication is on, so this page needs a user's name and password, token or certificate", http.StatusUnauthorized)
 }
 

@@ -20,6 +20,8 @@ function showFaults() {
 async function askDemo(path, method) {
   const response = await fetch("demo/" + path, { method }).catch(() => null); // the console reports a lost connection
   if (response?.ok) faults = await response.json();
+  // With every replica dead, nobody names the members, and a page that has just loaded would have nothing to heal them by.
+  if (cards.size === 0) showCards({ members: Object.keys(faults).sort().map(name => ({ name, role: "unknown" })) });
   showFaults();
 }
 

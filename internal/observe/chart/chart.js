@@ -92,12 +92,12 @@ function annotate(u, view, log) {
     c.setLineDash(dash.map(d => d * px));
     c.beginPath(); c.moveTo(x0, y0); c.lineTo(x1, y1); c.stroke();
   };
-  const taken = new Map(); // by row, where its last label ends
+  const taken = []; // the labels so far
   const label = (text, x, y, tone) => {
-    const w = c.measureText(text).width;
+    const w = c.measureText(text).width + 8 * px;
     x = Math.min(x, left + width - w);
-    if (x < (taken.get(y) ?? 0)) return;
-    taken.set(y, x + w + 8 * px);
+    if (taken.some(other => other.y === y && x < other.x + other.w && other.x < x + w)) return;
+    taken.push({ x, y, w });
     c.fillStyle = colour(tone);
     c.fillText(text, x, y);
   };
@@ -105,7 +105,9 @@ function annotate(u, view, log) {
   c.font = `600 ${11.5 * px}px ${getComputedStyle(document.body).fontFamily}`;
   c.textAlign = "left";
   c.textBaseline = "middle";
-  for (const band of view.bands.filter(b => b.to > view.x[0])) {
+  // The widest band is labelled first, or a short one's label would stand over it.
+  const shownWidth = band => xOf(band.to) - xOf(band.from);
+  for (const band of view.bands.filter(b => b.to > view.x[0]).sort((a, b) => shownWidth(b) - shownWidth(a))) {
     c.fillStyle = colour("--band");
     c.fillRect(xOf(band.from), top, Math.max(xOf(band.to) - xOf(band.from), px), height);
     if (log) label(band.label, xOf(band.from), top - 10 * px, "--bad");

@@ -38,7 +38,7 @@ func TestTheTimelineTellsEachChangeOnce(t *testing.T) {
 		got = append(got, e.Text)
 	}
 	want := []string{
-		"a leads term 1.",
+		"This timeline begins with a leading term 1.",
 		"a is short of CPU: replies take 90 ms.",
 		"b leads term 2, in place of a, which was judged slow.",
 		"a has a slow disk: fsync takes 1.0 s.",
@@ -47,6 +47,18 @@ func TestTheTimelineTellsEachChangeOnce(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the timeline is\n%s", strings.Join(got, "\n"))
+	}
+}
+
+// B2383.
+func TestARestartedFollowerShowsNoElection(t *testing.T) {
+	var b Board
+	for i, l := range []Look{look("b", 0, survey.Member{Waiting: "restarted"}), look("b", 7, survey.Member{}), look("b", 7, survey.Member{})} {
+		l.Report.Witness = "a"
+		b.add(l, int64(1+i)*100)
+	}
+	if events := b.timeline.events; len(events) != 1 || events[0].Kind == "leader" || !strings.Contains(events[0].Text, "b leading term 7") {
+		t.Errorf("the timeline is %v", events)
 	}
 }
 

@@ -139,6 +139,13 @@ func (t *timeline) observeLeader(r *survey.Report, now int64) {
 		}
 		return
 	}
+	if t.leader == "" { // The election, if there was one, came before this console. A witness that is catching up may have an old term.
+		if !slices.ContainsFunc(r.Members, func(m survey.Member) bool { return m.Name == r.Witness && m.Waiting != "" }) {
+			t.add(event{At: now, Kind: "note", Text: fmt.Sprintf("This timeline begins with %s leading term %d.", r.Leader, r.Term)})
+			t.leader, t.term, t.ledAt = r.Leader, r.Term, now
+		}
+		return
+	}
 	if r.Leader != t.leader || r.Term != t.term || t.leaderless {
 		text := fmt.Sprintf("%s leads term %d.", r.Leader, r.Term)
 		if t.openVerdict(t.leader) != nil && r.Leader != t.leader {

@@ -8,6 +8,8 @@ kind: Deployment
 metadata: {{- include "steadyhand.metadata" $archiver | nindent 2 }}
 spec:
   replicas: 1
+  # An archiver whose store refuses it exits within about a minute. Until then the old one must stay.
+  minReadySeconds: 90
   selector:
     matchLabels: {{- include "steadyhand.labels" $archiver | nindent 6 }}
   template:

@@ -70,6 +70,7 @@ function standing(m, r) {
   if (m.probation) return ["warn", "probation"];
   if (m.slow) return ["bad", verdictName(m.slow)];
   if (m.error || !m.figures) return ["plain", "no news"];
+  if (m.troubles?.length) return ["warn", "in trouble"];
   return m.waiting ? ["warn", "waiting"] : ["good", "healthy"];
 }
 
@@ -159,12 +160,26 @@ function showTimeline(events) {
     el("li", eventTones[e.kind] ?? "plain", el("time", "faint", clock(e.at)), el("i"), el("span", "", e.text))));
 }
 
+// besidePage leaves out any user and password in the page's URL, which fetch would refuse. The browser still sends them.
+const besidePage = path => new URL(path, location.origin + location.pathname);
+let loggedOut = false; // and so nothing more is asked, since each request would try the old password
+
+async function fetchJSON(path, timeoutMs) {
+  const response = await fetch(besidePage(path), { headers: { "X-Requested-With": "console" }, signal: AbortSignal.timeout(timeoutMs) });
+  loggedOut ||= response.status === 401;
+  return response.json();
+}
+
 async function poll() {
   let state;
   try {
-    const response = await fetch("console.json?after=" + (points.at(-1)?.at ?? 0), { signal: AbortSignal.timeout(patienceMs) });
-    state = await response.json();
+    state = await fetchJSON("console.json?after=" + (points.at(-1)?.at ?? 0), patienceMs);
   } catch {
+    if (loggedOut) {
+      showSummary("bad", "Your login is no longer accepted", ["What follows is out of date. Reload the page to log in again."]);
+      document.body.classList.add("stale");
+      return;
+    }
     showSummary("bad", "This console has stopped answering", ["What follows is out of date. Any other replica's console shows the whole cluster too."]);
   }
   setTimeout(poll, pollMs);
@@ -194,11 +209,11 @@ async function pollActivity() {
   const selection = getSelection(), copying = !selection.isCollapsed && byId("activity").contains(selection.anchorNode);
   if (copying) byId("remarks").replaceChildren(el("li", "", "Paused while text is selected."));
   try {
-    if (!copying && !document.hidden) showActivity(await (await fetch("activity.json", { signal: AbortSignal.timeout(activityPatienceMs) })).json());
+    if (!copying && !document.hidden) showActivity(await fetchJSON("activity.json", activityPatienceMs));
   } catch {
     showActivity({ tables: [], remarks: ["No answer."] });
   }
-  setTimeout(pollActivity, activityPollMs);
+  if (!loggedOut) setTimeout(pollActivity, activityPollMs);
 }
 
 poll();
