@@ -15,14 +15,18 @@ If the other writes were outside their range, 37 of 144 got the deletions withou
 
 1. No deleted or replaced value counts against a hold, wherever it lies: keeping it takes no more memory than the store had before. What has been *written* since is still limited. This also covers a lease with many large keys, a transaction that shrinks large values, and several large deletes in a row.
 2. Every replica keeps the old values of the compacted revision for 30 s after trimming reached it, unless a client compacted it or the store does not fit in its memory. So a watch that begins there a moment later is whole, whether a relay or a reconnecting client sends it.
-3. A watcher that needs a previous value which trimming has taken ends as compacted, and is told the next revision. A new watch from the *present* revision is the exception, as in etcd. Otherwise a client that lists and watches from the list's own revision could never begin in an idle store.
+3. A watcher that needs a previous value which trimming has taken ends as compacted, and is told the next revision.
 
 **What was not chosen.** The relay could have kept the response, but then its memory would have no limit. It could have kept its stream open to keep the replica's hold, but that needs a hold that outlasts the sending, and would not help a client that reconnects.
 
 **Cost.** The memory of a delete that is larger than the history comes back up to 30 s later. A watcher with `prev_kv` that resumes from before the history now ends if its key was changed meanwhile, where it used to get the event without its previous value.
 No replicated rule changed: what is freed when already differed between replicas.
 
+**B2513** came from the first fix, which let a *new* watch from the present revision go without previous values. Otherwise a client that lists, and watches from the list's own revision, could never begin in an idle store.
+An independent test of the fix showed that etcd's Go client, resuming after 35 s, passes for such a watch. The exception is gone. Instead the present revision's old values stay until the next write, if they are under 64 MiB.
+After a restart, or a larger delete, a watch with `prev_kv` from an idle store's trimmed present revision is ended, and must begin at the next.
+
 **B2452** has the first cause too. An independent test of the core found that revoking a large lease, or a large delete in a transaction, ended up-to-date watches that had *not* asked for previous values. With the fix, its two cases each ended 0 of 30.
 
-**Tests.** `watch.TestAChangeLargerThanTheHistoryReachesEveryWatcherWhole` and `watch.TestAWatchThatResumesAtATrimmedDeleteIsWholeOrEnds`. The random test of watches now accepts a missing previous value only in the two cases above.
+**Tests.** `watch.TestAChangeLargerThanTheHistoryReachesEveryWatcherWhole` and `watch.TestAWatchThatResumesAtATrimmedDeleteIsWholeOrEnds`. The random test of watches now accepts a missing previous value only after a client's `Compact`.
 On real processes, the three cases that showed it gave 0 of 48, 0 of 48 and 0 of 32 watchers.

@@ -57,6 +57,7 @@ type trimmedRevision struct {
 
 // sparesTrimmed reports whether the values that the compacted revision replaced must stay for now. A watch may begin at that
 // revision, and one that a relay had no room for, or that has lost its connection, does so a moment later at any replica.
+// Until the next write they stay if they are few, since a client that watches from its list's own revision could not begin otherwise.
 // A store that does not fit in its memory spares nothing.
 func (c *collector) sparesTrimmed() bool {
 	s := c.of
@@ -64,5 +65,15 @@ func (c *collector) sparesTrimmed() bool {
 		c.trimmed = trimmedRevision{s.compacted, s.loggedTime()}
 	}
 	isRecent := s.loggedTime()-c.trimmed.since < mvcc.ReaderTimeout
-	return isRecent && s.compacted > max(s.explicit, 0) && !s.table.arena.Overflowing()
+	isPresent := s.compacted == s.rev && c.untidiedReplacedBytes() < minHeldBytes
+	return (isRecent || isPresent) && s.compacted > max(s.explicit, 0) && !s.table.arena.Overflowing()
+}
+
+func (c *collector) untidiedReplacedBytes() (bytes int64) {
+	for _, values := range c.replaced {
+		if values.last >= c.tidiedSeq {
+			bytes += values.bytes
+		}
+	}
+	return bytes
 }

@@ -255,7 +255,7 @@ func (l *lane) replay(w *watcher, changes []store.Change, through int64) (cost i
 		return 0
 	}
 	bare := h.bareThrough(w, changes)
-	if bare > max(h.excusedThrough(w), 0) {
+	if bare > max(h.store.CompactedByClient(), 0) {
 		l.endWithoutPrevious(w, bare)
 		return 0
 	}

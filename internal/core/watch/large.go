@@ -50,7 +50,7 @@ func (l *lane) beginLarge(w *watcher, revision int64, start uint64) {
 
 func (l *lane) joinEncoding(w *watcher, revision int64, from uint64) {
 	key := encodingKey{span: w.span, view: w.view, fragment: w.fragment, from: from}
-	if w.lag.held < l.hub.store.Tidied() && revision <= l.hub.excusedThrough(w) {
+	if w.lag.held < l.hub.store.Tidied() && revision <= l.hub.store.CompactedByClient() {
 		key.view &^= prevKV
 	}
 	if revision < w.next {
@@ -94,7 +94,7 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 		l.endAsCompacted(w)
 		return 0
 	}
-	if e.view&prevKV != 0 && (w.lag.held < h.store.Tidied() || e.lacksPrevious && e.through > h.excusedThrough(w)) {
+	if e.view&prevKV != 0 && (w.lag.held < h.store.Tidied() || e.lacksPrevious && e.through > h.store.CompactedByClient()) {
 		l.endWithoutPrevious(w, e.through)
 		return 0
 	}

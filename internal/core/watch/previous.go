@@ -2,19 +2,8 @@ package watch
 
 import "github.com/quarrystone/steadyhand/internal/core/store"
 
-// A watcher that asked for previous values gets them, or ends as compacted. There are two exceptions, both as in etcd:
-//
-//   - A client's Compact takes the previous values up to its revision.
-//   - A new watch may begin at the present revision even if that has been trimmed. If it were
-//     refused, a client that lists and then watches from the list's revision could never begin.
-
-// excusedThrough returns the last revision whose events may reach a watcher without their previous values.
-func (h *Hub) excusedThrough(w *watcher) int64 {
-	if s := h.store; !w.resumed && w.start == s.Revision() {
-		return w.start
-	}
-	return h.store.CompactedByClient()
-}
+// A watcher that asked for previous values gets them, or ends as compacted. The exception
+// is etcd's: a client's Compact takes the previous values up to its revision.
 
 // bareThrough returns the last revision whose events a lagging watcher is sent without their previous values, among some changes.
 func (h *Hub) bareThrough(w *watcher, changes []store.Change) (bare int64) {

@@ -108,13 +108,38 @@ func TestAWatchThatResumesAtATrimmedDeleteIsWholeOrEnds(t *testing.T) {
 			r.tick(100)
 		}
 		r.settle()
-		late, listed := r.watchTree(deleted, true), r.watchTree(deleted, false)
+		present := r.watchTree(deleted, false)
 		r.settle()
-		if events, _, compacted := late.tally(); events != 0 || compacted != deleted+1 {
-			t.Errorf("once the values are gone: %d events, and compacted at %d, want an end at %d", events, compacted, deleted+1)
+		if events, previous, _ := present.tally(); events != keys || previous != keys {
+			t.Errorf("while nothing else is written: %d events and %d previous values, want %d", events, previous, keys)
 		}
-		if events, _, compacted := listed.tally(); events != keys || compacted != 0 {
-			t.Errorf("a new watch from the present revision: %d events, and compacted at %d", events, compacted)
+
+		r.put("other", 1)
+		r.settle()
+		for _, resumed := range []bool{true, false} { // B2513: etcd's clients do not say that they resume.
+			late := r.watchTree(deleted, resumed)
+			r.settle()
+			if events, _, compacted := late.tally(); events != 0 || compacted != deleted+1 {
+				t.Errorf("once the values are gone: %d events, and compacted at %d, want an end at %d", events, compacted, deleted+1)
+			}
 		}
+	}
+}
+
+// B2513.
+func TestAHugeDeleteIsFreedThoughItIsThePresentRevisionAndItsWatchersEnd(t *testing.T) {
+	r := treeRig(t)
+	for i := range 70 {
+		r.put(fmt.Sprint("k/", treeKeys+i), 1<<20)
+	}
+	deleted := r.delete("k/0", "k/a")
+	for range mvcc.ReaderTimeout.Milliseconds()/100 + 2 {
+		r.tick(100)
+		r.settle()
+	}
+	late := r.watchTree(deleted, false)
+	r.settle()
+	if events, _, compacted := late.tally(); events != 0 || compacted != deleted+1 || r.store.Tidied() != r.store.Head() {
+		t.Errorf("%d events, and compacted at %d, want an end at %d", events, compacted, deleted+1)
 	}
 }

@@ -37,8 +37,6 @@ type expectation struct {
 	seen    int // of world.events
 	created bool
 	ended   bool
-
-	beganAtThePresent bool
 }
 
 func (w *world) key() []byte { return []byte{'a' + byte(min(w.random.IntN(12), w.random.IntN(12)))} }
@@ -122,7 +120,7 @@ func (w *world) check(c *client, watchers []*expectation) {
 		}
 		for _, got := range r.Events {
 			want := proto.CloneOf(w.owed(x))
-			if want != nil && (!x.request.PrevKv || got.PrevKv == nil && w.excuses(x, got.Kv.ModRevision)) {
+			if want != nil && (!x.request.PrevKv || got.PrevKv == nil && got.Kv.ModRevision <= w.store.CompactedByClient()) {
 				want.PrevKv = nil
 			}
 			if !proto.Equal(got, want) {
@@ -137,11 +135,6 @@ func (w *world) check(c *client, watchers []*expectation) {
 	w.checkPlaces(c, watchers)
 }
 
-// excuses reports whether an event may lack its previous value.
-func (w *world) excuses(x *expectation, revision int64) bool {
-	return revision <= w.store.CompactedByClient() || revision == x.start && revision <= w.store.Compacted() && x.beganAtThePresent
-}
-
 func (w *world) watch(c *client) *expectation {
 	request := &pb.WatchCreateRequest{Key: w.key(), RangeEnd: w.end(), PrevKv: w.random.IntN(2) == 0, ProgressNotify: w.random.IntN(2) == 0}
 	if len(request.RangeEnd) > 0 && !inRange(request.Key, request.Key, request.RangeEnd) {
@@ -153,7 +146,7 @@ func (w *world) watch(c *client) *expectation {
 	x := &expectation{request: request, start: w.store.Revision() + 1}
 	if back := []int{0, 10, 200}[w.random.IntN(3)]; back > 0 {
 		x.start = max(x.start+3-int64(w.random.IntN(back)), 1)
-		request.StartRevision, x.beganAtThePresent = x.start, x.start >= w.store.Revision()
+		request.StartRevision = x.start
 	}
 	c.watch(request)
 	return x
