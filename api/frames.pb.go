@@ -113,6 +113,58 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_frames_proto_rawDescGZIP(), []int{0}
 }
 
+// A Step marks the later commands of a call that is made of several, such as Lock.
+type Step int32
+
+const (
+	Step_STEP_NONE Step = 0
+	// The sender vouches for it. From anyone but a trusted relay, this counts as STEP_CLAIMED.
+	Step_STEP_PAID Step = 1
+	// The replica checks that the command is such a step, and limits how many there are.
+	Step_STEP_CLAIMED Step = 2
+)
+
+// Enum value maps for Step.
+var (
+	Step_name = map[int32]string{
+		0: "STEP_NONE",
+		1: "STEP_PAID",
+		2: "STEP_CLAIMED",
+	}
+	Step_value = map[string]int32{
+		"STEP_NONE":    0,
+		"STEP_PAID":    1,
+		"STEP_CLAIMED": 2,
+	}
+)
+
+func (x Step) Enum() *Step {
+	p := new(Step)
+	*p = x
+	return p
+}
+
+func (x Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_frames_proto_enumTypes[1].Descriptor()
+}
+
+func (Step) Type() protoreflect.EnumType {
+	return &file_api_frames_proto_enumTypes[1]
+}
+
+func (x Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Step.Descriptor instead.
+func (Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_frames_proto_rawDescGZIP(), []int{1}
+}
+
 // An Outcome says what an answer means for a retry.
 type Outcome int32
 
@@ -128,6 +180,8 @@ const (
 	Outcome_OUTCOME_DECLINED Outcome = 3
 	// This is not yet the answer. That is ready, and larger than offer_bytes, and is kept until KIND_TAKE or KIND_FORGO.
 	Outcome_OUTCOME_OFFERED Outcome = 4
+	// This is not yet the answer. The call waits retry_after_ms for its user's rate. It is sent only with want_throttled.
+	Outcome_OUTCOME_THROTTLED Outcome = 5
 )
 
 // Enum value maps for Outcome.
@@ -138,13 +192,15 @@ var (
 		2: "OUTCOME_UNKNOWN",
 		3: "OUTCOME_DECLINED",
 		4: "OUTCOME_OFFERED",
+		5: "OUTCOME_THROTTLED",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_FINAL":    0,
-		"OUTCOME_REFUSED":  1,
-		"OUTCOME_UNKNOWN":  2,
-		"OUTCOME_DECLINED": 3,
-		"OUTCOME_OFFERED":  4,
+		"OUTCOME_FINAL":     0,
+		"OUTCOME_REFUSED":   1,
+		"OUTCOME_UNKNOWN":   2,
+		"OUTCOME_DECLINED":  3,
+		"OUTCOME_OFFERED":   4,
+		"OUTCOME_THROTTLED": 5,
 	}
 )
 
@@ -159,11 +215,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_frames_proto_enumTypes[1].Descriptor()
+	return file_api_frames_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_api_frames_proto_enumTypes[1]
+	return &file_api_frames_proto_enumTypes[2]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -172,7 +228,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{1}
+	return file_api_frames_proto_rawDescGZIP(), []int{2}
 }
 
 // A Request is one copy of a command. It gets one answer; answers come in any order.
@@ -220,6 +276,10 @@ type Request struct {
 	ResultBytes uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	// Unless zero, a larger answer may first be offered, so that only one copy's need cross a narrow link.
 	OfferBytes uint32 `protobuf:"varint,332,opt,name=offer_bytes,json=offerBytes,proto3" json:"offer_bytes,omitempty"`
+	// From a relay: this command is a later step of a call that has already counted against its user's rate.
+	Step Step `protobuf:"varint,600,opt,name=step,proto3,enum=steadyhand.api.Step" json:"step,omitempty"`
+	// From a relay: if the call has to wait for its user's rate, say so with OUTCOME_THROTTLED.
+	WantThrottled bool `protobuf:"varint,601,opt,name=want_throttled,json=wantThrottled,proto3" json:"want_throttled,omitempty"`
 	// These four only explain slow calls. The age is how long ago the caller began the call, in microseconds.
 	AgeUs uint32 `protobuf:"varint,153,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
 	// From a relay: the age is its time, and a slow call's answer is to have the stages.
@@ -407,6 +467,20 @@ func (x *Request) GetOfferBytes() uint32 {
 		return x.OfferBytes
 	}
 	return 0
+}
+
+func (x *Request) GetStep() Step {
+	if x != nil {
+		return x.Step
+	}
+	return Step_STEP_NONE
+}
+
+func (x *Request) GetWantThrottled() bool {
+	if x != nil {
+		return x.WantThrottled
+	}
+	return false
 }
 
 func (x *Request) GetAgeUs() uint32 {
@@ -1552,7 +1626,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\xb7\x06\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x12api/activity.proto\x1a\x11api/command.proto\x1a\x12api/standbys.proto\x1a\x10api/vitals.proto\"\x8a\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1579,7 +1653,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +
 	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\x12 \n" +
 	"\voffer_bytes\x18\xcc\x02 \x01(\rR\n" +
-	"offerBytes\x12\x16\n" +
+	"offerBytes\x12)\n" +
+	"\x04step\x18\xd8\x04 \x01(\x0e2\x14.steadyhand.api.StepR\x04step\x12&\n" +
+	"\x0ewant_throttled\x18\xd9\x04 \x01(\bR\rwantThrottled\x12\x16\n" +
 	"\x06age_us\x18\x99\x01 \x01(\rR\x05ageUs\x12\x19\n" +
 	"\arelayed\x18\x9a\x01 \x01(\bR\arelayed\x12 \n" +
 	"\vwant_stages\x18\x9c\x01 \x01(\bR\n" +
@@ -1710,13 +1786,18 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +
 	"\fKIND_GOODBYE\x10\x13\x12\x10\n" +
 	"\fKIND_RECEIPT\x10_\x12\x14\n" +
-	"\x10KIND_REVOCATIONS\x10`*q\n" +
+	"\x10KIND_REVOCATIONS\x10`*6\n" +
+	"\x04Step\x12\r\n" +
+	"\tSTEP_NONE\x10\x00\x12\r\n" +
+	"\tSTEP_PAID\x10\x01\x12\x10\n" +
+	"\fSTEP_CLAIMED\x10\x02*\x88\x01\n" +
 	"\aOutcome\x12\x11\n" +
 	"\rOUTCOME_FINAL\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x02\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_OFFERED\x10\x04B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x0fOUTCOME_OFFERED\x10\x04\x12\x15\n" +
+	"\x11OUTCOME_THROTTLED\x10\x05B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_frames_proto_rawDescOnce sync.Once
@@ -1730,45 +1811,47 @@ func file_api_frames_proto_rawDescGZIP() []byte {
 	return file_api_frames_proto_rawDescData
 }
 
-var file_api_frames_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_frames_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_frames_proto_goTypes = []any{
 	(Kind)(0),              // 0: steadyhand.api.Kind
-	(Outcome)(0),           // 1: steadyhand.api.Outcome
-	(*Request)(nil),        // 2: steadyhand.api.Request
-	(*Answer)(nil),         // 3: steadyhand.api.Answer
-	(*Failure)(nil),        // 4: steadyhand.api.Failure
-	(*Notice)(nil),         // 5: steadyhand.api.Notice
-	(*Member)(nil),         // 6: steadyhand.api.Member
-	(*InspectRequest)(nil), // 7: steadyhand.api.InspectRequest
-	(*Status)(nil),         // 8: steadyhand.api.Status
-	(*WatchControl)(nil),   // 9: steadyhand.api.WatchControl
-	(*Receipt)(nil),        // 10: steadyhand.api.Receipt
-	(*Revocations)(nil),    // 11: steadyhand.api.Revocations
-	(*WatchData)(nil),      // 12: steadyhand.api.WatchData
-	(*Command)(nil),        // 13: steadyhand.api.Command
-	(*RelayReport)(nil),    // 14: steadyhand.api.RelayReport
-	(*Observation)(nil),    // 15: steadyhand.api.Observation
-	(*Second)(nil),         // 16: steadyhand.api.Second
-	(*Swaps)(nil),          // 17: steadyhand.api.Swaps
+	(Step)(0),              // 1: steadyhand.api.Step
+	(Outcome)(0),           // 2: steadyhand.api.Outcome
+	(*Request)(nil),        // 3: steadyhand.api.Request
+	(*Answer)(nil),         // 4: steadyhand.api.Answer
+	(*Failure)(nil),        // 5: steadyhand.api.Failure
+	(*Notice)(nil),         // 6: steadyhand.api.Notice
+	(*Member)(nil),         // 7: steadyhand.api.Member
+	(*InspectRequest)(nil), // 8: steadyhand.api.InspectRequest
+	(*Status)(nil),         // 9: steadyhand.api.Status
+	(*WatchControl)(nil),   // 10: steadyhand.api.WatchControl
+	(*Receipt)(nil),        // 11: steadyhand.api.Receipt
+	(*Revocations)(nil),    // 12: steadyhand.api.Revocations
+	(*WatchData)(nil),      // 13: steadyhand.api.WatchData
+	(*Command)(nil),        // 14: steadyhand.api.Command
+	(*RelayReport)(nil),    // 15: steadyhand.api.RelayReport
+	(*Observation)(nil),    // 16: steadyhand.api.Observation
+	(*Second)(nil),         // 17: steadyhand.api.Second
+	(*Swaps)(nil),          // 18: steadyhand.api.Swaps
 }
 var file_api_frames_proto_depIdxs = []int32{
-	13, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
-	14, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
-	4,  // 2: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
-	1,  // 3: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
-	6,  // 4: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	15, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
-	6,  // 6: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
-	14, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
-	16, // 8: steadyhand.api.Status.last_minute:type_name -> steadyhand.api.Second
-	17, // 9: steadyhand.api.Status.swaps:type_name -> steadyhand.api.Swaps
-	4,  // 10: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
+	15, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
+	1,  // 2: steadyhand.api.Request.step:type_name -> steadyhand.api.Step
+	5,  // 3: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
+	2,  // 4: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
+	7,  // 5: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
+	16, // 6: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	7,  // 7: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
+	15, // 8: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
+	17, // 9: steadyhand.api.Status.last_minute:type_name -> steadyhand.api.Second
+	18, // 10: steadyhand.api.Status.swaps:type_name -> steadyhand.api.Swaps
+	5,  // 11: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_frames_proto_init() }
@@ -1785,7 +1868,7 @@ func file_api_frames_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_frames_proto_rawDesc), len(file_api_frames_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -49,7 +49,7 @@ In `throttle.TestTheRateIsOfAllReplicasTogether`, a user who offers 2 or 100 tim
 
 A refusal is not final, since another copy of the same call may be waiting at another replica, and run. It says only that this copy went no further, as a refusal for overload does.
 
-After a pause a replica gets all its peers' reports at once. Charged in full, they would have refused an honest user there for as long again. So the debt is capped at 2 s, which is what lets a synchronised burst gain.
+After a pause a replica gets all its peers' reports at once. Charged in full, they would have refused an honest user there for as long again. So the debt is capped at 2 s, which is what lets a synchronised burst gain. That was not enough: see [B2365](bugs/b2365-rate-delays-others.md). [B2364](bugs/b2364-rate-judges-steps.md) has how a call of several steps is charged.
 
 ## Metrics name nobody
 

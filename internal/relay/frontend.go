@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/lockqueue"
 	"github.com/quarrystone/steadyhand/internal/relay/renewals"
 	"github.com/quarrystone/steadyhand/routing"
 )
@@ -192,9 +193,9 @@ func (r *Relay) lend(c *call) {
 // The sessions share one sequence.
 func (d *frontend) sessionFor(credential []byte) uint64 {
 	if token, ok := api.ParseToken(credential); ok {
-		return maphash.Comparable(d.seed, api.Token{User: token.User, Name: token.Name}) | 1
+		return lockqueue.SessionOf(d.renewer, maphash.Comparable(d.seed, api.Token{User: token.User, Name: token.Name}))
 	}
-	return maphash.Bytes(d.seed, credential) | 1
+	return lockqueue.SessionOf(d.renewer, maphash.Bytes(d.seed, credential))
 }
 
 // begin sends a call whose turn has come.
@@ -338,6 +339,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	c.route.Describe(&r.request, c.Command, &c.RetryState)
 	further := r.request.Repeat
 	r.request.Origin, r.request.Repeat = uint32(c.Client), further || c.Repeat
+	r.request.Step, r.request.WantThrottled = c.Step, true
 	r.request.RelayedFor = c.From.AppendClient(r.sender[:0])
 	c.describeForTracing(&r.request, r.now)
 	if c.firstAsked == 0 {
@@ -377,6 +379,14 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	}
 	if a.Outcome == api.Outcome_OUTCOME_OFFERED {
 		r.offered(l, a.Id)
+		return
+	}
+	if a.Outcome == api.Outcome_OUTCOME_THROTTLED {
+		if c := r.calls[a.Id]; c != nil {
+			wait := time.Duration(a.RetryAfterMs) * time.Millisecond
+			c.restUntil = r.clock() + wait + againRest // A hedge would only count against the user again.
+			c.NoteThrottled(wait)
+		}
 		return
 	}
 	l.unbook(a.Id)

@@ -61,30 +61,14 @@ func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 		if read.Revision > 0 && read.Revision == scope.Revision() {
 			return true
 		}
-		read.Revision = 0
-		return api.ScopeOf(read.Key) == scope && proto.Equal(&read, HeadOfLine(bytes.TrimSuffix(read.Key, slash)))
+		return api.ScopeOf(read.Key) == scope && readsHeadOfLine(&read)
 	}
 	var txn pb.TxnRequest
-	if c.Op != api.Op_OP_TXN || proto.Unmarshal(c.Body, &txn) != nil || len(txn.Success) == 0 {
+	if c.Op != api.Op_OP_TXN || proto.Unmarshal(c.Body, &txn) != nil {
 		return false
 	}
-	key := txn.Success[0].GetRequestRange().GetKey()
-	if len(txn.Compare) > 0 {
-		key = txn.Compare[0].Key
-	}
-	lease := len(key) - len(bytes.TrimRight(key, "-0123456789abcdef"))
-	name, inLine := bytes.CutSuffix(key[:len(key)-lease], slash)
-	if lease == 0 || !inLine || api.ScopeOf(key) != scope {
-		return false
-	}
-	if undoesEviction(&txn, key) {
-		txn.Failure = txn.Failure[1:]
-	}
-	foreign := func(c *pb.Compare) bool {
-		return !bytes.Equal(c.Key, key) || len(c.RangeEnd) > 0 || c.Target != pb.Compare_CREATE && c.Target != pb.Compare_MOD
-	}
-	return !slices.ContainsFunc(txn.Compare, foreign) &&
-		!slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool { return !isContendersStep(op, name, key) })
+	name, key, found := contenderOf(&txn)
+	return found && api.ScopeOf(key) == scope && isWaitersTxn(&txn, name, key)
 }
 
 // undoesEviction reports whether a transaction fails only if a key has been evicted, and then first puts it back with its lease.
@@ -92,7 +76,12 @@ func undoesEviction(txn *pb.TxnRequest, key []byte) bool {
 	if len(txn.Compare) != 2 || txn.Compare[0].Result != api.NotEvicted || txn.Compare[1].Result != api.Contending || len(txn.Failure) == 0 {
 		return false
 	}
-	put := txn.Failure[0].GetRequestPut()
+	return putsContender(txn.Failure[0], key)
+}
+
+// putsContender reports whether an operation puts a key NAME/LEASE on that lease.
+func putsContender(op *pb.RequestOp, key []byte) bool {
+	put := op.GetRequestPut()
 	return bytes.Equal(put.GetKey(), key) && bytes.HasSuffix(key, fmt.Appendf(nil, "/%x", put.GetLease())) && put.GetLease() != 0
 }
 

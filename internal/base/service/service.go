@@ -93,11 +93,28 @@ type Call struct {
 	ResultBytes int
 	// Lasting says that the sender must learn the outcome of this write. Once it may have run, only Timeout limits the wait.
 	Lasting bool
+	// Step says whether an earlier command of the same call has paid for this one. See WithSteps.
+	Step api.Step
+	// Observer, unless nil, is told if the call has to wait for its user's rate.
+	Observer ThrottleObserver
 	// Unwanted, unless nil, reports whether the client has stopped waiting. Only logins have it, since they queue for bcrypt.
 	// It is safe for concurrent use, and does not block.
 	Unwanted func() bool
 	// Done usually runs on the replica's loop. It must not block, and should be brief.
 	Done func(Answer)
+}
+
+// A ThrottleObserver times a call, to learn how the server is doing. A wait for a user's own rate says nothing of that.
+type ThrottleObserver interface {
+	// Throttled is called as Done is, and never after that. A relay may call it once for each copy of the call.
+	Throttled(wait time.Duration)
+}
+
+// NoteThrottled tells the call's Observer, if it has one.
+func (c *Call) NoteThrottled(wait time.Duration) {
+	if c.Observer != nil {
+		c.Observer.Throttled(wait)
+	}
 }
 
 // A ResultRoom is where a write's result will wait for its client.

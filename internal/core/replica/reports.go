@@ -142,6 +142,9 @@ func (r *Replica) receiveReport(p *group.Peer, m *wire.Message) {
 	if restarted || report.Importing && !earlier.Importing {
 		r.readers.adopt(p, r.now)
 	}
+	if !restarted {
+		r.throttle.NoteSilence(p.HeardAt, r.now)
+	}
 	p.TakeReport(m, r.incarnation, r.now)
 	r.monitor.Received(p, earlier, r.now)
 	r.router.NoteReport(p, r.now)

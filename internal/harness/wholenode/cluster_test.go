@@ -1,6 +1,7 @@
 package wholenode
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -80,6 +81,7 @@ type cluster struct {
 	operator         context.Context
 	scratch          string // a real folder in memory
 	processes        []*process
+	storeBytes       int64       // the replicas' --quota-backend-bytes, unless zero
 	clientTLS        *tls.Config // nil without TLS
 }
 
@@ -196,6 +198,7 @@ func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
 	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
 		plan.Limits.RetainedLogBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
 	}
+	plan.Limits.QuotaBytes = cmp.Or(c.storeBytes, plan.Limits.QuotaBytes)
 	cfg.Budget = plan
 }
 

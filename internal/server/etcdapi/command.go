@@ -47,6 +47,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 		From:    senderOf(ctx),
 		Tracing: service.Tracing{Parent: traceParentOf(ctx)},
 		Lasting: locks.NeedsOutcome(ctx),
+		Step:    service.StepOf(ctx),
 	}
 	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
 	call.Room, _ = ctx.Value(reservationKey{}).(service.ResultRoom)
@@ -58,6 +59,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 	}
 	early, op, body := s.tracer.Begin(call, arrivedAt), command.Op, command.Body
 	call.Done = func(a service.Answer) {
+		service.NoteStep(ctx, a)
 		a = s.expiredInstead(command, a)
 		trace := early
 		if trace == nil {
@@ -88,7 +90,7 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 	case shape.writes: // No handler makes such a write for a gRPC call.
 		return g.runOnce(ctx, op, body)
 	}
-	for {
+	for ctx := service.WithSteps(ctx); ; { // A read that is made again is still one call.
 		response, err := g.runOnce(ctx, op, body)
 		if metered && !g.conversion.allows(op, response) {
 			return nil, errTooLargeToConvert

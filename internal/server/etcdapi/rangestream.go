@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // rangeStream reads a range in chunks, all at one revision, so that neither side need hold
@@ -27,7 +28,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	}
 	api.MarkFirstPage(req)
 	var first *pb.RangeResponse
-	ctx, limit, sent := stream.Context(), req.Limit, int64(0)
+	ctx, limit, sent := service.WithSteps(stream.Context()), req.Limit, int64(0)
 	for chunkKeys := int64(api.FirstChunkKeys); ; {
 		req.Limit = chunkKeys
 		if limit > 0 {

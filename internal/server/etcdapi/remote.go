@@ -165,6 +165,7 @@ type remoteRequest struct {
 	tracing     *service.Tracing // of the first attempt
 	traced      bool             // its stream has a trace
 	resubmitted bool
+	step        api.Step  // it has been paid for once it has run
 	refuseAt    time.Time // when it stops waiting for room; zero until it has begun, or if it never will
 }
 
@@ -196,6 +197,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	if op == api.Op_OP_AUTHENTICATE || c.Tenant == share.Unauthenticated { // who may have been recognized since
 		c.Tenant = service.TenantOf(g.backend, &c.command, AddressOf(ctx))
 	}
+	c.Step = request.step
 	c.beginTrace(ctx)
 	var err error
 	if c.write {
@@ -232,6 +234,9 @@ func (c *remoteCommand) abort(err error) {
 	c.uncount(false)
 	c.stream.Finish(err)
 }
+
+// Throttled implements service.ThrottleObserver.
+func (c *remoteCommand) Throttled(time.Duration) { c.uncount(false) }
 
 func (c *remoteCommand) uncount(answered bool) {
 	if c.counted.Swap(false) {
@@ -285,6 +290,7 @@ func (c *remoteCommand) submit(err error) {
 	if c.write && c.shape.writes && !c.shape.unknown {
 		c.generation.callGate.writeBegan()
 		c.counted.Store(true)
+		c.Observer = c
 	}
 	if c.needsRoomFirst() {
 		c.reservation = c.stream.NewReservation()
@@ -312,7 +318,7 @@ func (c *remoteCommand) done(a service.Answer) {
 	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)
 	if size := len(a.Body) + framingBytes; onlyRead && !c.stream.Hold(size) {
 		request, g, stream := c.request, c.generation, c.stream
-		request.resubmitted = true
+		request.resubmitted, request.step = true, api.Step_STEP_PAID
 		stream.Await(size, len(request.body), func(err error) {
 			if err != nil {
 				stream.Finish(err)

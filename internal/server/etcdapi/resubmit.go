@@ -29,7 +29,7 @@ const (
 // awaitRoom reports whether a command that got an answer will be submitted again. It does not block.
 func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 	large := c.write && len(c.request.body) >= largeWriteBytes
-	if a.Outcome != service.Refused || !a.Full && (!large || a.RetryAfter == 0) {
+	if a.Outcome != service.Refused || !a.Full && (!large || a.RetryAfter == 0) || service.IsOverRate(a.Err) {
 		return false
 	}
 	request, g, stream := c.request, c.generation, c.stream

@@ -306,6 +306,7 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 
 // A call gathers what one request needs into a single allocation.
 type call struct {
+	throttled, wantsThrottled bool // see Throttled
 	service.Call
 	conn       *conn
 	trace      *service.Trace
@@ -369,6 +370,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Tracing:  tracingOf(&c.request),
 		Done:     call.done,
 	}
+	call.noteRates(&c.request)
 	if c.relay && c.member == 0 { // A member forwards because it is slow, and a slow minority must not put off expiry.
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
 	}
@@ -376,8 +378,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
 		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)
 	}
-	call.offerBytes = int(c.request.OfferBytes)
-	call.places = 1
+	call.offerBytes, call.places = int(c.request.OfferBytes), 1
 	if service.IsRenewal(&call.command) { // They are limited by bytes alone, since slow commits must not ration them.
 		call.places = 0
 		call.bytes += renewalOverheadBytes
@@ -460,7 +461,9 @@ func (call *call) unreserve() (had bool) {
 // done runs on the replica's loop. The reader, if it waits, is woken by the writer.
 func (call *call) done(a service.Answer) {
 	c := call.conn
-	c.server.hedges.Ended(call.class, call.began, c.server.clock())
+	if !call.throttled {
+		c.server.hedges.Ended(call.class, call.began, c.server.clock())
+	}
 	if errors.Is(a.Err, api.ErrResultDropped) {
 		if body, found := c.server.results.find(&call.command); found {
 			a.Body, a.Err = body, nil

@@ -7,6 +7,8 @@
 // Invariants:
 //   - A call that is refused here has gone no further, and is not charged.
 //   - No renewal or barrier is delayed or refused, nor is root's command about quotas, which could undo a mistake.
+//   - A call that is made of several commands pays with its first. See steps.go for the later ones.
+//   - A user is not blamed for calls that a paused replica has bunched together. See NoteSilence.
 //   - The waiting calls have a limit in bytes, which is shared fairly among users.
 //   - No call waits for a peer. If reports are lost the user only gets more, up to its whole rate at each replica.
 //
@@ -48,6 +50,9 @@ type Throttle struct {
 	unreported map[uint32]uint32 // calls, by the user's ID
 	reportAt   time.Duration
 
+	steppedAt time.Duration // the latest View.Now
+	pause     pause
+
 	counts service.Throttled
 }
 
@@ -55,6 +60,16 @@ type Throttle struct {
 type schedule struct {
 	rate   int64
 	paidAt time.Duration
+	// everPaidAt is paidAt as it would be if the user could save up without limit. It has every call, whereas
+	// paidAt leaves out those that come just after a pause.
+	everPaidAt time.Duration
+	steps      claimedSteps
+}
+
+// A pause is a time in which some replica may have held calls and reports, which then come all at once.
+type pause struct {
+	began   time.Duration
+	drained time.Duration // when those will all have come
 }
 
 type waiter struct {
@@ -76,8 +91,12 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 	if q.Rate == 0 || service.IsRenewal(c.Command) || isBarrier(c.Command) || quota.IsCommand(c.Command.Op) && user.Unlimited() {
 		return false, nil
 	}
-	next := t.after(q, 1, v.Now)
-	wait := next.paidAt - v.Now
+	t.advance(v.Now)
+	if c.Step == api.Step_STEP_PAID || c.Step == api.Step_STEP_CLAIMED && t.allowsStep(q, c.Command, v.Now) {
+		return false, nil
+	}
+	next, turn := t.after(q, 1, v.Now)
+	wait := turn - v.Now
 	tooLate := wait > maxDelay || c.Timeout > 0 && wait >= c.Timeout
 	switch {
 	case wait <= 0:
@@ -86,13 +105,15 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 		if tooLate {
 			return false, nil // It is not charged, so that the warnings end when the excess does.
 		}
-	case tooLate || !t.keep(c, kind, bytes, next.paidAt, wait):
+	case tooLate || !t.keep(c, kind, bytes, turn, wait):
 		t.counts.Refused++
 		return false, &service.Answer{Err: q.Exceeded(q.Rate, service.RateUnit), Outcome: service.Refused, RetryAfter: maxDelay / 2}
 	default:
 		t.counts.Delayed++
 		kept = true
+		c.NoteThrottled(wait)
 	}
+	next.steps.noteCharged(c.Command, q.Rate)
 	t.schedules[q.User] = next
 	t.unreported[user.ID()]++
 	return kept, nil
@@ -102,13 +123,48 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 // Refused, it would leave the replica to go by an old state. A client's own command has the credential that named its user.
 func isBarrier(c *api.Command) bool { return c.Op == api.Op_OP_AUTH_STATUS && len(c.Credential) == 0 }
 
-// after returns what a user's schedule would be after more calls.
-func (t *Throttle) after(q quota.Quota, calls uint32, now time.Duration) schedule {
-	from := now - burst
+// scheduleOf returns a user's schedule, or a new one with full savings.
+func (t *Throttle) scheduleOf(q quota.Quota, now time.Duration) schedule {
 	if s := t.schedules[q.User]; s.rate == q.Rate {
-		from = max(from, s.paidAt)
+		return s
 	}
-	return schedule{q.Rate, from + time.Duration(calls)*time.Second/time.Duration(q.Rate)}
+	return schedule{rate: q.Rate, paidAt: now - burst, everPaidAt: t.pausedSince(now) - burst}
+}
+
+// after returns what a user's schedule would be after more calls, and when the last of them may run.
+func (t *Throttle) after(q quota.Quota, calls uint32, now time.Duration) (_ schedule, turn time.Duration) {
+	s, cost := t.scheduleOf(q, now), time.Duration(calls)*time.Second/time.Duration(q.Rate)
+	if since := t.pausedSince(now); since < now {
+		s.everPaidAt = max(s.everPaidAt, since-burst) + cost
+		return s, s.everPaidAt
+	}
+	s.paidAt, s.everPaidAt = max(s.paidAt, now-burst)+cost, s.everPaidAt+cost
+	return s, max(s.paidAt, s.everPaidAt)
+}
+
+// NoteSilence is told, as a peer is heard, when its process was last heard before. After a long silence one of the two has been paused
+// or cut off, and its clients' calls and its reports come all at once. So for a moment, a user may spend what it has left
+// unused of its rate since the silence began. Over time that gives no user more than its rate.
+func (t *Throttle) NoteSilence(since, now time.Duration) {
+	if now-since > maxDelay {
+		t.pause = pause{began: min(since, t.pausedSince(now)), drained: now + burst}
+	}
+}
+
+// pausedSince returns now, unless the calls of a pause may still be coming.
+func (t *Throttle) pausedSince(now time.Duration) time.Duration {
+	if now < t.pause.drained {
+		return t.pause.began
+	}
+	return now
+}
+
+// advance notices this replica's own pauses, before it has heard any peer.
+func (t *Throttle) advance(now time.Duration) {
+	if t.steppedAt != 0 {
+		t.NoteSilence(t.steppedAt, now)
+	}
+	t.steppedAt = now
 }
 
 func (t *Throttle) keep(c *service.Call, kind store.Kind, bytes int, until, wait time.Duration) bool {
@@ -137,6 +193,7 @@ func (t *Throttle) Next(by time.Duration) (*service.Call, store.Kind) {
 
 // Report returns the calls that every peer should now be told of, or nil. It also forgets the users who have no quota.
 func (t *Throttle) Report(v View) *wire.UserCalls {
+	t.advance(v.Now)
 	if len(t.schedules) > len(v.Quotas) {
 		maps.DeleteFunc(t.schedules, func(user string, _ schedule) bool { return v.Quotas[user].Rate == 0 })
 	}
@@ -154,10 +211,11 @@ func (t *Throttle) Report(v View) *wire.UserCalls {
 
 // Charge is given a peer's Report.
 func (t *Throttle) Charge(v View, report *wire.UserCalls) {
+	t.advance(v.Now)
 	for i, id := range report.Users[:min(len(report.Users), len(report.Calls))] {
 		if q := v.Quotas[string(v.Auth.UserByID(id).Name())]; q.Rate > 0 {
-			s := t.after(q, report.Calls[i], v.Now)
-			s.paidAt = min(s.paidAt, v.Now+maxDebt)
+			s, _ := t.after(q, report.Calls[i], v.Now)
+			s.paidAt, s.everPaidAt = min(s.paidAt, v.Now+maxDebt), min(s.everPaidAt, v.Now+maxDebt)
 			t.schedules[q.User] = s
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -175,5 +177,77 @@ func TestOldReportsAndOldLimitsLeaveLittleDebt(t *testing.T) {
 	v.Quotas = nil
 	if th.Report(v); len(th.schedules) != 0 {
 		t.Error("a user without a quota is remembered")
+	}
+}
+
+// B2365.
+func TestAfterAPauseAUserMaySpendOnlyWhatItLeftUnused(t *testing.T) {
+	const paused = 10
+	for _, perSecond := range []int{rate * 9 / 10, 100 * rate} {
+		th, v := New(1<<20), viewOf(quota.Quota{User: "a", Rate: rate})
+		offer(th, v, "a", api.Op_OP_PUT, rate)
+		v.Now += paused * time.Second
+		elsewhere := min(perSecond, rate) * paused / 2
+		for range elsewhere {
+			th.Charge(v, &wire.UserCalls{Users: []uint32{v.Auth.User("a").ID()}, Calls: []uint32{1}})
+		}
+		held := perSecond * paused / 2
+		if passed, _, _ := offer(th, v, "a", api.Op_OP_PUT, held); passed != min(held, rate*paused-elsewhere) {
+			t.Errorf("at %d a second, %d of the %d calls that had waited passed", perSecond, passed, held)
+		}
+		for range 3 * burst / reportEvery {
+			v.Now += reportEvery
+			th.Report(v)
+		}
+		if passed, _, _ := offer(th, v, "a", api.Op_OP_PUT, 10*rate); passed != rate {
+			t.Errorf("at %d a second, %d calls passed at once long after the pause", perSecond, passed)
+		}
+	}
+}
+
+// B2364.
+func TestAClaimToBeAStepGetsNoMoreThanALockWould(t *testing.T) {
+	key := []byte("l/7")
+	get := func(r *pb.RangeRequest) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: r}}}
+	}
+	put := func(lease int64) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: key, Lease: lease}}}}
+	}
+	when := func(property pb.Compare_CompareResult) []*pb.Compare {
+		return []*pb.Compare{{Key: key, Target: pb.Compare_MOD, Result: property}}
+	}
+	own := get(&pb.RangeRequest{Key: key})
+	opening := &pb.TxnRequest{Compare: when(api.UnchangedSince), Success: own, Failure: own}
+	for name, each := range map[string]struct {
+		txn  *pb.TxnRequest
+		step api.Step
+		free int
+	}{
+		"a step that is vouched for": {opening, api.Step_STEP_PAID, 1000},
+		"an opening read":            {opening, api.Step_STEP_CLAIMED, 0},
+		"a join":                     {&pb.TxnRequest{Compare: when(api.Contending), Success: put(7), Failure: own}, api.Step_STEP_CLAIMED, 3},
+		"a put with no lease":        {&pb.TxnRequest{Compare: when(api.Contending), Success: put(0), Failure: own}, api.Step_STEP_CLAIMED, 0},
+		"a read of a value":          {&pb.TxnRequest{Success: own}, api.Step_STEP_CLAIMED, 0},
+		"a waiter's look":            {&pb.TxnRequest{Success: get(&pb.RangeRequest{Key: key, KeysOnly: true})}, api.Step_STEP_CLAIMED, stepsPerCall * rate},
+		"the same, unmarked":         {&pb.TxnRequest{Success: get(&pb.RangeRequest{Key: key, KeysOnly: true})}, api.Step_STEP_NONE, 0},
+	} {
+		th, v := New(1<<20), viewOf(quota.Quota{User: "a", Rate: rate})
+		passes := func(txn *pb.TxnRequest, step api.Step, calls int) (passed int) {
+			for range calls {
+				c := callBy(v, "a", api.Op_OP_TXN)
+				c.Step = step
+				c.Command.Body, _ = proto.Marshal(txn)
+				if kept, refusal := th.Take(v, c, store.Write, 100); !kept && refusal == nil {
+					passed++
+				}
+			}
+			return passed
+		}
+		passes(opening, api.Step_STEP_NONE, 3)
+		offer(th, v, "a", api.Op_OP_PUT, 2*rate)
+		if free := passes(each.txn, each.step, 1000); free != each.free {
+			t.Errorf("%s: %d passed beyond the rate, want %d", name, free, each.free)
+		}
 	}
 }

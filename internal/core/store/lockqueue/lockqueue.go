@@ -151,7 +151,7 @@ func (q *Queues) AfterTxn(t *request.Txn, rules Rules, session uint64, revision 
 // noteContender follows a service's own transaction. Server is never 0, which marks a key as claimed.
 func (q *Queues) noteContender(contending *request.Comparison, rules Rules, server uint64, revision int64) {
 	name, ticket := contending.Key, contending.Number
-	delete(q.turns.suspects, server)
+	delete(q.turns.suspects, serverOf(server))
 	key, found := q.keys.Find(name)
 	if !found || key.Lease == 0 {
 		return

@@ -34,7 +34,7 @@ type missedTurns struct {
 	line     []byte    // the latest that it has looked at
 	heads    map[string]head
 	bytes    int              // of the keys of heads
-	suspects map[uint64]int64 // by server: when it last missed a turn
+	suspects map[uint64]int64 // by serverOf: when it last missed a turn
 	missed   []*wire.MissedTurn
 }
 
@@ -43,6 +43,14 @@ type head struct {
 	contender
 	since int64
 }
+
+// serverOf keeps the first 20 bits of a session, which all the sessions of one server share. If two servers have the same by chance,
+// one that dies is only found out more slowly, or a live one is hurried until its next write.
+func serverOf(session uint64) uint64 { return session >> 44 << 44 }
+
+// SessionOf returns a session for a server that needs one for each user, as a relay does. All count as that server's, so
+// its death holds up a line only once. Both arguments must be random.
+func SessionOf(server, user uint64) uint64 { return serverOf(server) | user&^serverOf(user) | 1 }
 
 // MissedTurns returns the keys that the next tick should evict. They never change.
 func (q *Queues) MissedTurns() []*wire.MissedTurn { return q.turns.missed }
@@ -68,7 +76,7 @@ func (q *Queues) TimeTurns(elapsedMillis, lagMillis int64, putsAllowed bool) {
 	for _, key := range late[:min(len(late), evictionsPerTick)] {
 		if c, found := q.unclaimed([]byte(key)); found && c.written == m.heads[key].written {
 			m.missed = append(m.missed, &wire.MissedTurn{Key: []byte(key), Written: c.written})
-			m.suspects[c.server] = m.clock
+			m.suspects[serverOf(c.server)] = m.clock
 		} else {
 			delete(m.heads, key)
 			m.bytes -= len(key)
@@ -76,8 +84,8 @@ func (q *Queues) TimeTurns(elapsedMillis, lagMillis int64, putsAllowed bool) {
 	}
 }
 
-func (m *missedTurns) timeout(server uint64) int64 {
-	if _, suspect := m.suspects[server]; suspect {
+func (m *missedTurns) timeout(session uint64) int64 {
+	if _, suspect := m.suspects[serverOf(session)]; suspect {
 		return suspectClaimMillis
 	}
 	return claimMillis

@@ -36,6 +36,7 @@ const (
 	// outcomeWait is how long the service goes on waiting for a write that may have to be withdrawn.
 	outcomeWait = 5 * time.Minute
 	// retryGrace is how long a service that stops leaves a key for its caller to ask again elsewhere, and so keep its place.
+	// A withdrawal that finds its server unavailable is repeated after as long.
 	retryGrace = 250 * time.Millisecond
 	// strictJoins is how many of a call's writes depend on the history, which may be shorter than a write takes.
 	strictJoins = 4
@@ -165,7 +166,7 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		return nil, err
 	}
 	defer s.calls.Done()
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, stepKey{}, true))
+	ctx, cancel := context.WithCancel(context.WithValue(service.WithSteps(ctx), stepKey{}, true))
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
 

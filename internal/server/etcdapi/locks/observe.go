@@ -18,7 +18,7 @@ import (
 // Observe sends the present leader's value, and then every value of every leader. It ends as
 // compacted if the history can no longer show that none was missed.
 func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
-	ctx, release := s.Outlast(stream.Context(), api.ScopeOf(service.HeadOfLine(req.Name).Key))
+	ctx, release := s.Outlast(service.WithSteps(stream.Context()), api.ScopeOf(service.HeadOfLine(req.Name).Key))
 	defer release()
 	o := &observer{service: s, name: req.Name, stream: stream}
 	for step := observerStep(o.findLeader); ; {
@@ -118,7 +118,11 @@ func (o *observer) passCompaction(ctx context.Context) (observerStep, error) {
 func (o *observer) leaderAt(ctx context.Context, revision int64) (*pb.ResponseHeader, *mvccpb.KeyValue, error) {
 	head := service.HeadOfLine(o.name)
 	head.Revision = revision
-	resp, err := o.service.kv.Range(ctx, head)
+	var resp *pb.RangeResponse
+	err := repeat(ctx, func() (again bool, err error) {
+		resp, err = o.service.kv.Range(ctx, head)
+		return o.revision != 0 && refusedForLoad(err), err // Only a stream that has yet to begin is refused.
+	})
 	if err != nil || len(resp.Kvs) == 0 {
 		return resp.GetHeader(), nil, err
 	}

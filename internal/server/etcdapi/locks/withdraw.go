@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// A withdrawal that finds the server unavailable is made again at every withdrawEvery.
-	withdrawEvery = 500 * time.Millisecond
-	// While more than maxWithdrawing are being repeated, each is given up after outcomeWait.
+	// While more than maxWithdrawing withdrawals are being repeated, each is given up after outcomeWait.
 	maxWithdrawing = 4096
 	noTicket       = 0
 )
@@ -40,7 +38,7 @@ func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
 		select {
 		case <-s.Lifetime.Done():
 			return
-		case <-time.After(withdrawEvery):
+		case <-time.After(retryGrace):
 		}
 		if s.withdraw(ctx, p) {
 			return
