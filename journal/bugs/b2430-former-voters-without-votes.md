@@ -14,7 +14,7 @@ So any fix must refuse the second replacement, or the second swap, until an oper
 
 | Where it would refuse | Why not |
 |---|---|
-| At the removal | It comes at every replacement after the first, since each leaves another former set. A dead machine is then the usual reason, so A's restart leaves two of four voters, and stops the cluster. And flags cannot show it in the long run: a disk knows removed members only by their IDs, so each excuses one stranger in the flags. |
+| At the removal | It comes at every replacement after the first, since each leaves another former set. A dead machine is then the usual reason, so A's restart leaves two of four voters, and stops the cluster. And a disk excuses as many strangers in the flags as it has removed members, unless the flags name all its voters, which would then have to include the dead. |
 | At the swap | A slow voter would keep its vote until an operator came, which is what standbys are there to prevent. |
 | At the addition of the standby | Every cluster of three with two standbys would need a round of restarts to be set up. And that stops only empty disks, since a disk that has run with the flags is not doubted for them. |
 
@@ -22,7 +22,6 @@ Calling removed members would stop such a cluster once a cut has ended. But thei
 
 ## Lesser cases of the same kind
 
-- A cluster removes three or more members that it had added, and then grows from three or four voters to seven or nine. Its disks of that time excuse the new names in the flags.
 - Both of two founders' disks are copied between `init` or a restore and their first election. Those copies found a cluster again.
 - An operator takes back the flags that a growth asked for. Only a former sole voter notices that.
 - Under release 0.6.0, a cluster shrank to one and grew again, or grew beside standbys. Its roster does not show that, so finalizing asks for no flags.

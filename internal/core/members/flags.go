@@ -20,8 +20,11 @@ type Named struct {
 //
 // Flags that the member has run with in r tell nothing new, so they count as naming nobody. And r remembers only the IDs
 // of former members, so each of those that is not in first may be any one of the unknown.
-func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) Named {
+//
+// But no name passes for a former member's in the flags that a growth asks for, which say existing and name every voter of r.
+func SortNamed(named []*wire.Member, existing bool, r, first *wire.Roster, self *wire.Member) Named {
 	sorted, nameless := Named{Voters: 1}, 0
+	var absent []string // from r
 	for _, n := range named {
 		same := func(m *wire.Member) bool { return m.Id != self.Id && isNamedBy(m, n) }
 		switch i := slices.IndexFunc(r.Members, same); {
@@ -33,9 +36,15 @@ func SortNamed(named []*wire.Member, r, first *wire.Roster, self *wire.Member) N
 			sorted.Learners = append(sorted.Learners, r.Members[i].Id)
 		case i >= 0:
 			sorted.Voters++
-		case !slices.ContainsFunc(first.GetMembers(), same):
-			sorted.Unknown = append(sorted.Unknown, n.Name)
+		default:
+			if absent = append(absent, n.Name); !slices.ContainsFunc(first.GetMembers(), same) {
+				sorted.Unknown = append(sorted.Unknown, n.Name)
+			}
 		}
+	}
+	if voters := len(Voters(r)); existing && voters > FewVoters && sorted.Voters >= voters {
+		sorted.Unknown = absent
+		return sorted
 	}
 	for _, id := range r.Removed {
 		if Find(first, id) == nil {

@@ -40,7 +40,7 @@ func TestFlagsShowALargerCluster(t *testing.T) {
 			flags = 1
 		}
 		var got []string
-		if named := SortNamed(list(c.named, flags), roster, &wire.Roster{Members: list(c.founders, 0)}, roster.Members[0]); named.Outnumbered() {
+		if named := SortNamed(list(c.named, flags), false, roster, &wire.Roster{Members: list(c.founders, 0)}, roster.Members[0]); named.Outnumbered() {
 			got = named.Unknown
 		}
 		if strings.Join(got, "") != c.want {

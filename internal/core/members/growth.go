@@ -62,7 +62,12 @@ func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uin
 	for _, m := range r.Members {
 		if m.Id == self || slices.ContainsFunc(named, func(n *wire.Member) bool { return isNamedBy(m, n) }) {
 			known++
+		} else if r.Removed != nil && !m.Learner {
+			break
 		}
+	}
+	if r.Removed != nil && !f.Existing { // With this or a voter left out, the names could pass for removed members': see SortNamed.
+		known = 0
 	}
 	stopped := known - TelltaleGrowth // No former set of up to this size goes on.
 	if own := r.Members[seniority]; own.FewestVoters != 0 && len(named) > 0 && named[0].Flags == own.Flags {

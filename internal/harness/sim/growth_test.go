@@ -165,6 +165,25 @@ func TestFiveVotersWithStandbysReplaceAMemberEitherWayWithTheirFirstFlags(t *tes
 	remove(s.Machines[3])
 }
 
+// B2514.
+func TestFormerVotersDoNotGoOnThoughTheyRememberRemovedMembers(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 3, Spares: 7})
+	for range 3 {
+		s.growAsTold(t)
+		newest := s.Members()[3]
+		if err := answer(t, s.Cluster, func(done func(error)) { s.Remove(newest, done) }); err != nil {
+			t.Fatal(err)
+		}
+		newest.PowerOff()
+	}
+	s.Run(time.Second)
+	s.copyDisks()
+	for len(s.Members()) < 7 {
+		s.growAsTold(t)
+	}
+	s.requireNoSecondCluster(t, s.pasts[0])
+}
+
 // B2511.
 func TestAVoterThatWasLeftAloneIsHeldToItsFlagAfterwards(t *testing.T) {
 	s := onManyMachines(t, Config{Replicas: 3, Spares: 3})

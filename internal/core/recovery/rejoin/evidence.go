@@ -89,7 +89,7 @@ func (p *Process) named(v group.View) members.Named {
 	if !v.Votes() {
 		return members.Named{Voters: 1}
 	}
-	return members.SortNamed(p.cfg.Named, v.Roster(), p.cfg.Roster, v.Self())
+	return members.SortNamed(p.cfg.Named, p.cfg.Flags.Reachable && p.cfg.Flags.Existing, v.Roster(), p.cfg.Roster, v.Self())
 }
 
 // evidenceOfSwaps is Doubt's part for standbys. Former voters keep running as standbys, and any number of those may lose their disks.
