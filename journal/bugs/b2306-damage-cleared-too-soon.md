@@ -16,6 +16,9 @@ A round also checks the size of the newest segment, and the segment that is read
 
 Clearing the report once a checkpoint covers the next segment would have been quicker, but would not have covered a second damaged file.
 
+**B2515 and B2516** came from the first fix, and an independent test of it found them. It checked only the size of the ready segment, so a flipped bit in its header still stopped a restart.
+And it sent the writer on to a ready segment that was missing, for a later round to condemn, so a crash in between lost acknowledged writes. That segment's header is now checked too, and one that is not sound is made again before anything is written to it.
+
 **Cost.** `status` fails for 5 s longer, plus the time to read the folder once. Making a segment takes one more `fstat`.
 
-**Tests.** `steadyhand.TestASoleMemberRestartsAsSoonAsStatusStopsReportingDamage`, and `datadir.TestALogFileThatIsRemovedOrCutIsNeverReliedOnAgain`, which removes or cuts each of the log's files in turn.
+**Tests.** `steadyhand.TestASoleMemberRestartsAsSoonAsStatusStopsReportingDamage`, and `datadir.TestALogFileThatIsRemovedOrCutIsNeverReliedOnAgain`, which removes or cuts each of the log's files in turn. `datadir.TestNoRecordGoesToAFileThatIsKnownToBeMissing` is B2516's, and the test that flips bytes now includes the ready segment.

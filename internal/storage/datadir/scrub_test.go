@@ -51,12 +51,10 @@ func TestARoundFindsWhatARestartWouldAndABaseMendsIt(t *testing.T) {
 	}
 	sound, _ := running()
 	names, _ := sound.List()
-	segments := vfs.Numbers(names, "log-")
-	unopened := vfs.NumberedName("log-", segments[len(segments)-1]) // Its header is written again when it is opened.
 	found := 0
 	for _, name := range names {
 		size, _ := vfs.SizeOf(sound, name)
-		for at := int64(0); at < size && name != unopened && (wal.IsSegment(name) || checkpoint.IsCommitted(name)); at += 23 {
+		for at := int64(0); at < size && (wal.IsSegment(name) || checkpoint.IsCommitted(name)); at += 23 {
 			mem, s := running()
 			file, _ := mem.Open(name)
 			b, _ := io.ReadAll(io.NewSectionReader(file, at, 1))
@@ -138,6 +136,24 @@ func TestALogFileThatIsRemovedOrCutIsNeverReliedOnAgain(t *testing.T) {
 				last += 15
 				save(t, s, 0, last)
 			}
+		}
+	}
+}
+
+// B2516.
+func TestNoRecordGoesToAFileThatIsKnownToBeMissing(t *testing.T) {
+	mem := vfs.NewMem()
+	s, _ := open(t, mem)
+	commitEntries(t, s, 0, 3)
+	names, _ := mem.List()
+	must(t, mem.Remove(vfs.NumberedName("log-", slices.Max(vfs.Numbers(names, "log-")))))
+	if scrubRound(s.NewScrubber()) == "" {
+		t.Error("the round found nothing")
+	}
+	for last := 3; last < 40; last++ {
+		commitEntries(t, s, last, last+1)
+		if got, err := Read(mem, self, &machine{}); err != nil || len(got.Damage) > 0 {
+			t.Fatalf("after entry %d a restart finds %q, %v", last+1, got.Damage, err)
 		}
 	}
 }

@@ -125,6 +125,7 @@ type Log struct {
 	poolBytes   int64      // the most that the pool may keep
 	fittedBytes int64      // see Fit
 	ready       *tip
+	takingReady bool // the writer is stretching it, to use it
 	failure     error
 }
 

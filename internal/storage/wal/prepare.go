@@ -233,15 +233,17 @@ func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
 	}
 	l.mu.Lock()
 	next := l.ready
+	l.takingReady = next != nil
 	l.mu.Unlock()
 	if next == nil {
 		return nil, nil
 	}
-	if err := next.stretch(size); err != nil {
-		return nil, err
-	}
+	err := next.stretch(size)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.takingReady = false; err != nil {
+		return nil, err
+	}
 	l.ready = nil
 	return next, nil
 }

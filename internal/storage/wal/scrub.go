@@ -50,7 +50,7 @@ func (s *Scrubber) Check(bytes int) (ended bool, found string) {
 	s.left, s.at = s.left[1:], nil
 	if errors.Is(err, fs.ErrNotExist) {
 		err = Damage("is missing")
-	} else if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	} else if isDamage(err) {
 		err = Damage(fmt.Sprintf("cannot be read (%v)", err))
 	}
 	if what, damaged := errors.AsType[Damage](err); damaged && s.log.condemn(current.number) {
@@ -99,29 +99,44 @@ func (s *Scrubber) dropCache(current segment) {
 }
 
 // checkReady examines the segment that the writer will use next, without which a restart would take the log for damaged too.
-// If that is not sound, the writer moves on to it, so that a later round can condemn it.
+// It holds no record yet, so one that is not sound is made again under the same number.
 func (s *Scrubber) checkReady() (found string) {
 	l := s.log
 	l.filing.Lock()
 	defer l.filing.Unlock()
 	l.mu.Lock()
-	if l.ready == nil || len(l.live) == 0 {
-		l.mu.Unlock()
-		return ""
-	}
-	number, recorded, active := l.ready.number, l.ready.recorded, l.live[len(l.live)-1].number
+	next := l.ready
 	l.mu.Unlock()
-	size, err := vfs.SizeOf(l.fs, segmentName(number))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		found = fmt.Sprintf("The log file %s is missing.", segmentName(number))
-	case err == nil && size < recorded:
-		found = fmt.Sprintf("The log file %s has been cut short.", segmentName(number))
-	default:
+	if next != nil {
+		f, err := examine(l.fs, next.number, l.owner, false)
+		if err == nil && f.intact && !f.corrupt && f.size >= f.recorded || err != nil && !isDamage(err) || !l.takeBack(next) {
+			return ""
+		}
+		next.file.Close()
+		l.nextNumber = next.number
+	}
+	number := l.nextNumber
+	if l.pointer != vfs.NumberedName(pointerPrefix, number) { // or else this one has been taken back, now or earlier
 		return ""
 	}
-	l.leave.Store(active)
-	return found
+	_ = l.failUnlessFull(l.makeReady(l.nextSize(), false)) // Prepare tries again.
+	return fmt.Sprintf("The log file %s, which was ready for use, is missing or damaged.", segmentName(number))
+}
+
+// takeBack reports whether a segment was still waiting for the writer, which will then not use it.
+func (l *Log) takeBack(next *tip) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ready != next || l.takingReady {
+		return false
+	}
+	l.ready = nil
+	return true
+}
+
+// isDamage tells the errors of reading a file that speak of the file from those that speak of the process, such as a lack of descriptors.
+func isDamage(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // condemn reports whether a segment is still part of the log. If so the writer leaves it, and it is never used again.
