@@ -163,6 +163,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
 - [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
 - [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
+- [write-rate](write-rate.md): a checkpoint and the writers get their paces from one measured ratio, so that the log never has to stop.
 - [disk-owner](disk-owner.md): all work on the disk asks one scheduler, and on small disks the history gives way to the log.
 - [offline-salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 

@@ -90,7 +90,7 @@ A start with 1 GB, of which 0.6 GB was log, took 2.3 to 3.1 s on three busy core
 
 ## The exact rules
 
-[The manual](../docs/capacity.md#speed) has what a user sees of the owner. These are the rules behind it, at cluster version 4.
+[The manual](../docs/capacity.md#speed) has what a user sees of the owner. These are the rules behind it, at cluster version 4. [The writers' rate](write-rate.md#the-exact-rules) has since changed a checkpoint's floor, and when it is lean.
 
 The log takes about 1.1 times the bytes written. It is written in whole blocks of 4 KiB, so a commit reads none of it from the disk, however short memory is.
 

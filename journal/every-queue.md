@@ -67,6 +67,7 @@ may pass its limit by the last item that it took. *A share* is as [capacity.md](
 | | the same, once it has grown for a second while writes are answered | what is answered in a quarter of a second, shared equally (**`admission`**) | a client over its share is refused, renewals aside |
 | | the same, while a crowd calls, renewals are late and most replicas' processors are used up | a sixteenth of `BatchBytes`, and as much in each quarter of a second from light clients | refused, renewals aside, with a long time to stay away |
 | | costly commands waiting for their turn, in `pace`, or for room for their results | counted at the frontend | they time out ([capacity.md](../docs/capacity.md#what-a-command-may-cost)) |
+| | writes waiting to be paid for, in `writerate` | counted at the frontend | they time out, and are refused |
 | | writes forwarded and not yet applied | a window that follows their round trip, and another for renewals | the rest wait at the frontend |
 | `throttle` | calls that wait for their users' [rates](../docs/quotas.md#users) | a share of an eighth of `FrontendBytes`, for 250 ms at most | refused, with a time to stay away |
 | `replica` | the leader's batches and unapplied entries | `WindowBytes`, and an eighth more for renewals | the rest of a batch is dropped, and its frontend sends it again |

@@ -48,6 +48,7 @@ A caller of `client` sleeps until its call or its context ends. The limits of al
 | `gateway`, a probe | one read | `probeTimeout` | it reports a failure |
 | `frontend`, a frontend's batch or read round | the leader | `NudgeAfter`, or a change of leader | it is asked again, without end if it ignores only these ([B1641](../docs/known-issues.md#calls-fail-or-a-watch-ends)) |
 | `throttle`, a call over its user's rate | its turn | 250 ms | it is refused |
+| `frontend`, a write other than a renewal | its sender's share of [the rate that a quorum's disks allow](write-rate.md), which is at least a twentieth of their rate | its deadline | it is refused |
 | `frontend`, a write | room in its frontend's window | a change of leader, or its deadline | it is forwarded, or refused |
 | `frontend`, a write at a frontend that has applied no tick for `outOfDateAfter` | a new, empty batch to come back through the log | its deadline | it is refused |
 | `frontend`, a call | a leader, a quorum, and applying here | the client's timeout, at most `CallTimeout` | refused, or outcome unknown if it is a write that was forwarded |

@@ -167,7 +167,7 @@ func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB, or more with raised limits on requests)")
 	f.Uint64Var(&w.RequestBytes, "max-request-bytes", uint64(store.DefaultRequestLimits.Bytes), "the size of the largest write, up to 32 MiB and 1/48 of the budget")
 	f.Uint64Var(&w.TxnOps, "max-txn-ops", uint64(store.DefaultRequestLimits.TxnOps), "the most operations or comparisons in a list of a transaction, up to 16384")
-	f.Uint32Var(&w.DiskMB, "disk-mb-per-second", 0, "what the disk of --data-dir can write, in MB a second; checkpoints and other background work then never try more (default: learnt, starting from 100)")
+	f.Uint32Var(&w.DiskMB, "disk-mb-per-second", 0, "what the disk of --data-dir can write, in MB a second; clients' writes, checkpoints and other background work then never try more (default: learnt, starting from 100)")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; the replica sends just under that, the log first, and a leader uses at most half of it to pass on the others' writes (default: learnt once the link fills)")
 	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that a transaction or a delete with prev_kv may cover, or one lease hold, or 0 for any number")
 }

@@ -26,7 +26,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		},
 		Disk: archivingDisk{r.cfg.Effects, donorSource{r}}, Store: &r.summary, Owner: r.disk, Log: r.log,
 		Hooks: checkpointer.Hooks{
-			Due: r.due, Scrub: r.scrubHook(), UnsyncedLogBytes: r.walQueue.BacklogBytes,
+			Due: r.due, Scrub: r.scrubHook(), UnsyncedLogBytes: r.walQueue.BacklogBytes, MayBorrow: donorSource{r}.LendsBytes,
 			LoopDelay:       func() time.Duration { return r.monitor.LoopDelay(r.now) },
 			PutsRefused:     func() bool { return r.disks.PutsRefused(r.view()) },
 			OthersHaveItAll: func() bool { return r.view().OthersHaveItAll() },

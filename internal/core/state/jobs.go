@@ -19,6 +19,8 @@ type Export struct {
 	Cursor store.Cursor
 	Buffer []byte
 	Lean   bool // as in store.ExportLean
+	// AsideBytes, if not zero, fixes the end of a lean export, as in store.ExportFixedLean.
+	AsideBytes int64
 	// Done is for the consensus loop to call.
 	Done func(store.Chunk, error)
 
@@ -27,11 +29,15 @@ type Export struct {
 }
 
 func (e *Export) run(l *Loop) {
-	export := l.store.Export
-	if e.Lean {
-		export = l.store.ExportLean
+	switch {
+	case !e.Lean:
+		e.Chunk, e.Err = l.store.Export(e.Cursor, e.Buffer)
+	case e.AsideBytes == 0:
+		e.Chunk, e.Err = l.store.ExportLean(e.Cursor, e.Buffer)
+	default:
+		e.Chunk, e.Err = l.store.ExportFixedLean(e.Cursor, e.Buffer, e.AsideBytes)
 	}
-	if e.Chunk, e.Err = export(e.Cursor, e.Buffer); e.Err == nil {
+	if e.Err == nil {
 		e.Chunk.Progress = l.store.ExportProgress(e.Chunk.Next)
 	}
 }

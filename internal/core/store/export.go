@@ -30,7 +30,11 @@ const (
 	plainExport exportKind = iota
 	leanExport
 	fixedExport
+	fixedLeanExport
 )
+
+func (k exportKind) omits() bool     { return k == leanExport || k == fixedLeanExport }
+func (k exportKind) setsAside() bool { return k == fixedExport || k == fixedLeanExport }
 
 // Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
 // that is 0), or more if one record or result needs it.
@@ -75,7 +79,7 @@ func (x *exporter) next(from Cursor, buf []byte, kind exportKind) (Chunk, error)
 		Compacted: s.compacted, ForgottenRev: s.gc.forgotten.rev, ForgottenSeq: s.gc.forgotten.seq,
 		HistoryLimit: s.historyLimit,
 	}
-	if kind == leanExport && x.mayEndEarly(at) || kind == fixedExport && x.mayFixEnd(at) {
+	if kind == leanExport && x.mayEndEarly(at) || kind.setsAside() && x.mayFixEnd(at) {
 		small := x.beginSmall(h)
 		small.next, small.kind = at.Seq, kind
 		c := x.towards(small, b, room)
@@ -83,7 +87,7 @@ func (x *exporter) next(from Cursor, buf []byte, kind exportKind) (Chunk, error)
 		return c, nil
 	}
 	w := recordWriter{next: at.Seq, end: s.nextSeq, compacted: s.compacted}
-	if kind == leanExport {
+	if kind.omits() {
 		w.omitUntil = s.rev
 	}
 	if s.Deleting() {
@@ -115,7 +119,7 @@ func (x *exporter) towards(small *smallExport, b []byte, room int) (c Chunk) {
 	h := small.header
 	h.From = small.next
 	w := recordWriter{next: small.next, end: h.Next.Seq, compacted: h.Compacted}
-	if small.kind == leanExport {
+	if small.kind.omits() {
 		w.omitUntil = small.revision
 	}
 	b = small.aside.appendRecords(&w, x.from, b, room-chunkHeaderBytes)
@@ -191,7 +195,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		s.checkPlace(seq, at)
 		r := s.table.record(at)
 		skip := r.Until != 0 && obsolete(r.Rev, r.Until, w.compacted)
-		omit := r.Until != 0 && r.Until <= max(w.omitUntil, s.hollowUntil) && !r.Deleted()
+		omit := replacedBy(r, max(w.omitUntil, s.hollowUntil))
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
 		if !skip {
 			size += len(s.table.keyOf(r))
@@ -207,7 +211,7 @@ func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
 		case skip:
 		case omit:
 			s.table.checkHeader(r)
-			b = appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, s.table.keyOf(r), nil)
+			b = appendHollow(b, r, s.table.keyOf(r))
 			w.count++
 			if r.Until > s.hollowUntil {
 				w.omittedUntil = max(w.omittedUntil, r.Until)

@@ -31,12 +31,13 @@ type setAside struct {
 	records btree.Map[uint64, asideRecord] // by seq
 	// values has each key's latest. The versions that keep a value share it, so they cost little more than their log.
 	values map[string][]byte
-	bytes  int64 // of all that it has ever held
+	bytes  int64 // of all that it has ever held, less the ownBytes of what has been sent
 }
 
 type asideRecord struct {
 	header     record
 	key, value []byte
+	ownBytes   int64
 }
 
 func (a *setAside) add(r *record, key, value []byte) {
@@ -49,8 +50,15 @@ func (a *setAside) add(r *record, key, value []byte) {
 		a.values[string(key)] = shared
 		a.bytes += int64(len(key) + len(value) + maxRecordPrefix)
 	}
-	a.records.Set(r.Seq, asideRecord{*r, slices.Clone(key), shared})
+	a.records.Set(r.Seq, asideRecord{header: *r, key: slices.Clone(key), value: shared})
 	a.bytes += int64(len(key)) + markerOverhead
+}
+
+// addUnshared adds a record whose memory is free again once it has been sent.
+func (a *setAside) addUnshared(r *record, key, value []byte) {
+	own := int64(len(key)+len(value)) + markerOverhead
+	a.records.Set(r.Seq, asideRecord{header: *r, key: slices.Clone(key), value: slices.Clone(value), ownBytes: own})
+	a.bytes += own
 }
 
 // setAsideIfNeeded is given a record that is about to be freed.
@@ -59,7 +67,14 @@ func (x *exporter) setAsideIfNeeded(r *record) {
 	var held int64
 	for _, e := range x.unfinished {
 		unsent := e.next <= r.Seq && r.Seq < e.header.Next.Seq
-		if e.kind == fixedExport && unsent && (r.Until == 0 || !obsolete(r.Rev, r.Until, e.header.Compacted)) {
+		switch {
+		case !e.kind.setsAside() || !unsent || r.Until != 0 && obsolete(r.Rev, r.Until, e.header.Compacted):
+		case e.kind.omits() && replacedBy(r, e.revision):
+			t.checkHeader(r)
+			e.aside.addUnshared(r, t.keyOf(r), nil)
+		case e.kind.omits(): // It needs one value of each key.
+			e.aside.addUnshared(r, t.keyOf(r), t.checkedValue(r))
+		default:
 			e.aside.add(r, t.keyOf(r), t.checkedValue(r))
 		}
 		held += e.aside.bytes
@@ -83,8 +98,14 @@ func (a *setAside) appendRecords(w *recordWriter, s *Store, b []byte, room int) 
 		if !held || w.next < seq || !w.fits(size, room) {
 			return b
 		}
-		b = appendRecord(b, &r.header, r.key, r.value)
+		if replacedBy(&r.header, w.omitUntil) {
+			b = appendHollow(b, &r.header, r.key)
+			w.omittedUntil = max(w.omittedUntil, r.header.Until)
+		} else {
+			b = appendRecord(b, &r.header, r.key, r.value)
+		}
 		a.records.Delete(seq)
+		a.bytes -= r.ownBytes
 		w.next = seq + 1
 		w.used += size
 	}

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/quarrystone/steadyhand/internal/core/store/codec"
+
 // A lean export is for a checkpoint whose log is kept for as long as the history lasts. Replaying that log
 // compacts away all that the export omits. See journal/lean-checkpoints.md.
 //
@@ -13,6 +15,12 @@ package store
 // within the history, it settles on the present state as its end.
 func (s *Store) ExportLean(from Cursor, buf []byte) (Chunk, error) {
 	return s.exporter.next(from, buf, leanExport)
+}
+
+// ExportFixedLean is ExportLean with its end fixed at once, as by ExportFixed. It sets aside only the values that it does not omit.
+func (s *Store) ExportFixedLean(from Cursor, buf []byte, asideBytes int64) (Chunk, error) {
+	s.exporter.asideLimit = asideBytes
+	return s.exporter.next(from, buf, fixedLeanExport)
 }
 
 // LacksHistory reports whether a read or a watch could meet a hollow record.
@@ -40,3 +48,10 @@ func (x *exporter) mayEndEarly(at cursor) bool {
 
 // hollowMark, which is no record's number, begins a hollow record in a chunk. The revision that replaced it comes next.
 const hollowMark = 0
+
+func appendHollow(b []byte, r *record, key []byte) []byte {
+	return appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, key, nil)
+}
+
+// replacedBy reports whether a record is a value that had been replaced at a revision, and so may be hollow.
+func replacedBy(r *record, rev int64) bool { return r.Until != 0 && r.Until <= rev && !r.Deleted() }

@@ -23,8 +23,8 @@ func (f *leanFile) add(from *Store, chunk Chunk) {
 }
 
 func TestTheLogMakesUpForALeanExport(t *testing.T) {
-	var restarts, earlyEnds, overtakenEnds int
-	checkUntil(t, func() bool { return min(restarts, earlyEnds, overtakenEnds) > 0 }, func(t *rapid.T) {
+	var restarts, earlyEnds, overtakenEnds, setAside int
+	checkUntil(t, func() bool { return min(restarts, earlyEnds, overtakenEnds, setAside) > 0 }, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		c.maxCost = rapid.SampledFrom([]int64{0, 14_000}).Draw(t, "cost")
@@ -32,6 +32,7 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 			defer s.Close()
 		}
 		s := c.replicas[0]
+		asideBytes := rapid.SampledFrom([]int64{0, 0, 1000, 1 << 20}).Draw(t, "aside")
 		var chain [][]byte
 		var published, at Cursor
 		var file leanFile
@@ -47,7 +48,10 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 				buf, export := make([]byte, 0, 100+g.pick(600)), s.ExportLean
 				if g.oneIn(10) {
 					export = s.Export
+				} else if asideBytes > 0 && !g.oneIn(10) {
+					export = func(at Cursor, buf []byte) (Chunk, error) { return s.ExportFixedLean(at, buf, asideBytes) }
 				}
+				setAside += int(s.asideBytes())
 				chunk, err := export(at, buf)
 				if err != nil {
 					t.Fatal(err)
@@ -66,9 +70,9 @@ func TestTheLogMakesUpForALeanExport(t *testing.T) {
 			}
 		}
 	})
-	if min(restarts, earlyEnds, overtakenEnds) == 0 {
-		t.Errorf("%d restarts lacked history, %d exports settled their ends early, and %d had to again; the test needs every kind",
-			restarts, earlyEnds, overtakenEnds)
+	if min(restarts, earlyEnds, overtakenEnds, setAside) == 0 {
+		t.Errorf("%d restarts lacked history, %d exports settled their ends early, %d had to again, and %d bytes were set aside; the test needs every kind",
+			restarts, earlyEnds, overtakenEnds, setAside)
 	}
 }
 
@@ -120,5 +124,33 @@ func TestALeanExportIsSmallAndEndsThoughItIsSlowerThanTheWrites(t *testing.T) {
 			t.Fatalf("it has reached %d bytes", size)
 		}
 		write(100)
+	}
+}
+
+// B2341. Every key is overwritten many times while the export goes, and the history is far shorter than the keys.
+func TestAFixedLeanExportWritesEachKeyOnceAndSaysWhatIsLeft(t *testing.T) {
+	const keys, valueBytes = 200, 1000
+	s := newStore(t)
+	setLimits(s, keys*valueBytes/10, 0)
+	written := 0
+	write := func(count int) {
+		for range count {
+			written++
+			must[proto.Message](t, s, putOf(keyName(written*7%keys), valueBytes))
+		}
+		tidy(s)
+	}
+	write(2 * keys)
+	size, distance := 0, int64(2*keys*valueBytes)
+	for chunk := (Chunk{}); !chunk.Final; write(40) {
+		var err error
+		if chunk, err = s.ExportFixedLean(chunk.Next, make([]byte, 0, 4<<10), 2*keys*valueBytes); err != nil {
+			t.Fatal(err)
+		}
+		p := s.ExportProgress(chunk.Next)
+		if size += len(chunk.Data); size > keys*valueBytes*5/4 || !chunk.Final && (!p.Settled || p.Distance > distance) {
+			t.Fatalf("after %d bytes, at a distance of %d before, its progress is %+v", size, distance, p)
+		}
+		distance = p.Distance
 	}
 }

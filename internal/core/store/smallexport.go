@@ -29,6 +29,7 @@ type smallExport struct {
 	aside    setAside
 	next     uint64
 	revision int64
+	spent    int64
 
 	usedAt int64
 	stages codec.Stages
@@ -52,7 +53,7 @@ func (p progress) after(part []byte) progress {
 
 func (x *exporter) beginSmall(h chunkHeader) *smallExport {
 	s := x.from
-	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport(), secret: s.tokenSecret}
+	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, spent: s.spent, sessions: s.sessions.BeginExport(), secret: s.tokenSecret}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leases.Records()))
 	rest := x.appendFloorsAndSkips(s.exportLineage(nil))
@@ -78,9 +79,7 @@ func (x *exporter) takeSmall(at cursor, held progress, kind exportKind) *smallEx
 		return e.kind == leanExport && e.hasRecordsLeft() && e.next < x.from.historySeq
 	})
 	i := slices.IndexFunc(x.unfinished, func(e *smallExport) bool {
-		reached := e.header.Next
-		reached.Seq = e.next
-		return reached == at && e.sent == held && (kind == e.kind || !e.hasRecordsLeft())
+		return e.reached() == at && e.sent == held && (kind == e.kind || !e.hasRecordsLeft())
 	})
 	if i < 0 {
 		return nil
@@ -88,6 +87,12 @@ func (x *exporter) takeSmall(at cursor, held progress, kind exportKind) *smallEx
 	e := x.unfinished[i]
 	x.unfinished = slices.Delete(x.unfinished, i, i+1)
 	return e
+}
+
+func (e *smallExport) reached() cursor {
+	at := e.header.Next
+	at.Seq = e.next
+	return at
 }
 
 func (e *smallExport) hasRecordsLeft() bool { return e.next < e.header.Next.Seq }

@@ -161,6 +161,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 			r.PrevRev = d.rev
 		} else {
 			r.PrevRev, cost = old.Rev, max(cost, old.Size())
+			s.exporter.outdating.willReplace(&s.table, old)
 		}
 		if old.Lease != 0 && old.Lease != r.Lease {
 			s.locks.NoteDetached(s.table.keyOf(old), old.Create)

@@ -51,6 +51,7 @@ type machine struct {
 	// A relay has none of these.
 	disk       *disk
 	txnOps     uint64   // its --max-txn-ops, unless zero
+	diskMB     uint32   // its --disk-mb-per-second, likewise
 	olderDisk  *vfs.Mem // a copy from some earlier moment
 	dataDir    string   // a real folder, for the few files that do not go through vfs
 	runtimeDir string   // a real folder in memory, with the run record
@@ -194,7 +195,7 @@ func (c *cluster) configureReplica(cfg *node.Config, m *machine) {
 		_ = real.Close() // Otherwise a killed process would keep its lock.
 		return mount
 	}
-	plan := must(budget.Share(budget.Wishes{Total: budget.Least, TxnOps: m.txnOps}))
+	plan := must(budget.Share(budget.Wishes{Total: budget.Least, TxnOps: m.txnOps, DiskMB: m.diskMB}))
 	if c.shape.ShortLog { // so that a run has many checkpoints, and a replica that was away needs a copy of the state
 		plan.Limits.RetainedLogBytes, plan.Limits.MinLogBytes = 64<<10, 64<<10
 	}

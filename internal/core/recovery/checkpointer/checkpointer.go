@@ -54,6 +54,8 @@ type Hooks struct {
 	PutsRefused func() bool
 	// OthersHaveItAll reports whether a quorum without this replica has every write that it has.
 	OthersHaveItAll func() bool
+	// MayBorrow is how much memory the store may set aside for exports.
+	MayBorrow func() int64
 	// Scrub, if not nil, has datadir.Scrubber.Check called, and done called later with its results. It must not block or call back.
 	Scrub func(bytes int, done func(ended bool, damage string, now time.Duration))
 }
@@ -103,6 +105,7 @@ type Checkpointer struct {
 	warnAt         time.Duration // when the log may next say that the disk is too small for its load
 	failures       int           // of files, since the last that was written
 	writeRate      float64
+	lastOutdating  float64 // of the last base
 	// wantedLogRate is the log's usual rate, or until slowedUntil the highest that it has had. Space is planned by it.
 	// By the slowed rate the history would be let grow, which would slow the writers further.
 	wantedLogRate float64
@@ -139,6 +142,7 @@ type file struct {
 	written int64 // the store's count then
 
 	lean     bool // its latest chunk was asked for as such
+	fixed    bool // see asideBytes
 	progress progress
 
 	omittedUntil int64  // as in store.Chunk
@@ -240,7 +244,7 @@ func (c *Checkpointer) Step(v View) *state.Export {
 		return nil
 	}
 	c.awaited, c.file.lean = true, c.wantsLean(v)
-	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.file.lean}
+	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.file.lean, AsideBytes: c.asideBytes(v.Now)}
 }
 
 func (c *Checkpointer) beginExport(base bool, now time.Duration) {

@@ -86,7 +86,7 @@ func (r *tightReplica) writeChunks(spareRate float64) {
 			size = r.logBytes
 		}
 		final := r.file.bytes+tightChunkBytes >= size
-		progress := store.Progress{Reached: r.file.bytes + tightChunkBytes, Head: size}
+		progress := store.Progress{Distance: size - r.file.bytes - tightChunkBytes}
 		r.Exported(v, store.Chunk{Data: r.data, Next: []byte{1}, Final: final, Current: final, Progress: progress})
 		seconds := tightChunkBytes / spareRate
 		if r.urgent(v) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,12 +19,21 @@ func (l *Load) startHog(lasts time.Duration) {
 	}
 	sender := newClient(l, uint64(len(l.clients)+1))
 	value, written := make([]byte, hog.ValueBytes/l.scale), make([]bool, hog.Keys)
+	pick := func() int { return l.rand.IntN(hog.Keys) }
+	if hog.Zipf > 0 {
+		zipf := rand.NewZipf(l.rand, hog.Zipf, 1, uint64(hog.Keys-1))
+		pick = func() int { return int(zipf.Uint64()) }
+	}
+	var every time.Duration // for each of its open puts
+	if hog.BytesASecond > 0 {
+		every = time.Duration(float64(hog.Open*hog.ValueBytes) / hog.BytesASecond * float64(time.Second))
+	}
 	var put func()
 	put = func() {
 		if c.Now()-l.began >= lasts {
 			return
 		}
-		i := l.rand.IntN(hog.Keys)
+		i, nextAt := pick(), c.Now()+every
 		request := &pb.PutRequest{Key: fmt.Appendf(nil, "hog%07d", i), Value: value}
 		if hog.IgnoreValue && written[i] {
 			request.Value, request.IgnoreValue = nil, true
@@ -33,11 +43,11 @@ func (l *Load) startHog(lasts time.Duration) {
 				written[i] = true
 				l.HogBytes += hog.ValueBytes
 			}
-			c.After(time.Millisecond, put)
+			c.After(max(nextAt-c.Now(), time.Millisecond), put)
 		})
 	}
-	for range hog.Open {
-		put()
+	for i := range hog.Open {
+		c.After(every*time.Duration(i)/time.Duration(hog.Open), put)
 	}
 	for at := hog.PastReadEvery; 0 < at && at < lasts; at += hog.PastReadEvery {
 		c.After(at, func() {

@@ -58,6 +58,10 @@ type Config struct {
 // A Hog overwrites keys of its own as fast as it is answered.
 type Hog struct {
 	Open, Keys, ValueBytes int
+	// BytesASecond, if not zero, is the most that it wants to write. It makes up for no time that it has lost.
+	BytesASecond float64
+	// Zipf, if not zero, is the exponent by which some of its keys are busier than others.
+	Zipf float64
 	// IgnoreValue has it keep the value of each key that it has written once.
 	IgnoreValue bool
 	// PastReadEvery, if not zero, is how often it makes a transaction that writes, and reads at a named revision.

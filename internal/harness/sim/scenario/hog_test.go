@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,9 +41,14 @@ func onlyTheHogWaits(t *testing.T, r *Result) {
 		t.Errorf("%d commands failed, and %d leases were lost and %d neglected", r.Failed(), r.LeasesLost, r.LeasesNeglected)
 	}
 	if r.Machines.DiskStated { // A rate that is not stated is found by filling the disk, which makes its log late.
-		atMostUnprovoked(t, r, 0)
+		atMostUnprovoked(t, r, 1) // Writers go by a quorum's disks, so a leader whose file is the last to end may have to hand over.
 		if p99 := r.Sheet.P99(0, r.Lasts); p99 > 100*ms {
 			t.Errorf("the others' p99 was %v", p99)
+		}
+	}
+	for i, s := range r.Seconds { // The manual says that no replica needs more than three bases, twice the history and 9 GB.
+		if s.DiskUsed > 2*r.Machines.Memory+9e9 {
+			t.Fatalf("in second %d a folder had %d MB", i, s.DiskUsed/1e6)
 		}
 	}
 	const span = 5
@@ -75,7 +81,14 @@ func TestOneHeavyWriterIsSlowedAndStopsNobody(t *testing.T) {
 		hogged("one-large", 1, 1e9, 13.6e9, 125e6).unstated(),
 		hogged("three-large", 3, 1e9, 40e9, 125e6).readingThePast(20 * second),
 	} {
-		play(t, s, onlyTheHogWaits)
+		play(t, s, func(t *testing.T, r *Result) {
+			onlyTheHogWaits(t, r)
+			troubled := slices.IndexFunc(r.Seconds, func(s Second) bool { return s.Troubled })
+			halved := slices.IndexFunc(r.Seconds, func(s Second) bool { return float64(s.HogBytes) < r.Machines.DiskBytesASecond/2 })
+			if troubled < 0 || halved >= 0 && halved < troubled {
+				t.Errorf("the hog had under half of the disk in second %d, and status first told of trouble in second %d", halved, troubled)
+			}
+		})
 	}
 }
 
@@ -89,5 +102,63 @@ func TestPutsThatKeepTheirValuesFillNoDisk(t *testing.T) {
 		hogged("one-large", 1, 100e6, 40e9, 125e6).keepingValues(16).readingThePast(20 * second),
 	} {
 		play(t, s, onlyTheHogWaits)
+	}
+}
+
+// steadily has the hog want only so many bytes a second, in small puts.
+func (s Scenario) steadily(bytesASecond float64) Scenario {
+	hog := &s.Load.Hog
+	hog.Open, hog.Keys, hog.ValueBytes, hog.BytesASecond = 16, hog.Keys*5, hog.ValueBytes/5, bytesASecond
+	return s
+}
+
+// skewed is the main job's worst traffic: 60,000 puts of 1 KB a second, of which about a tenth go to keys that are seldom written.
+func skewed(name string, diskBytes float64) Scenario {
+	s := hogged(name, 1, 2.1e9, diskBytes, 125e6).steadily(62e6)
+	s.Lasts, s.Load.ColdKeys, s.Load.Hog.Keys, s.Load.Hog.Zipf = 300*second, 1_500_000, 8000, 1.01
+	s.Load.Hog.Open = 64
+	return s
+}
+
+// B2341.
+func TestASteadyLoadWithinTheDocumentedSizesIsNotSlowed(t *testing.T) {
+	t.Parallel()
+	for _, s := range []Scenario{
+		hogged("even", 3, 250e6, 2.1e9, 45e6).steadily(20e6),
+		hogged("even-large", 1, 1e9, 7.3e9, 125e6).steadily(58e6),
+		skewed("skewed", 25.8e9),
+		skewed("skewed-small", 12.9e9),
+		skewed("skewed-small", 12.9e9).unstated(),
+	} {
+		play(t, s, func(t *testing.T, r *Result) {
+			onlyTheHogWaits(t, r)
+			isNotSlowed(t, r)
+		})
+	}
+}
+
+// Their own checkpoints cannot end in time, so they ask for the least rate.
+func TestAMinorityOfSlowDisksSlowsNoWriter(t *testing.T) {
+	t.Parallel()
+	s := hogged("two-slow", 0, 250e6, 2.1e9, 45e6).steadily(15e6)
+	s.Lasts = 120 * second
+	for _, target := range []Target{Leader, Follower} {
+		s.Faults = append(s.Faults, Fault{At: 10 * second, For: s.Lasts, Target: target, Kind: Throughput, Amount: 24})
+	}
+	play(t, s, func(t *testing.T, r *Result) {
+		clean(t, r)
+		isNotSlowed(t, r)
+	})
+}
+
+func isNotSlowed(t *testing.T, r *Result) {
+	slowed := 0
+	for _, s := range r.Seconds {
+		if float64(s.HogBytes) < 0.95*r.Load.Hog.BytesASecond {
+			slowed++
+		}
+	}
+	if slowed > 1 {
+		t.Errorf("the writer was slowed for %d s", slowed)
 	}
 }
