@@ -40,6 +40,8 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	as := asVoter
 	if r.isStandby(old) {
 		as = asStandby
+	} else if old.IsLearner {
+		return fmt.Errorf("%s is a learner, and has no place to pass on: use `steadyhand member remove`, and then `steadyhand member add`", describeMember(old))
 	}
 	if len(peerURLs) == 0 {
 		named, err := r.find(name)
@@ -62,10 +64,13 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 		if next, err = r.add(ctx, name, peerURLs, as); err != nil {
 			return err
 		}
+	case next.Name != name && next.Name != "":
+		return fmt.Errorf("%s already has that peer URL", describeMember(next))
+	case as == asStandby && next.IsLearner && !r.isStandby(next):
+		return fmt.Errorf("only a standby can replace a standby, and %s is a learner: remove it, "+
+			"run this again with --peer-urls, and start it on an empty data folder", describeMember(next))
 	case next.Name == "":
 		r.explainStart(name, next)
-	case next.Name != name:
-		return fmt.Errorf("%s already has that peer URL", describeMember(next))
 	}
 	return r.retire(ctx, old, next, name)
 }
@@ -78,7 +83,7 @@ func (r *roster) retire(ctx context.Context, old, next *pb.Member, name string) 
 		}
 		return m
 	}
-	if hasNoVoteToPassOn := r.isStandby(old) && (next.Name == "" || r.isStandby(next)); !hasNoVoteToPassOn {
+	if hasVoteToPassOn := !old.IsLearner; hasVoteToPassOn {
 		fmt.Fprintf(r.out, "Waiting for %s to start and catch up.\n", name)
 		if err := r.awaitVote(ctx, next.ID); err != nil {
 			return fmt.Errorf("%s has not been removed; the same command carries on from here: %w", describeMember(old), err)

@@ -168,6 +168,27 @@ func TestAStandbyIsReplacedByAStandbyAndCanReplaceAVoter(t *testing.T) {
 	}
 }
 
+// B2473
+func TestReplacingAMemberWithoutAVoteAddsNoVoter(t *testing.T) {
+	c := localtest.Start(t, 3)
+	standby, learner, next := addStandby(t, c), spare(t, c), spare(t, c)
+	said := member(t, c, 0, "add", "--learner", c.Name(learner), "--peer-urls", c.PeerURL(learner))
+	must(t, c.RestartWith(learner, strings.Fields(joiningFlags.FindString(said))...))
+	eventually(t, func() error {
+		if list := member(t, c, 0, "list"); strings.Contains(list, "not started") {
+			return errors.New(list)
+		}
+		return nil
+	})
+	before, replace := member(t, c, 0, "list"), []string{"member", "--endpoints", c.Endpoints()[0], "replace"}
+	mustRefuse(t, "only a standby can replace a standby", append(replace, c.Name(standby), c.Name(learner))...)
+	mustRefuse(t, "is a learner", append(replace, c.Name(learner), c.Name(standby))...)
+	mustRefuse(t, "is a learner", append(replace, c.Name(learner), c.Name(next), "--peer-urls", c.PeerURL(next))...)
+	if after := member(t, c, 0, "list"); after != before {
+		t.Errorf("the members were:\n%s\nand are:\n%s", before, after)
+	}
+}
+
 func TestAnInitialStandbyMustNotBeAFounder(t *testing.T) {
 	flags := []string{"serve", "--data-dir", t.TempDir(), "--name", "b", "--initial-standbys", "b,c", "--initial-advertise-peer-urls", "http://127.0.0.1:2"}
 	mustRefuse(t, "names only the founders", flags...)
