@@ -49,8 +49,8 @@ func (c *Clock) expiryLag(v group.View, frontendWait time.Duration) int64 {
 	return min(max(c.renewalWait(v, frontendWait), c.timekeeper.Grace(v.Now)).Milliseconds(), lease.LongestLagMillis)
 }
 
-// renewalWait is how long renewals have waited at a majority of the replicas, or at any that keeps up with the log. Expiry
-// lags by that much, so a lease outlasts a renewal that reached such a replica in time. A slow minority cannot delay it.
+// renewalWait is how long renewals have waited at a majority of the voters, or at any replica that keeps up with the log, even a standby.
+// Expiry lags by that much, so a lease outlasts a renewal that reached such a replica in time. A slow minority cannot delay it.
 // The wait at a replica includes that in the relays that send to it.
 func (c *Clock) renewalWait(v group.View, frontendWait time.Duration) time.Duration {
 	own := frontendWait + c.horizon.RelayWait(v.Now)
@@ -58,11 +58,13 @@ func (c *Clock) renewalWait(v group.View, frontendWait time.Duration) time.Durat
 	// Entries are applied from memory, so only the links keep a replica that is in step behind the leader.
 	inStepWithin := idleTickEvery + 2*v.Health.UsualReply(v.Now)
 	for _, p := range v.Peers() {
-		if !p.PresentVoter(v.Now) {
+		if !p.Present(v.Now) {
 			continue
 		}
 		wait := time.Duration(p.Report.RenewalWait + p.Report.RelayWait)
-		waits = append(waits, wait)
+		if !p.Learner {
+			waits = append(waits, wait)
+		}
 		copiesState := p.Report.KeepAfter != 0 // and so forwards nothing
 		if !copiesState && !v.Health.Slow(p.ID) && v.LagOf(p.Report.Applied) < inStepWithin {
 			inStep = max(inStep, wait)

@@ -141,3 +141,24 @@ func slowDisks(c *Cluster, sync time.Duration) {
 		m.Fsync = sync
 	}
 }
+
+// B2490. A standby serves every call, so a relay may send it all its renewals.
+func TestExpiryWaitsForRenewalsOnTheirWayToAStandbyUnlessItIsSlow(t *testing.T) {
+	const lasts, waited = 3 * time.Second, 2 * time.Second
+	for delay, lag := range map[time.Duration]time.Duration{0: waited, 300 * ms: 0} {
+		c, standbys := withStandbys(t, 3, 1)
+		for _, l := range c.Links(standbys[0]) {
+			l.Delay = delay
+		}
+		c.Run(3 * time.Second)
+		if err := settle(t, c, c.Leader(), command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 1, TTL: 2})); err != nil {
+			t.Fatal(err)
+		}
+		granted := c.Now()
+		repeat(c, 500*ms, func() { offer(c, standbys[0], service.Call{Command: service.RenewalOf(2), RelayWait: waited}) })
+		within(t, c, 10*time.Second, "the lease's end", func() bool { return leases(c) == 0 })
+		if lasted := c.Now() - granted; (lasted - lasts - lag).Abs() > 600*ms {
+			t.Errorf("with the standby's links %v late, the lease lasted %v, want %v", delay, lasted, lasts+lag)
+		}
+	}
+}
