@@ -7,14 +7,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // An answer of over one part in hugePart of the largest must find room in the heap.
 const hugePart = 32
-
-// errAnswerTooLarge has a code on which no client repeats a call. A write would run again, and its caller get the second result.
-var errAnswerTooLarge = status.Error(codes.DataLoss,
-	"steadyhand: the command ran, but its response does not fit this relay's memory; read in pages, or ask a replica")
 
 var errEventsTooLarge = status.Error(codes.Aborted,
 	"steadyhand: the events of one revision do not fit this relay's memory; watch with fragments or without previous values, or at a replica")
@@ -29,7 +26,7 @@ func (r *Relay) nextThatFits(l *link, frames *api.FrameReader, size int) (api.Ki
 		return r.nextLargeResponse(l, frames, size)
 	case id == 0:
 	case size > r.cfg.AnswerBytes:
-		return replaceNext(frames, api.Kind_KIND_ANSWER, &api.Answer{Id: id, Failure: api.NewFailure(errAnswerTooLarge), Conclusive: true})
+		return replaceNext(frames, api.Kind_KIND_ANSWER, &api.Answer{Id: id, Failure: api.NewFailure(service.ErrTooLargeForRelay), Conclusive: true})
 	case size > r.cfg.AnswerBytes/hugePart && l.main != nil: // Only other large reads wait behind it.
 		buffer := r.awaitBuffer(l, size)
 		if buffer == nil {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/lessor"
 )
@@ -74,7 +75,7 @@ func TestLargeResponsesTakeTurns(t *testing.T) {
 		}
 	}
 	s.LimitResponses(1 << 20)
-	if err := finish(s.Read(all.Op, all.Body), 100).Err; !errors.Is(err, errResponseTooLarge) {
+	if err := finish(s.Read(all.Op, all.Body), 100).Err; !errors.Is(err, service.ErrResponseTooLarge) {
 		t.Errorf("a response over the limit: %v", err)
 	}
 }

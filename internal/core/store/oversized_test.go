@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // crampedStore holds 4 MB in 400 keys, and has 1.5 MB for responses.
@@ -29,7 +30,7 @@ func TestARangeWithALimitIsWholeOrRefused(t *testing.T) {
 	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: page}}
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read, read}}
 	for _, c := range []*api.Command{command(page), command(txn)} {
-		if err := finish(s.Read(c.Op, c.Body), 100).Err; !errors.Is(err, errResponseTooLarge) {
+		if err := finish(s.Read(c.Op, c.Body), 100).Err; !errors.Is(err, service.ErrResponseTooLarge) {
 			t.Errorf("%v with no room for its keys ended with %v", c.Op, err)
 		}
 	}

@@ -15,9 +15,8 @@ import (
 )
 
 var (
-	errNotARead         = status.Error(codes.InvalidArgument, "steadyhand: the command is not a read")
-	errReadClosed       = status.Error(codes.Canceled, "steadyhand: the read was abandoned")
-	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed what --memory-budget allows; read the range in pages, with a lower limit")
+	errNotARead   = status.Error(codes.InvalidArgument, "steadyhand: the command is not a read")
+	errReadClosed = status.Error(codes.Canceled, "steadyhand: the read was abandoned")
 )
 
 // A Reading is a read command under way. It sees the state as of its first Step, whatever

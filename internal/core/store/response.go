@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -137,7 +138,7 @@ func (r *Reading) findBuffer() bool {
 	}
 	switch {
 	case l.size > max(all.limitBytes, all.largestBytes):
-		r.finish(Result{Err: errResponseTooLarge})
+		r.finish(Result{Err: service.ErrResponseTooLarge})
 	case l.buffer != wanted || !r.s.hasRoomForResponse(l.size):
 	case l.size < largeResponseBytes || all.order == nil:
 		l.out, l.buffer = append(make([]byte, 0, l.size), l.out...), held

@@ -26,9 +26,16 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	if req.SortTarget != pb.RangeRequest_KEY {
 		return g.sendWhole(stream, req)
 	}
+	return g.readChunks(service.WithSteps(stream.Context()), req, func(chunk *pb.RangeResponse) error {
+		return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk})
+	})
+}
+
+// readChunks gives each chunk of a range in key order to send. It changes the request, which ends up with the revision that was read.
+func (g *generation) readChunks(ctx context.Context, req *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	api.MarkFirstPage(req)
 	var first *pb.RangeResponse
-	ctx, limit, sent := service.WithSteps(stream.Context()), req.Limit, int64(0)
+	limit, sent := req.Limit, int64(0)
 	for chunkKeys := int64(api.FirstChunkKeys); ; {
 		req.Limit = chunkKeys
 		if limit > 0 {
@@ -63,7 +70,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			st, _ := g.backend.Status()
 			chunk.Header, chunk.Count, chunk.More = header(st, first.GetHeader().GetRevision()), first.Count, page.More
 		}
-		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil || last {
+		if err := send(chunk); err != nil || last {
 			return err
 		}
 		req.Serializable = true // This replica has the revision now.

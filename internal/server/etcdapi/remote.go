@@ -308,7 +308,7 @@ func (c *remoteCommand) done(a service.Answer) {
 	c.traceAnswer(&a)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close(len(a.Body))
-	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) || c.bouncesLoginLater(a) {
+	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) || c.bouncesLoginLater(a) || c.sendsInPieces(a) {
 		return
 	}
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {

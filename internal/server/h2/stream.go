@@ -194,13 +194,26 @@ func (s *Stream) Keep(bytes int) bool {
 func (s *Stream) Send(parts ...[]byte) error {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	for s.unsentBytes >= sendAheadBytes && !s.over() {
-		s.changed.Wait()
-	}
-	if s.awaitRoomFor(sizeOf(parts)); s.over() {
+	if !s.awaitTurn(parts) {
 		return errEnded
 	}
 	s.queue(parts)
+	return nil
+}
+
+// SendPiece is Send for one piece of a response of some length, which begins at an offset. The pieces must follow each other
+// to the end, or else the call must fail. A client takes a response that is cut short for an error.
+func (s *Stream) SendPiece(piece []byte, offset, length int) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	switch parts := [][]byte{piece}; {
+	case !s.awaitTurn(parts):
+		return errEnded
+	case offset == 0:
+		s.queueStart(length, parts)
+	default:
+		s.queuePiece(parts)
+	}
 	return nil
 }
 
@@ -238,6 +251,15 @@ func (s *Stream) Finish(err error) {
 
 // over reports whether nothing that the method does can matter any more.
 func (s *Stream) over() bool { return s.closed || s.trailers != nil }
+
+// awaitTurn waits until parts may be queued, and reports false if the call is over.
+func (s *Stream) awaitTurn(parts [][]byte) bool {
+	for s.unsentBytes >= sendAheadBytes && !s.over() {
+		s.changed.Wait()
+	}
+	s.awaitRoomFor(sizeOf(parts))
+	return !s.over()
+}
 
 // next takes the next request, if it is here.
 func (s *Stream) next() (message []byte, found bool, _ error) {
@@ -427,8 +449,10 @@ func sizeOf(parts [][]byte) int {
 }
 
 // queue adds a response for which room has been made.
-func (s *Stream) queue(parts [][]byte) {
-	length := sizeOf(parts) - MessageHeadBytes
+func (s *Stream) queue(parts [][]byte) { s.queueStart(sizeOf(parts)-MessageHeadBytes, parts) }
+
+// queueStart queues the head of a message of some length, and its first parts.
+func (s *Stream) queueStart(length int, parts [][]byte) {
 	s.stats.Sent(length)
 	var head []byte
 	if s.unsentBytes == 0 {
@@ -436,8 +460,16 @@ func (s *Stream) queue(parts [][]byte) {
 		head, s.unsent = s.firstHead[:0], s.firstParts[:0]
 	}
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
+	s.unsentBytes += MessageHeadBytes
+	s.queuePiece(parts)
+}
+
+func (s *Stream) queuePiece(parts [][]byte) {
+	if s.unsentBytes == 0 {
+		s.takenAt = s.conn.server.seconds.Load()
+	}
 	s.unsent = append(s.unsent, parts...)
-	s.unsentBytes += MessageHeadBytes + length
+	s.unsentBytes += sizeOf(parts) - MessageHeadBytes
 	s.chargeKnownCaller()
 	s.settle(0)
 	s.schedule()
