@@ -55,4 +55,6 @@ B1250 was later fixed with [B2350](b2350-risk-spent-too-soon.md).
 | B1249 | A member dies during a risk, and a second succeeds without it. Its record then does not count. | The failed campaign gave it a floor, though it never voted, and the next era keeps that. | Only it can know that it never voted, so its record would have to name the run that was asked. |
 | B1250 | A voter is silent just after the election, and the cluster stays stopped. | The win spends the operator's word, before anybody is confirmed. | Spend it at the first commit. But its holder may miss that, and a second election on the same word could then lose newer writes. |
 
-**Tests.** `sim.TestAFailedRiskSpoilsNoRecordOfAMemberThatNeverVoted` and `sim.TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection`, which are expected to fail.
+Another way for B1249, also not built: only the candidate can have won its term, so if the same process stands again, it can tell the voters that the first campaign's floors are void. Each voter would have to keep the floors that those replaced. Floors would then no longer only rise, which the models assume.
+
+**Test.** `sim.TestAFailedRiskSpoilsNoRecordOfAMemberThatNeverVoted`, which is expected to fail.

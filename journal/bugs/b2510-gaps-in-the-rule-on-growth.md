@@ -9,6 +9,8 @@
 | B2512 | The founders' flags named a standby and a learner, which allowed seven voters, but stopped no old disk. | [B2351](b2351-flags-name-standbys.md) had left out the standby, and one learner is no evidence. | Only standbys *alone* are left out. |
 | B2514 | A cluster that had replaced three members, or had shrunk, grew to seven with just the flags that the refusal gave. They stopped no old disk. | A name in the flags was excused if it could be a removed member's. | No name is excused in flags that say `existing` and name every voter of the disk. After any removal, only such flags allow the growth. |
 
+The same attempt noted that `status` let an unusable `--runtime-dir` pass with one or two voters, though a restart can now make those wait. It no longer does.
+
 For B2514, to keep the removed members' names would not have done, since names and addresses are used again.
 
 For B2510 we first thought of asking every cluster with standbys for the flags of a cluster that is larger by two. That would have refused five voters an ordinary replacement, if they removed before they added.

@@ -108,7 +108,7 @@ func (g *Gate) troubles(v group.View, diskTroubles []string) (troubles []string)
 		troubles = append(troubles, "the disk is full or hung")
 	}
 	troubles = append(troubles, diskTroubles...)
-	if g.cfg.Process.RecordFailed() && len(v.Voters()) > members.FewVoters {
+	if g.cfg.Process.RecordFailed(v) {
 		troubles = append(troubles, "--runtime-dir cannot hold its record, so a restart would count as a reboot")
 	}
 	for _, a := range v.Store.Alarms {

@@ -47,7 +47,9 @@ func (p *Process) EvidenceOfLaterCluster(v group.View) string {
 // evidenceOfFewVoters is the part for one or two voters that have all rebooted. Their cluster may have grown around them with no change
 // of their flags but the one that a sole voter needs for that (members.Flags). One record shows that it has not, since a change takes them all.
 func (p *Process) evidenceOfFewVoters(v group.View) string {
-	remembers := func(peer *group.Peer) bool { return peer.Admitted() || peer.Report.HasRecord }
+	remembers := func(peer *group.Peer) bool {
+		return peer.Admitted() || peer.Report.HasRecord || peer.Report.RecordedPosition != nil // Release 0.6.0 gives only the last.
+	}
 	switch voters := len(v.Voters()); {
 	case !p.cfg.Flags.Reachable || p.record.kept || v.CountVoters(remembers) > 0:
 	case voters == 1 && p.cfg.Flags.Existing:

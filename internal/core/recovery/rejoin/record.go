@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/replication/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -152,8 +153,11 @@ func (p *Process) PieceArriving(v group.View, donor *group.Peer) {
 	}
 }
 
-// RecordFailed reports whether the record could not be stored the last time.
-func (p *Process) RecordFailed() bool { return p.record.failed }
+// RecordFailed reports whether the record could not be stored the last time, and a restart could wait for want of it.
+func (p *Process) RecordFailed(v group.View) bool {
+	voters, flags := len(v.Voters()), p.cfg.Flags
+	return p.record.failed && (voters > members.FewVoters || flags.Reachable && (voters > 1 || flags.Existing))
+}
 
 // saveRecord brings the record up to date and stores it, if this process keeps one.
 func (p *Process) saveRecord(v group.View) {
