@@ -147,9 +147,13 @@ func (h *History) continues(earlier *History) bool {
 	return maps.Equal(kept, earlier.listed)
 }
 
+func newHistory(id uint64) *History {
+	return &History{ID: id, listed: map[string]bool{}, states: map[string]int64{}}
+}
+
 // readHead returns a history that has yet to be listed.
 func (a Archive) readHead(ctx context.Context, id uint64) (*History, error) {
-	h := &History{ID: id, listed: map[string]bool{}, states: map[string]int64{}}
+	h := newHistory(id)
 	body, err := a.readMarker(ctx, headName(id))
 	switch {
 	case errors.Is(err, ErrDamaged):
@@ -168,8 +172,8 @@ func (a Archive) listAll(ctx context.Context, h *History) error {
 	return err
 }
 
-// listRecent makes it seem that the history begins at its newest backup. It does not list the segments before that, which are nearly all.
-func (a Archive) listRecent(ctx context.Context, h *History) error {
+// listMarkers lists all but the segments, and so about one name in a thousand.
+func (a Archive) listMarkers(ctx context.Context, h *History) error {
 	var before, after []bucket.Object
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
@@ -181,7 +185,13 @@ func (a Archive) listRecent(ctx context.Context, h *History) error {
 		return err
 	})
 	err := listing.Wait()
-	if h.addAll(slices.Concat(before, after)); err != nil || len(h.bases) == 0 {
+	h.addAll(slices.Concat(before, after))
+	return err
+}
+
+// listRecent makes it seem that the history begins at its newest backup. It does not list the segments before that.
+func (a Archive) listRecent(ctx context.Context, h *History) error {
+	if err := a.listMarkers(ctx, h); err != nil || len(h.bases) == 0 {
 		return err
 	}
 	h.bases = []base{slices.MaxFunc(h.bases, compareBases)}

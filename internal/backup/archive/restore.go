@@ -305,8 +305,11 @@ func (a Archive) Verify(ctx context.Context, h *History, st *store.Store, progre
 
 // hasExpired reports whether retention has gone past an index since the history was listed.
 func (a Archive) hasExpired(ctx context.Context, listed *History, index uint64) bool {
-	now, err := a.history(ctx, listed.ID, a.listAll)
-	return err == nil && len(now.bases) > 0 && len(listed.bases) > 0 && max(index, listed.bases[0].at.Index) < now.bases[0].at.Index
+	now := newHistory(listed.ID)
+	if a.listMarkers(ctx, now) != nil || len(now.bases) == 0 || len(listed.bases) == 0 {
+		return false
+	}
+	return max(index, listed.bases[0].at.Index) < slices.MinFunc(now.bases, compareBases).at.Index
 }
 
 // plansOfEachBackup together pass through every moment of a history.
