@@ -17,6 +17,6 @@ A restore knows that an entry is dated so if its two times are equal. If the fir
 | Times that never fall, as before | The result depends on where an archiver began, so two would differ again. A restore stops at the first entry beyond T, and needs no order. |
 | Refuse every `--at` in an old archive | Nearly all of them are right, and old archives must still restore. |
 
-**Cost.** Nine bytes in each entry, and one reading of the clock. The leader's clock now counts, and not the sender's. If it is behind, `--at` includes later writes. An old archive refuses a time in a real outage too, and names the revision to use.
+**Cost.** Ten bytes in each entry, and one reading of the clock. The field first had a number that caused [B2434](b2434-a-new-field-hid-changes.md). The leader's clock now counts, and not the sender's. If it is behind, `--at` includes later writes. An old archive refuses a time in a real outage too, and names the revision to use.
 
 **Tests.** `TestATimeDoesNotDependOnWhoSentTheLog`, `TestATimeIsRefusedIfAnOlderLeaderLeftItInDoubt` and `TestAnArchiveHoldsUnderSeededFaults`.

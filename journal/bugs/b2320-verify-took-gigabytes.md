@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `archive.TestAVerificationsPlansShareAWeeksSegments`, `bucket.TestABrokenDownloadIsResumed` and `TestADownloadIsNotResumedFromAnotherObject`.
+
+**Measured** on a very busy machine, in a folder of empty objects with a week's names: `verify` took 486 MiB and `list` 425 MiB, nearly all of it for the names. That run also showed that `verify` listed every segment again after each unreadable backup. It now lists only the markers.
