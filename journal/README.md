@@ -815,6 +815,13 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1534](bugs/b1534-founders-that-etcd-starts.md): a lone container waited for `init`, and two or four founders exited.
 - [B1910](bugs/b1910-emptied-member-founds.md): an emptied member passed for a lone container, and founded a second cluster.
 - [B1911 to B1913](bugs/b1911-quotas-read-independently.md): the reserve had no bound, a rate stranded a key in a line, and a replica's own reads were throttled.
+- [B2363](bugs/b2363-full-store-stops-locks.md): in a full store, a dead server's waiter blocked a lock, and heartbeats used up the reserve.
+- [B2364](bugs/b2364-rate-judges-steps.md): a user's rate was applied to the steps inside a call.
+- [B2365](bugs/b2365-rate-delays-others.md): one user's rate delayed others' writes, and a pause refused a user within its rate.
+- [B2369](bugs/b2369-large-page-refused.md): a page of large values, which etcd serves, was refused.
+- [B2370](bugs/b2370-quota-refuses-shrinking.md): a quota refused transactions that shrank its prefix, and a restart of all forgot a list's revision.
+- [B2453](bugs/b2453-restart-forgets-compactor.md): a restarted replica forgot that a client compacts.
+- [B2454](bugs/b2454-dead-relay-holds-line.md): a dead relay held up a lock once for each of its users.
 - [B1914 to B1916](bugs/b1914-end-of-a-backlog-fails.md): the end of a backlog fails after a surge on full links, which is open; those on full disks or processors lingered.
 - [B1535](bugs/b1535-websockets.md): JSON streams over a WebSocket got 501.
 - [B1880 and B1881](bugs/b1880-first-steps.md): port 0 was never told, and the archive's links were dead.
