@@ -70,7 +70,7 @@ On three real replicas with that last load, about 24,000 calls had failed. With 
 
 ## What it costs
 
-- With a stated rate, writes never take more than five sixths of it, even in a burst of over 100 ms.
+- With a stated rate, writes never take more than five sixths of it, but for a burst of one second's worth.
 - A fixed file may borrow an eighth of the memory budget, which it shares with copies.
 - A fixed file uses nearly all the room. A transaction that reads the past then voids it, and the writers have a twentieth to a fifth of the disk until a whole base is written, about 15 s for 1 GB.
 - Clients behind a relay that is not named as one are a single sender, as for every other share.

@@ -12,8 +12,9 @@ import (
 // SetWriteRate is told, before each Step, the bytes a second that the cluster's writes may take. Zero means any number.
 func (f *Frontend) SetWriteRate(v View, bytesASecond float64) {
 	f.view = v
-	part := f.division.Part(bytesASecond, len(v.Roster.GetMembers()), v.Now)
-	f.slowed.SetRate(part, int(part*EmptyBatchAfter.Seconds()), v.Now)
+	frontends := max(len(v.Roster.GetMembers()), 1)
+	// Together they save up one second's writes, so that the backlog of a short stall need not wait.
+	f.slowed.SetRate(f.division.Part(bytesASecond, frontends, v.Now), int(bytesASecond)/frontends, v.Now)
 	for c, advance, ok := f.slowed.Pop(); ok; c, advance, ok = f.slowed.Pop() {
 		if !answered(c) {
 			c.advance = advance
@@ -42,18 +43,24 @@ func (f *Frontend) Wrote(b *wire.Batch, i int, written int) {
 		f.division.OthersWrote(max(logged, written))
 		return
 	}
-	if written <= 2*logged { // A checkpoint holds an ordinary put in a few bytes more or less.
+	hidden := 0
+	if written > 2*logged { // A checkpoint holds an ordinary put in a few bytes more or less.
+		hidden = written - logged
+	}
+	// A deletion is not charged. Each key that it marks was paid for when it was put.
+	if hidden == 0 && f.slowed.Idle() || !store.Adds(b.Commands[i]) {
 		return
 	}
 	sender, advance := writerate.Sender{Adds: true}, 0
 	if c := f.callFor(b, b.Commands[i]); c != nil {
-		sender, advance = writerate.Sender{Holder: c.Holder(), Adds: store.Adds(c.Command)}, c.advance
+		sender.Holder, advance = c.Holder(), c.advance
+		c.advance = 0
 	}
-	f.slowed.Charge(sender, written-logged, advance)
+	// A write that adds more than its free cost is a costly one, which owesForHistory holds back.
+	f.slowed.Charge(sender, hidden, advance, min(hidden, store.FreeCost(0)))
 }
 
-// owesForHistory reports whether a costly write must not have its turn yet. Its sender may have had thousands
-// pass for small, before the first was seen to add much.
+// owesForHistory reports whether a costly write must not have its turn yet, because its sender has yet to pay for an earlier one.
 func (f *Frontend) owesForHistory(c *call) bool {
-	return !answered(c) && c.write && c.advance == 0 && f.slowed.InDebt(writerate.Sender{Holder: c.Holder(), Adds: true}) && store.Adds(c.Command)
+	return !answered(c) && c.write && f.slowed.InDebt(writerate.Sender{Holder: c.Holder(), Adds: true}) && store.Adds(c.Command)
 }

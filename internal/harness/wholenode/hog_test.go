@@ -80,3 +80,38 @@ func TestAHeavyWriterStopsNobodyElse(t *testing.T) {
 		})
 	}
 }
+
+// B2520. The client always has writes open, so nothing that it is charged can lapse by itself.
+func TestOneLargeWriteDoesNotSlowItsSendersLaterOnes(t *testing.T) {
+	t.Parallel()
+	playScene(t, func(c *cluster) {
+		for _, m := range c.replicas {
+			m.diskMB = 2
+		}
+	}, func(s *scene) {
+		cli := s.client(clientKind{"stock", false, func(c *cluster) []*machine { return c.replicas[:1] }})
+		must(cli.Put(s.within(callTimeout), "large", strings.Repeat("v", 1e6)))
+		var puts atomic.Int64
+		var writers sync.WaitGroup
+		end := time.Now().Add(8 * time.Second)
+		for range 16 {
+			writers.Go(func() {
+				for ; time.Now().Before(end); time.Sleep(50 * ms) {
+					if _, err := cli.Put(s.within(callTimeout), "small", ""); err == nil {
+						puts.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		before := puts.Load()
+		for range 3 {
+			must(cli.Put(s.within(callTimeout), "large", "", clientv3.WithIgnoreValue()))
+		}
+		time.Sleep(time.Until(end) - time.Second)
+		puts.Store(0)
+		if writers.Wait(); puts.Load() < before*9/10 {
+			t.Errorf("it made %d puts in a second before, and %d in one long after", before, puts.Load())
+		}
+	})
+}

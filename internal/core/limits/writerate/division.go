@@ -16,5 +16,5 @@ func (d *Division) OthersWrote(bytes int) { d.others += float64(bytes) }
 func (d *Division) Part(bytesASecond float64, frontends int, now time.Duration) float64 {
 	d.others /= 1 + (now - d.at).Seconds()
 	d.at = now
-	return max(bytesASecond-d.others, bytesASecond/float64(max(frontends, 1)))
+	return max(bytesASecond-d.others, bytesASecond/float64(frontends))
 }

@@ -8,7 +8,8 @@
 // put of 100 bytes has half of the rate while it waits, and goes after 20 µs.
 //
 // A command can add far more to the history than it logs, as a put with ignore_value does. That is known only once it has
-// run. Its sender then pays the difference, and pays as much in advance for the writes that it has waiting.
+// run. Its sender then pays the difference. So that thousands cannot pass for small together, each write that it has waiting pays
+// something in advance, until one proves ordinary. What was not needed is given back.
 //
 // The package reads no clock and takes no lock. Times are offsets on any monotonic clock.
 package writerate
@@ -55,13 +56,13 @@ type tenant[T any] struct {
 
 // A line is open while its sender has writes waiting, or owes for one that has run.
 type line[T any] struct {
-	slot   queue.Slot
-	sender Sender
-	tenant *tenant[T]
-	paidAt amount // the tenant's given, at which the debt and the first write will have been paid for
-	writes []write[T]
-	inDebt bool
-	hidden int // the bytes by which its last such write added more than it logged
+	slot    queue.Slot
+	sender  Sender
+	tenant  *tenant[T]
+	paidAt  amount // the tenant's given, at which the debt and the first write will have been paid for
+	writes  []write[T]
+	inDebt  bool
+	advance int // that each of its writes pays
 }
 
 type write[T any] struct {
@@ -104,20 +105,21 @@ func (q *Queue[T]) Push(s Sender, item T, bytes int) {
 	q.place(l)
 }
 
-// Charge is told that a write has added so many hidden bytes to the history, and what Pop said was paid in advance.
-func (q *Queue[T]) Charge(s Sender, hidden, advance int) {
+// Charge is told that a write has added so many hidden bytes to the history, which may be none, and what Pop said was paid in advance.
+// The sender's waiting writes will each pay nextAdvance.
+func (q *Queue[T]) Charge(s Sender, hidden, advance, nextAdvance int) {
 	owed := hidden - advance
-	if l := q.lines[s]; l != nil {
-		l.hidden = hidden
-	}
-	if owed <= 0 || q.Pass(owed) {
+	if q.lines[s] == nil && (owed <= 0 || q.Pass(owed)) {
 		return
 	}
 	l := q.open(s)
 	l.paidAt += amountOf(owed)
-	l.hidden, l.inDebt = hidden, true
+	l.advance, l.inDebt = nextAdvance, l.inDebt || owed > 0
 	q.place(l)
 }
+
+// Idle reports whether nobody waits or owes.
+func (q *Queue[T]) Idle() bool { return q.order.Len() == 0 }
 
 // InDebt reports whether a sender has yet to pay for a write that has run.
 func (q *Queue[T]) InDebt(s Sender) bool {
@@ -173,7 +175,7 @@ func (q *Queue[T]) DeleteFunc(unwanted func(T) bool) {
 		billed := l.firstBytes()
 		l.writes = slices.DeleteFunc(l.writes, func(w write[T]) bool { return unwanted(w.item) })
 		if len(l.writes) > 0 {
-			l.writes[0].advance = l.hidden
+			l.writes[0].advance = l.advance
 		}
 		q.open(l.sender).paidAt += amountOf(l.firstBytes() - billed)
 		q.place(l)
@@ -181,7 +183,7 @@ func (q *Queue[T]) DeleteFunc(unwanted func(T) bool) {
 }
 
 func (l *line[T]) billFirst() {
-	l.writes[0].advance = l.hidden
+	l.writes[0].advance = l.advance
 	l.paidAt += amountOf(l.firstBytes())
 }
 

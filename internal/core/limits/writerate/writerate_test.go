@@ -42,9 +42,7 @@ func run(t *testing.T, writers ...*writer) {
 		w := s.by
 		w.waiting, w.nextAt = w.waiting-1, now+w.pause
 		w.written, w.longest = w.written+w.bytes+w.hidden, max(w.longest, now-s.at)
-		if w.hidden > 0 {
-			q.Charge(w.sender, w.hidden, advance)
-		}
+		q.Charge(w.sender, w.hidden, advance, w.hidden)
 	}
 	for now := time.Duration(0); now < 10*time.Second; now += tick {
 		q.SetRate(rate, 1e6, now)
@@ -131,7 +129,7 @@ func TestDueIsWhenTheNextWriteGoes(t *testing.T) {
 func TestEveryWriteGoesOnceTheLimitEnds(t *testing.T) {
 	var q Queue[int]
 	q.SetRate(1, 0, 0)
-	q.Charge(client(1, 0), 1e9, 0)
+	q.Charge(client(1, 0), 1e9, 0, 0)
 	q.Push(client(1, 0), 1, 1e6)
 	q.SetRate(0, 0, tick)
 	if _, _, ok := q.Pop(); !ok || q.InDebt(client(1, 0)) || !q.Pass(1e9) {

@@ -28,8 +28,8 @@ type progress struct {
 	lean          bool  // the last was of a lean file
 	grown         int64 // the part of their difference that writes have caused
 
-	least    int64 // the nearest that it has come to its end
-	gainedAt time.Duration
+	least, most int64 // its distance from its end when it last gained, and the greatest since
+	gainedAt    time.Duration
 }
 
 // noteProgress is told of a chunk of this replica's own state, once the file has it.
@@ -64,8 +64,8 @@ func (c *Checkpointer) noteProgress(chunk store.Chunk, now time.Duration) {
 	if f.base { // Its cursor is among old keys for most of the time.
 		distance = c.left()
 	}
-	if first || distance < p.least || p.Settled && !chunk.Current {
-		p.least, p.gainedAt = distance, now
+	if p.most = max(p.most, distance); first || distance < max(p.least, p.most-c.margin()) || p.Settled && !chunk.Current {
+		p.least, p.most, p.gainedAt = distance, distance, now
 	}
 }
 

@@ -169,3 +169,23 @@ func TestTheEndOfABaseDoesNotMakeASmallDiskSeemToHoldALaggardsLog(t *testing.T) 
 		t.Error("a disk of six bases does not keep it")
 	}
 }
+
+// B2341. The disk is far from full, and the writes are light.
+func TestAFileThatStopsGainingIsATroubleUntilItGainsAgain(t *testing.T) {
+	r := newTightReplica()
+	r.measureDisk(0)
+	r.beginExport(false, 0)
+	distance := int64(100e6)
+	for _, c := range []struct {
+		change   int64 // in each second
+		troubled bool
+	}{{-1e6, false}, {0, true}, {20e6, true}, {-10e6, false}} {
+		for end := r.now + ShortageLasts + 2*time.Second; r.now < end; r.now += time.Second {
+			distance += c.change
+			r.noteProgress(store.Chunk{Progress: store.Progress{Distance: distance}}, r.now)
+		}
+		if troubles := r.Troubles(View{Now: r.now}); len(troubles) > 0 != c.troubled {
+			t.Errorf("with its distance changing by %d a second, the troubles are %q", c.change, troubles)
+		}
+	}
+}
