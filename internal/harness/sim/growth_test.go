@@ -159,8 +159,10 @@ func TestFiveVotersWithStandbysReplaceAMemberEitherWayWithTheirFirstFlags(t *tes
 		}
 	}
 	remove(s.Machines[4])
-	if s.growAsTold(t) || s.growAsTold(t) {
-		t.Error("an addition was refused")
+	for size := 5; size <= 6; size++ {
+		if s.growAsTold(t) {
+			t.Errorf("voter %d was refused", size)
+		}
 	}
 	remove(s.Machines[3])
 }
