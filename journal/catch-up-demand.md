@@ -17,6 +17,7 @@ The other two were the receiver's credit, and a pace for replicas that are still
 - A read of the log is charged for what it took from the disk, by the kernel's count. Recent log is usually cached, and is then free.
 - Each laggard reports its donor. Of two that ask the same one, the one with the higher ID moves to a follower that is free.
 - The pace for slow replicas now applies to every receiver, above the demand.
+- While commits wait for a laggard, what is left is due in 2 s ([B2412](bugs/b2412-catch-up-yields-to-those-who-wait-for-it.md)).
 - Each piece says how fast the receiver's lack grows. A receiver that takes in less than that for ten seconds says so in its status.
 
 ## What the simulator showed
@@ -43,17 +44,35 @@ With two laggards of five, every commit needs both donors. On links of 1 Gbit/s 
 | Only the link's owner | 85 to 95 | 22, 24 | 0.4, 1.5 s |
 | The owner, held at nine tenths of the capacity | 72 to 80 | 15; and 22 where one donor had no measure | 0, 1.0 s |
 | The pace of slow replicas: cut by 0.7, growing by 0.5% | about 60 | 19, 20 | 0.1, 0.1 s |
-| **The same, cut by 0.9, growing by 1%** | about 70 | 21, 21 | 0, 0.1 s |
+| The same, cut by 0.9, growing by 1% | about 70 | 21, 21 | 0, 0.1 s |
 
-With B2410's fix, the last gave 20 and 23 ms, and 0.1 and 1.0 s. So a catch-up on full links still costs 4 to 5 ms.
+The last let replicas that were still slow fill the link again, and two runs of `TestReplicasThatAreStillSlowCatchUpOnlyWithWhatIsSpare` failed. **What was kept** cuts by 0.7 only what exceeds the demand, and regains the demand in each second.
+Without that quicker growth, catch-ups took 7 to 13 s. With it, and 2 GB, both laggards were level within 10 s on four seeds of four, and the whole run's p99 was 20 to 22 ms. So a catch-up on full links still costs a few milliseconds.
+
+Five real replicas with links of 1 Gbit/s took 29 MB/s of puts on a very busy machine, before that growth was added. Two were paused for 12 s. Each row is one run.
+
+| | Level after | The median put, before and meanwhile |
+|---|--:|--:|
+| Before the pace applied to them | 6.5 s | 3, then 7 to 9 ms |
+| With the pace | 6.5 and 7.5 s | 2, then 4 to 10 ms |
+| With `--link-mbit` too, so that the owner paces | 6.5 s | 2, then 3 to 4 ms |
 
 **The wrong guess** was that the link's owner guards against this. It stood aside throughout. A stream is clocked by its credit, so it fills the link with a queue of a few milliseconds, and the owner waits for one that lasts 20.
 A first attempt slowed the growth of the owner's rate during a catch-up, and changed nothing for that reason.
 
 Holding the owner at nine tenths was best where it applied. It lost because it needs a measure of the capacity, which such a stream never gives, and a new rule to find that a link has mended. It also sees no queue outside the machine. The probes see both, and that pace already existed.
 
+## Seconds that were lost elsewhere
+
+Each was found by reading one run second by second. Only the first and the last have a test of their own.
+
+- **A starved replica failed its donors for its own fault,** and avoided them for up to 8 s after it had mended. It now forgets those trials.
+- **A replica that had been frozen counted as slow for 2 s more,** and so had no floor. That memory is for delays which a full link can hide, and no longer applies to long pauses.
+- **A test of a link sent padding ahead of the pieces.** The laggard left three donors in a second as silent, and ended at the leader. A donor now sends its own receivers no padding.
+- **The leader logged a rejoin entry every 100 ms** for a process that had yet to fetch the first. On a link of 2 kB/s those took half of it. `TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries` had passed in its last second, and failed once every message grew by 15 bytes. It now needs 23 s of its 30.
+
 ## Not done
 
-- **A laggard has one donor at a time.** On links of 1 Gbit/s, that makes up 12 s in 7 to 9. Three donors together could do it in 4, but the fetcher is built around one stream.
+- **A laggard has one donor at a time.** On links of 1 Gbit/s, that makes up 12 s in 7 to 10. Three donors together could do it in 4, but the fetcher is built around one stream.
 - **Trials remain,** beside the ranking and the race. They also move a copy to a faster donor, and pass over one that gives whole pieces too seldom.
 - **A demand of three times the log** would make up any fault in half of its time. As a floor it would go before clients' answers, so it was not tried.

@@ -91,7 +91,7 @@ The last is the one wait for particular machines that stops the whole cluster. I
 
 | Who | Waits for | Limit | Then |
 |---|---|---|---|
-| A restarted replica | a leader, its rejoin entry, and its own sync of that | none; the entry is repeated every `rejoinEvery` | it refuses calls meanwhile, and says why |
+| A restarted replica | a leader, its rejoin entry, and its own sync of that | none; the entry is repeated every `rejoinEvery` once it has the last | it refuses calls meanwhile, and says why |
 | A fetcher | its donor's next piece | `leastPatience` and `patientRoundTrips`; amid the small state, that doubles each time it is lost | it also asks one more peer in each such time, followers first, and the first to deliver is the donor |
 | | a piece that was lost | the same; `longStall` while other bytes arrive; `maxSilence` from an older program | a marker shows the loss, and it asks again |
 | | a donor that gives next to nothing, whether it refuses, trickles or sends what is rejected | `trialLasts`, or `trialRoundTrips`; `longStall` more amid the small state | another follower, then the leader, then each in turn, once what was asked for has come |

@@ -8,6 +8,6 @@
 
 **Fix.** [One demand](../catch-up-demand.md), which every brake takes as its floor. Cached reads are free, laggards take different donors, and `status` says when a catch-up is not gaining. The same case was then level after 3.0 s, on a busy machine.
 
-**Cost.** On a full link, a catch-up has its share at once, and not after 30 s. With two laggards on links of 1 Gbit/s, simulated p99 is 4 to 5 ms higher while they catch up. Reports and pieces each gain a field, which older programs ignore.
+**Cost.** On a full link, a catch-up has its share at once, and not after 30 s. With two laggards on links of 1 Gbit/s, simulated p99 is a few milliseconds higher while they catch up. Reports and pieces each gain a field, which older programs ignore.
 
 **Tests.** `scenario.TestAPairThatHasMendedIsBackInTimeForTheNext`, `scenario.TestAFaultIsMadeUpInHalfItsTimeThoughAnotherFollows`, `sim.TestStatusSaysWhileACatchUpIsNotGaining` and `linkowner.TestACatchUpGetsItsDemandUpToHalfOfAFullLink`.

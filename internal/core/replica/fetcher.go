@@ -36,12 +36,12 @@ func (r *Replica) startCatchUp() {
 
 func (r *Replica) fetcherView() *catchup.View {
 	keepsFolder := func() bool { return r.wal.sparesFolder(r.view()) || r.forks.KeepsRestoredState(r.view()) }
-	v := &r.fetcher.view
+	v, fault := &r.fetcher.view, r.health.Verdict(r.cfg.ID).Resource
 	*v = catchup.View{
 		ID: r.cfg.ID, Now: r.now, Summary: &r.summary, Commit: r.raft.Commit(), Peers: v.Peers[:0], Rank: r.group.Rank(r.cfg.ID),
 		Leading: r.raft.Leads(), Standby: r.group.Fed(), Admitted: r.rejoin.Admitted(), Diverged: r.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.windowHasSpace() && (r.rejoin.Admitted() || !keepsFolder()),
-		Starved: r.health.Verdict(r.cfg.ID).Resource == health.CPU,
+		Starved: fault == health.CPU, Faulty: fault != health.None && fault != health.Behind,
 	}
 	for _, p := range r.group.Peers() {
 		d := &p.CatchUp
@@ -192,5 +192,5 @@ func (d copyDisk) Write(chunk store.Chunk)      { d.r.writeChunk(chunk) }
 
 func (d copyDisk) File() catchup.File {
 	c := d.r.checkpoints
-	return catchup.File{Base: c.FileIsBase(), Failed: c.Failed(), Bytes: c.FileBytes(), Queued: c.Queued()}
+	return catchup.File{Base: c.FileIsBase(), Failed: c.Failed(), Bytes: c.FileBytes(), Queued: c.Queued(), Ahead: d.r.disk.CopyAhead(d.r.now)}
 }

@@ -21,6 +21,7 @@ type link struct {
 	acked                uint64
 	ackedAt              time.Duration
 	heartbeatAt          time.Duration
+	named, namedAt       uint64 // the incarnation in its latest rejoin entry, and that entry's least index
 }
 
 func (l *link) enter(term uint64) {

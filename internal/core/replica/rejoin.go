@@ -74,13 +74,19 @@ func (r *Replica) isSuperseded(p *group.Peer, m *wire.Message) bool {
 // readmit names p's process in an entry that the leader is about to propose, if the rules allow it.
 func (r *Replica) readmit(p *group.Peer, e *wire.Entry) {
 	canCommit := 1+r.view().CountVoters(r.wantsEntries) >= r.group.Quorum()
+	l := r.links.Of(p)
+	l.enter(r.raft.Term())
 	switch r.rejoin.Readmit(r.view(), p, canCommit) {
 	case rejoin.NotYet:
 		return
 	case rejoin.ByEntry:
+		if l.named == p.Incarnation && p.Report.LastIndex < l.namedAt { // It has yet to fetch the last one. More would only lengthen its catch-up.
+			return
+		}
 	case rejoin.ByEntryAndMark:
 		r.drainRaft() // brings the log up to date with earlier proposals
 		r.rejoin.MarkRejoin(r.view(), p)
 	}
 	e.Rejoins = append(e.Rejoins, p.Incarnation)
+	l.named, l.namedAt = p.Incarnation, r.memLog.Last().Index+1
 }

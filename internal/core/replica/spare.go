@@ -1,21 +1,40 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/group"
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
+)
 
 const (
 	// crowdedFrom is the wait for a link from which it has nothing spare.
 	crowdedFrom = 3 * time.Millisecond
-	// A peer counts as slow for slowLingers longer, since a full link makes the others look as late.
+	// A peer counts as slow for slowLingers longer, since a full link makes the others look as late. It cannot hide a peer's long pauses.
 	slowLingers = 2 * time.Second
 )
 
-// paceDonor keeps the catch-ups of slow replicas from filling this one's link.
+// paceDonor keeps catch-ups from filling this replica's link.
 func (r *Replica) paceDonor() {
 	for _, p := range r.group.Peers() {
 		if r.health.Slow(p.ID) && (r.health.HasLowerQuota(p.ID) || r.view().SlowOnMostLinks(p.ID)) {
 			p.CatchUp.SlowUntil = r.now + slowLingers
+			if verdict := r.health.Verdict(p.ID); verdict.Resource == health.CPU && verdict.Delay > catchUpUntil {
+				p.CatchUp.SlowUntil = r.now + catchUpAfter
+			}
 		}
 	}
 	crowded := r.monitor.Link().Queues && r.health.UsualQueueing(r.now) > crowdedFrom
 	r.due(r.donor.Pace(crowded, r.now))
+}
+
+// lacksSoundQuorum reports whether too few voters are both well and level for a commit to do without the others.
+func lacksSoundQuorum(v group.View) bool {
+	sound := v.CountVoters(func(p *group.Peer) bool {
+		return !v.Health.Slow(p.ID) && p.Report.Donor == 0 && !p.Report.Importing
+	})
+	if !v.Health.Slow(v.ID()) {
+		sound += v.OwnVote()
+	}
+	return sound < v.Quorum()
 }

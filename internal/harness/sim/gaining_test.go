@@ -78,3 +78,27 @@ func TestStatusSaysWhileACatchUpIsNotGaining(t *testing.T) {
 		t.Errorf("it gains slowly, and its troubles are %q%s", m.Status().Troubles, c.describe())
 	}
 }
+
+// B2411. The disk would take more, but may be shared with others.
+func TestACopyKeepsToTheDisksStatedRate(t *testing.T) {
+	t.Parallel()
+	const stated, keys, valueBytes = 600_000, 1000, 3000
+	cfg := smallPieces(3, 0)
+	cfg.Limits.DiskBytesASecond = stated
+	c := founded(t, cfg)
+	leader, m := c.Leader(), followers(c)[0]
+	m.Kill()
+	for key := range keys {
+		if err := settle(t, c, leader, putOf(key, valueBytes)); err != nil {
+			t.Fatal(err)
+		}
+		c.Run(20 * ms)
+	}
+	began := c.Now()
+	m.Start()
+	within(t, c, time.Minute, "the copy", func() bool { return m.Status().Serving })
+	rate := float64(keys*valueBytes-2*cfg.Limits.FetchBytes) / (c.Now() - began).Seconds()
+	if c.Reached["state copied"] != 1 || rate > stated*5/6 || rate < stated*2/3 {
+		t.Errorf("%d copies were written at %.0f bytes a second", c.Reached["state copied"], rate)
+	}
+}

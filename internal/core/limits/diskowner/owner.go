@@ -76,9 +76,10 @@ type Owner struct {
 	usualAt  time.Duration
 	lastSync time.Duration
 
-	catchUp   float64 // its demand
-	demand    Demand
-	unflushed int // of the checkpoint
+	copyPaidAt time.Duration // when a stated rate will have paid for what a copy has written
+	catchUp    float64       // its demand
+	demand     Demand
+	unflushed  int // of the checkpoint
 
 	writers writers
 }
@@ -246,10 +247,18 @@ func (o *Owner) Checkpointed(bytes int, last bool, now time.Duration) (flush int
 	return flush
 }
 
-// Copied is Checkpointed for a chunk of the state that a peer has sent. The peer paces those, and no log is written meanwhile.
+// Copied is Checkpointed for a chunk of the state that a peer has sent. No log is written meanwhile.
 func (o *Owner) Copied(bytes int, last bool, loopDelay, now time.Duration) (flush int) {
 	o.demand = Demand{Least: math.Inf(1), LoopDelay: loopDelay, Alone: true}
+	if o.gauge.stated > 0 {
+		o.copyPaidAt = max(o.copyPaidAt, now) + seconds(float64(bytes)/o.gauge.capacity())
+	}
 	return o.Checkpointed(bytes, last, now)
+}
+
+// CopyAhead is how many bytes a copy has written beyond a stated rate. They cannot wait here, so the peer must be asked for so many fewer.
+func (o *Owner) CopyAhead(now time.Duration) int {
+	return int(max(o.copyPaidAt-now, 0).Seconds() * o.gauge.capacity())
 }
 
 // Flushed takes the time of a flush of so many bytes.

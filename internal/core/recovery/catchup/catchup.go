@@ -71,6 +71,7 @@ type View struct {
 	Admitted bool // its acknowledgements count, so a leader sends it entries
 	Diverged bool
 	Starved  bool // there is a verdict against its processor
+	Faulty   bool // there is one for anything but being behind
 	Applying bool // entries are with the state loop
 	// MayAppend says that the log has room for entries, and that they would neither hide a restore nor overwrite a damaged folder too soon.
 	MayAppend bool
@@ -123,6 +124,7 @@ type File struct {
 	Failed bool
 	Bytes  int64
 	Queued int // chunks that the disk has yet to write
+	Ahead  int // bytes that it has taken beyond its stated rate
 }
 
 // leaderCanSend reports whether the leader's log in memory follows on from what is committed here.

@@ -42,3 +42,16 @@ func TestOfTwoLaggardsThatAskOneDonorTheLaterMovesToAFreeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestDonorsThatFailedWhileThisReplicaWasSlowAreAskedOnceItMends(t *testing.T) {
+	l, own := newLaggard(2), &link{bytesASecond: 5000}
+	for _, d := range l.donors {
+		d.link = own
+	}
+	l.view.Faulty = true
+	l.fetch(50)
+	l.view.Faulty, own.bytesASecond = false, 1<<20
+	if l.fetch(1); !l.fetcher.suitable(&l.view, l.view.Peers[0]) || !l.fetcher.suitable(&l.view, l.view.Peers[1]) {
+		t.Errorf("the followers' trials stand: %+v and %+v", l.view.Peers[0].yield, l.view.Peers[1].yield)
+	}
+}

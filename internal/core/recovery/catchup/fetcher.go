@@ -18,16 +18,17 @@ type Fetcher struct {
 	copy  stateCopy
 	inbox inbox
 
-	donor   *Peer
-	trial   trial
-	asked   askedPeers
-	stream  inStream
-	race    race
-	owed    owed
-	gain    gain
-	fetches uint64        // the number of the latest
-	askAt   time.Duration // when the next stream may be opened
-	heardAt time.Duration // when any peer's bulk lane last brought bytes
+	donor     *Peer
+	trial     trial
+	asked     askedPeers
+	stream    inStream
+	race      race
+	owed      owed
+	wasFaulty bool
+	gain      gain
+	fetches   uint64        // the number of the latest
+	askAt     time.Duration // when the next stream may be opened
+	heardAt   time.Duration // when any peer's bulk lane last brought bytes
 	// pieceBytes is the size of the latest piece. A large value makes one longer than the window, and the next must still follow it at once.
 	pieceBytes int
 	// contentAt is when the fetcher last had no reason to leave its donor.
@@ -63,6 +64,7 @@ func (f *Fetcher) Step(v *View) {
 	if l := v.Leader; l != nil && l.yield.failed && !l.yield.leading {
 		l.yield.until = min(l.yield.until, v.Now) // A follower's failure can stand for minutes, and the last resort's must not.
 	}
+	f.forgiveIfMended(v)
 	f.followGain(v)
 	f.reviewCopy(v)
 	switch {

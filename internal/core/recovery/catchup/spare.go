@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,10 +11,11 @@ import (
 // A catch-up for a replica that is still slow wins no room for a fault, and never ends, so alone it has no such floor.
 
 const (
-	// The pace is reviewed every spareReview. It is cut by spareCut if the link was crowded, and otherwise grows by spareGrowth.
+	// The pace is reviewed every spareReview. What exceeds the Demand is cut by spareCut if the link was crowded.
+	// Otherwise the pace grows by spareGrowth, and in each second by the Demand.
 	spareReview = 20 * time.Millisecond
-	spareCut    = 0.9
-	spareGrowth = 1.01
+	spareCut    = 0.7
+	spareGrowth = 1.005
 	// It is never under leastSpare pieces a second, so that a receiver does not take its donor for dead. Beyond mostSpare it is no limit.
 	leastSpare = 20
 	mostSpare  = 500
@@ -34,19 +36,17 @@ func (d *Donor) Pace(crowded bool, now time.Duration) (readyAt time.Duration) {
 		return p.readyAt
 	}
 	p.reviewAt = now + spareReview
-	least := float64(leastSpare)
+	var demand float64
 	if slices.ContainsFunc(d.sending, func(s *outStream) bool { return now >= s.to.SlowUntil }) {
-		least = max(least, d.Demand(now)/float64(d.limits.PieceBytes))
+		demand = d.Demand(now) / float64(d.limits.PieceBytes)
 	}
 	switch {
-	case crowded && p.rate == 0:
-		p.rate = max(mostSpare*spareCut, least)
 	case crowded:
-		p.rate = max(p.rate*spareCut, least)
+		p.rate = max(demand+spareCut*(cmp.Or(p.rate, mostSpare)-demand), demand, leastSpare)
 	case p.rate == 0 || p.rate >= mostSpare:
 		p.rate = 0
 	default:
-		p.rate = max(p.rate*spareGrowth, least)
+		p.rate = max(p.rate*spareGrowth+demand*spareReview.Seconds(), demand)
 	}
 	return p.readyAt
 }
@@ -56,6 +56,7 @@ func (p *sparePace) allows() bool { return p.rate == 0 || p.now >= p.readyAt }
 // spend charges for some part of a whole piece.
 func (p *sparePace) spend(pieces float64) {
 	if p.rate > 0 {
-		p.readyAt = max(p.readyAt, p.now-spareReview/4) + time.Duration(pieces/p.rate*float64(time.Second))
+		takes := time.Duration(pieces / p.rate * float64(time.Second))
+		p.readyAt = max(p.readyAt+takes, p.now) // A step that comes late does not lower the rate.
 	}
 }

@@ -63,7 +63,8 @@ func (f *Fetcher) closeStream(nextAt time.Duration) {
 // backlog is what has come, and waits for the log, the store or the disk.
 func (f *Fetcher) backlog() int {
 	if f.Copying() {
-		return (f.copy.jobs + f.disk.File().Queued) * f.limits.PieceBytes
+		file := f.disk.File()
+		return (f.copy.jobs+file.Queued)*f.limits.PieceBytes + file.Ahead
 	}
 	return f.inbox.bytes
 }

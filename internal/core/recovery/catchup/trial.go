@@ -163,3 +163,14 @@ func (f *Fetcher) forgive(v *View) {
 		}
 	}
 }
+
+// forgiveIfMended forgets the trials that were held while this replica was slow, since they show nothing about the donors.
+func (f *Fetcher) forgiveIfMended(v *View) {
+	if f.wasFaulty && !v.Faulty {
+		for _, p := range v.Peers {
+			p.yield.until = v.Now
+		}
+		f.forgive(v)
+	}
+	f.wasFaulty = v.Faulty
+}

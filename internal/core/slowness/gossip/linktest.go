@@ -49,7 +49,8 @@ func (t *LinkTest) Step(v group.View, link uplink.Figures) (padding *wire.Paddin
 	}
 	var sinks []*group.Peer
 	for _, p := range v.Peers() {
-		if p.ID != v.Leader && p.Present(v.Now) && t.routes.Via(p.ID) == 0 {
+		fetchesFromHere := p.Report.Donor == v.ID() // Its pieces would wait behind the padding, and it would take this donor for silent.
+		if p.ID != v.Leader && p.Present(v.Now) && t.routes.Via(p.ID) == 0 && !fetchesFromHere {
 			sinks = append(sinks, p)
 		}
 	}

@@ -32,16 +32,28 @@ func madeUp(t *testing.T, r *Result, fault int, limit time.Duration) {
 	}
 }
 
-// B2343. Two followers miss 12 s of the log. Each of the other two has about 70 MB a second of its link to spare, so both must
-// give. Ten seconds later the leader and one of those go slow, and every commit needs the two that had been away.
-func TestAPairThatHasMendedIsBackInTimeForTheNext(t *testing.T) {
-	t.Parallel()
-	s := onLargeDisks("pairs-in-turn", 31*second, 2e9, 1300, 125e6)
+// pairsInTurn has two followers miss 12 s of the log. Each of the other two has 65 to 85 MB a second of its link to spare, so both must
+// give, and the busier needs about 9 s. After a gap the leader and one of those go slow, and every commit needs the two that had been away.
+func pairsInTurn(name string, stateBytes int, gap time.Duration) Scenario {
+	then := 15*second + gap
+	s := onLargeDisks(name, then+7*second, stateBytes, 1300, 125e6)
 	s.Faults = []Fault{
 		seated(A, 3*second, 12*second, Freeze, 0), seated(B, 3*second, 12*second, Quota, 0.05),
-		seated(L, 25*second, 6*second, Fsync, 300), seated(C, 25*second, 6*second, Fsync, 300),
+		seated(L, then, 7*second, Fsync, 300), seated(C, then, 7*second, Fsync, 300),
 	}
-	play(t, s, func(t *testing.T, r *Result) {
+	return s
+}
+
+// B2412. The clients are late for want of the two, so their catch-ups must not yield to the clients.
+func TestACatchUpThatCommitsWaitForIsHurried(t *testing.T) {
+	t.Parallel()
+	play(t, pairsInTurn("pairs-too-soon", 1e9, 7*second), recovers(5*second))
+}
+
+// B2343.
+func TestAPairThatHasMendedIsBackInTimeForTheNext(t *testing.T) {
+	t.Parallel()
+	play(t, pairsInTurn("pairs-in-turn", 2e9, 10*second), func(t *testing.T, r *Result) {
 		recovers(second)(t, r)
 		madeUp(t, r, 0, 10*second)
 		madeUp(t, r, 1, 10*second)
