@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -64,6 +66,16 @@ func TestCongestionKeepsTheExcessAtTheClient(t *testing.T) {
 		if c.revision() != 5000-failed || busy < lasted*99/100 || log.longest > 100*time.Millisecond {
 			t.Errorf("%d applied and %d failed; busy for %v of the overload's %v; the longest queue was %v",
 				c.revision(), failed, busy, lasted, log.longest)
+		}
+
+		// The log should be as busy while the backlog drains. Until it is, the second check keeps that from getting worse.
+		var idle error
+		busy, lasted = time.Duration(c.revision())*2*time.Millisecond, time.Since(began)
+		if busy < lasted*99/100 {
+			idle = fmt.Errorf("busy for %v of %v", busy, lasted)
+		}
+		if knownbug.Expect(t, "B1914", "busy for", idle); busy < lasted*88/100 {
+			t.Error(idle)
 		}
 	})
 }

@@ -56,3 +56,40 @@ Only Steadyhand's own clients failed, in their windows. Those runs cannot show w
 
 **The referee's `surge`** (round trips of 2 ms, links of 200 Mbit/s) ran once at `3a88f80e`, and is void: the host took 13 cores, and the machine stopped for 4 s. It failed 42,511 commands, lost no lease and changed no leader.
 One replica sent almost nothing to clients and kept passing over donors for the rest of the run, which is worth a look on a calm host.
+
+## A pace that follows the present
+
+The pace above took the overload's rate for the capacity, and so [failed a backlog after a fault](bugs/b2345-backlog-trickles.md). A client cannot tell a fault that has ended from a surge that has: in both, the marks stop and the answers are prompt.
+It must try. But p99 must be normal 2 s after a surge, and on a rationed disk every try that goes too far delays everybody. These were built, and run on surges of 1.5 times the capacity, one seed each.
+
+| Design | Links, 2,000 clients: failed; p99 normal after | Disks | Processors | B1914 across zones: failed |
+|---|---|---|---|--:|
+| The old pace | 15,430; 0.7 s | 0; 0.3 s | 82,260; 1.1 s | 1,780 |
+| [A rate that rises and falls by a ratio](data/backlog-pace-by-ratio.patch) | 11,310; 0.7 s | 0; **2.8 s** | 60,040; **5.0 s** | 1,270 |
+| The old shares of the present rate, with a threshold that adapts to noise | 12,010; 0.7 s | 0; **3.2 s** | 75,620; **4.4 s** | 930 |
+| [One unpaced trial](data/backlog-pace-by-trial.patch) of 400 ms, and then 0.6 of what it sent | 1,520; **4.3 s** | 0; 2.0 s | 33,800; **5.2 s** | **0** |
+
+The trial is the simplest, and fails by far the fewest calls. It lost because quiet clients' trials come in waves, each of which delays the next.
+
+The design that was kept has four parts.
+
+1. **The capacity is the present rate of answers, or a guess if that is more.** The guess is the backlog's size times a factor that grows exponentially from the last mark. It is harmless for 2 s, and decisive after 4.
+2. **A late answer shortens the run by how late it is,** and does not end it. A busy client always has some late answers, and so never had a run.
+3. **A backlog that has overrun the cluster keeps to 0.4 of its top rate,** until the guess outgrows that. Without this, p99 on the disks was normal in 2 s for none of six seeds, and with it for five.
+4. **The run adds a whole capacity in a second,** and not in a quarter. A quiet client's step is at least a call in every other round trip, since the slower rise alone raised B1914's failures from about 3,000 to 5,000.
+
+Meanwhile the scenario's disks stopped being stated to the replicas, and its load rose. These rows are from after that.
+
+| | The old pace | Kept |
+|---|---|---|
+| Disks, six seeds: p99 normal after | 0.4, 1.0, 3.3, 4.1, 4.2, 4.2 s | 0.6, 0.8, 1.6, 1.8, 1.9, 2.9 s |
+| Disks, six seeds: failed | 6,340 to 34,550; median 10,670 | 13,640 to 26,140; median 21,100 |
+| Links, 2,000 clients: failed | 19,890 | 17,060 |
+| B1914 across zones: failed | 3,990 | 3,000 |
+
+**Wrong guesses.**
+
+- A cap of three quarters of the overload's own rate, less the fresh calls, seemed the safe way round a ration. It failed calls that spare capacity could drain, and slowed a mended cluster's backlog to 7 s.
+- We took the time since the last mark for the time since the overload. On full disks, answers took 300 ms for 2 s with no mark at all, so the guess began early. The wait for a very late answer now counts for less.
+
+The lab's run with standbys at full load, whose calls also waited in the clients, was not repeated.

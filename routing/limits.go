@@ -18,13 +18,14 @@ const (
 	// A backlog's calls should be sent within drainWithin of their beginning, or sooner if their deadlines call for it.
 	// That leaves a call of the usual 5 s time for a few late answers to slow the pace.
 	drainWithin = 6 * staleAfter
-	// After a late answer, a backlog has leastShare of the rate at which its client was answered in the overload. Each
-	// promptRun prompt answers in a row add the whole of that rate. With 0.5 and 2, full links stayed full for 4 s.
-	leastShare = 0.125
-	promptRun  = 8
+	// While answers are late, a backlog has leastShare of the capacity. A run of paceRun prompt answers, which takes at least
+	// paceTime, adds the whole of it. See journal/backlog-pace.md.
 	// A hopeless backlog has one part in paceRun, and the cube of the run over paceRun. Saving a few more calls is not
 	// worth delaying the fresh ones. So it stays well under a limit that is still there, and soon leaves one that has gone.
-	paceRun = 32
+	leastShare = 0.125
+	paceRun    = 32
+	// A backlog that has overrun the cluster keeps to overrunShare of its top rate. A ration hides the excess for a while, so half is too much.
+	overrunShare = 0.4
 	// paceTime is how long a client remembers its rate of answers, that its queue is hopeless, and that fresh calls come.
 	paceTime = 2 * staleAfter
 )

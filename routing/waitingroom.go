@@ -68,17 +68,20 @@ func (r *waitingRoom[T]) isStale(now time.Duration) bool {
 // isStale is false for nil.
 func (t *Turn[T]) isStale(now time.Duration) bool { return t != nil && now-t.began >= staleAfter }
 
-// answered is told of each answer that comes while calls wait.
-func (r *waitingRoom[T]) answered(took time.Duration, congested, late bool, now time.Duration) {
-	r.latency = took
-	if congested {
+// answered is told of each answer that comes while calls wait. One that took longer than calm is late.
+func (r *waitingRoom[T]) answered(took time.Duration, congested bool, calm, now time.Duration) {
+	if r.latency = took; congested {
 		r.marked(now)
+		calm = 0
 	}
-	r.pace.answered(congested || late, now)
+	r.pace.answered(took, calm, now)
 }
 
 func (r *waitingRoom[T]) marked(now time.Duration) {
-	r.firstMarkAt, r.lastMarkAt = cmp.Or(r.firstMarkAt, now), now
+	if now-r.lastMarkAt >= staleAfter { // The pace has found the capacity. That is not an overload which goes on.
+		r.setAsideAt = now
+	}
+	r.firstMarkAt, r.lastMarkAt, r.pace.untroubled = cmp.Or(r.firstMarkAt, now), now, 0
 }
 
 // overloaded reports whether marks have gone on for too long to be the end of a stall. What a stall leaves
@@ -112,23 +115,24 @@ func (r *waitingRoom[T]) backlogDueAt() time.Duration {
 	return min(r.pace.dueAt(), max(r.newestAt+paceTime, r.backlog.first().sendBy(), r.hopelessUntil))
 }
 
-// backlogRate returns how many of its calls the backlog may send in a second.
+// backlogRate returns how many of its calls the backlog may send in a second. No figure from the overload enters into it,
+// since the cause of that may have been a fault which has since ended.
 //
-// It asks only for the even rate that empties it in time. Looking for more would mean going faster until an answer is
-// late, and a rationed disk or processor gives no warning before all are. How much of that rate it gets depends on how
-// many answers in a row have been prompt. A hopeless backlog has no such rate, and gets little until that run is long.
+// The backlog always has a small part of the capacity, and gets more as the run of prompt answers grows, up to the pace's limit. It asks
+// only for the even rate that empties it in time. A hopeless backlog has no such rate, and gets little until that run is long.
 func (r *waitingRoom[T]) backlogRate(now time.Duration) float64 {
-	capacity, run := r.pace.capacity, r.pace.run
+	guess := r.pace.guess(r.calls)
+	capacity, share := max(r.pace.answerRate(), guess), r.pace.run/paceRun
+	limit := max(cmp.Or(r.pace.limit, math.Inf(1)), 2*leastShare*guess)
 	if now < r.hopelessUntil {
-		share := run / paceRun
-		return capacity * (1.0/paceRun + share*share*share)
-	}
-	allowed := capacity * (leastShare + run/promptRun)
-	if now >= r.backlog.first().sendBy() {
-		return allowed
+		return capacity/paceRun + min(capacity*share*share*share, limit)
 	}
 	needed := float64(r.calls) / max(r.backlog.last().sendBy()-now, staleAfter).Seconds()
-	return min(max(needed, capacity*leastShare), allowed)
+	needed = max(needed, float64(r.peak)/drainWithin.Seconds()) // Its last calls do not dawdle.
+	// A quiet client's own rate would be too small a step, so the step is at least a call in every other round trip.
+	step := max(capacity, 1/(2*max(r.latency, minHedgeDelay)).Seconds())
+	least := capacity * leastShare
+	return max(min(needed, least+step*share, limit), least)
 }
 
 // sendBy returns when a call should have left the backlog.
@@ -155,53 +159,11 @@ func (r *waitingRoom[T]) reorder(unanswered int, now time.Duration) {
 	}
 	r.peak = max(r.peak, unanswered)
 	shrinking := r.peak-unanswered >= max(r.peak/shrinkPart, leastShrink)
-	if r.fresh.first().isStale(now) && (hopeless || shrinking) && r.overloaded() && (r.setAside || r.pace.run == 0) {
+	if r.fresh.first().isStale(now) && (hopeless || shrinking) && r.overloaded() && (r.setAside || r.pace.run < 1) {
 		r.backlog.takeAll(&r.fresh)
 		r.setAside, r.setAsideAt = true, now
-		r.pace.measure(now)
+		r.pace.begin(now)
 	}
-}
-
-// A pace is a token bucket for a backlog. Its measure of the
-// cluster's capacity is the rate at which this client was being answered when the backlog was set aside.
-type pace struct {
-	answers, span float64 // a count, and the seconds in which it was made; both decay over paceTime
-	answeredAt    time.Duration
-	capacity      float64 // calls a second
-	run           float64 // prompt answers in a row
-
-	rate, tokens float64
-	earnedAt     time.Duration
-}
-
-func (p *pace) answered(late bool, now time.Duration) {
-	elapsed := now - cmp.Or(p.answeredAt, now)
-	decay := math.Exp(-elapsed.Seconds() / paceTime.Seconds())
-	p.answers, p.span, p.answeredAt = p.answers*decay+1, p.span*decay+(1-decay)*paceTime.Seconds(), now
-	if late {
-		p.run = 0
-	} else {
-		p.run += min(elapsed.Seconds()/paceTime.Seconds()*paceRun, 1) // A busy client's many answers count no faster than time passes.
-	}
-}
-
-// measure takes the present rate of answers as the capacity, and empties the bucket.
-func (p *pace) measure(now time.Duration) {
-	p.capacity = max(p.answers, 1) / max(p.span, staleAfter.Seconds())
-	p.tokens, p.rate, p.earnedAt = 0, 0, now
-}
-
-// earn adds the tokens for the time that has passed, and sets a new rate. The bucket holds enough for a timer that is a little late.
-func (p *pace) earn(rate float64, now time.Duration) {
-	p.tokens = min(p.tokens+p.rate*(now-p.earnedAt).Seconds(), 1+p.rate*(minHedgeDelay/unitsPerDelay).Seconds())
-	p.rate, p.earnedAt = rate, now
-}
-
-func (p *pace) spend() { p.tokens = max(p.tokens-1, 0) }
-
-// dueAt returns when there will be a token. It is for after earn.
-func (p *pace) dueAt() time.Duration {
-	return p.earnedAt + time.Duration(math.Ceil(max(1-p.tokens, 0)/p.rate*float64(time.Second)))
 }
 
 // turns is a ring of waiting calls, oldest first. The zero value is empty.

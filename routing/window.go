@@ -172,7 +172,7 @@ func (w *Window[T]) Answered(t *Turn[T], congested bool, calm, now time.Duration
 		w.lasts = min(w.lasts, windowLasts)
 	}
 	if w.room.calls > 0 {
-		w.room.answered(took, congested, took > calm, now)
+		w.room.answered(took, congested, calm, now)
 	}
 	switch {
 	case congested:

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -100,6 +101,11 @@ type bottleneck struct {
 	inFlight []*queued
 	begun    []*queued // whose deadlines have not come
 
+	// These change the server, unless they are zero.
+	perCall time.Duration // how long it works on each call
+	jitter  float64       // the share of its answers that are late, though nothing queues
+	timeout time.Duration // the callers'
+
 	failed int
 	took   map[time.Duration]time.Duration // the longest wait for an answer, by the second in which the call began
 }
@@ -109,13 +115,13 @@ const bottleneckTimeout = 5 * time.Second
 func (b *bottleneck) begin() {
 	c := &queued{began: b.now}
 	b.begun = append(b.begun, c)
-	if b.window.Enter(&c.turn, c, b.now+bottleneckTimeout, b.now) {
+	if b.window.Enter(&c.turn, c, b.now+cmp.Or(b.timeout, bottleneckTimeout), b.now) {
 		b.send(c)
 	}
 }
 
 func (b *bottleneck) send(c *queued) {
-	b.freeAt = max(b.freeAt, b.now) + ms
+	b.freeAt = max(b.freeAt, b.now) + cmp.Or(b.perCall, ms)
 	c.answerAt, c.marked = b.freeAt+2*ms, b.freeAt-b.now > 50*ms
 	b.inFlight = append(b.inFlight, c)
 }
@@ -140,11 +146,15 @@ func (b *bottleneck) run(lasts time.Duration, rate float64, ended func()) {
 		for len(b.inFlight) > 0 && b.inFlight[0].answerAt <= b.now {
 			c := b.inFlight[0]
 			if b.inFlight = b.inFlight[1:]; c.turn.Inside() {
-				b.window.Answered(&c.turn, c.marked, 12*ms, b.now)
+				calm := 12 * ms
+				if b.jitter > 0 && rng.Float64() < b.jitter {
+					calm = 2 * ms
+				}
+				b.window.Answered(&c.turn, c.marked, calm, b.now)
 				end(c)
 			}
 		}
-		for len(b.begun) > 0 && b.begun[0].began+bottleneckTimeout <= b.now {
+		for len(b.begun) > 0 && b.begun[0].began+cmp.Or(b.timeout, bottleneckTimeout) <= b.now {
 			c := b.begun[0]
 			if b.begun = b.begun[1:]; c.turn.Inside() || c.turn.KeptOut() {
 				b.window.Leave(&c.turn, b.now)
@@ -213,5 +223,37 @@ func TestABacklogNearItsDeadlinesDoesNotKeepFreshCallsLate(t *testing.T) {
 				t.Errorf("after %v: a call that began %v later took %v", lasts, second-lasts, b.took[second])
 			}
 		}
+	}
+}
+
+// B2345. The server is slow for a spell, in which the calls pile up, and then has room for twenty thousand a second.
+func TestABacklogGoesAtThePaceOfAClusterThatHasMended(t *testing.T) {
+	for _, perCall := range []time.Duration{4 * ms, 16 * ms} {
+		for _, usualRate := range []float64{5, 50, 1500} {
+			for jitter, limit := range map[float64]time.Duration{0: 3500 * ms, 0.1: 8 * time.Second, 1: 8 * time.Second} {
+				b := bottleneck{perCall: perCall, jitter: jitter, timeout: 30 * time.Second}
+				b.run(8*time.Second, 1500, func() {})
+				backlog, mendedAt := b.window.room.calls, b.now
+				for b.perCall = ms / 20; b.window.room.calls > 0; {
+					b.run(100*ms, usualRate, func() {})
+				}
+				if took := b.now - mendedAt; took > limit || b.failed > 0 {
+					t.Errorf("after %v a call, with %v calls a second and %v of the answers late: a backlog of %d took %v, and %d calls failed",
+						perCall, usualRate, jitter, backlog, took, b.failed)
+				}
+			}
+		}
+	}
+}
+
+// B2345. Calls have been running out of time, so the backlog is set aside while the server is still slow.
+func TestMostOfAHopelessBacklogIsSavedOnceTheClusterHasMended(t *testing.T) {
+	b := bottleneck{perCall: 16 * ms}
+	b.run(8*time.Second, 1500, func() {})
+	backlog := b.window.room.calls
+	b.perCall, b.failed = ms/20, 0
+	b.run(10*time.Second, 50, func() {})
+	if b.failed > backlog/3 {
+		t.Errorf("%d calls failed, of a backlog of %d", b.failed, backlog)
 	}
 }

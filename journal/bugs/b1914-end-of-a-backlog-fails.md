@@ -1,13 +1,15 @@
 # B1914: the end of a backlog fails after a surge on full links
 
-**Open.** After a surge of 5 s, a few commands in ten thousand fail, where none did while a backlog went in order.
-That is in the test's 9 s, which end before the backlog's last deadlines. In the test's first form, with 12 s and the usual number of keys, 2,860 and 3,850 failed. Which of the two makes the difference was not tried.
+**Open.** After a surge of 5 s, about 3,000 commands of 500,000 fail across zones, and 5,900 in a rack. Almost none did while a backlog went in order.
 
 **Cause.** A client sends fresh calls first, so that p99 is normal within 2 s. [Both orders were built](../backlogs.md#two-seconds-or-no-failure), and neither meets both targets.
 
 [A new pace](../backlog-pace.md#what-stays-open) did not mend it: no variant that failed none also met the 2 s.
 
-**Test.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` required that none fail, and was then changed to allow one in a thousand. It now expects the first to be missed across zones, and keeps the second as a guard.
+[Nor did a third](../backlog-pace.md#a-pace-that-follows-the-present). One of its variants failed none here, but left p99 high for over 4 s after a larger surge.
+
+**Tests.** `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` had been shortened to end before the backlog's deadlines. It has its first form again, and expects both cases to miss it. A bound of one failure in 70 keeps them from getting worse.
+`client.TestCongestionKeepsTheExcessAtTheClient` judges the drain again too. The log should be busy for 99% of the time, and is for 90%, which is also expected to fail.
 
 ## B1915
 
