@@ -47,11 +47,11 @@ One seed each, for 180 s, beside 2,000 small commands a second with leases of 8 
 
 | One client floods | Others' failures, before | After | Their slowest call, after | The flood's MB/s, before; after |
 |---|--:|--:|--:|---|
-| Three replicas, 600 MB on 4.2 GB at 50 MB/s | 60,800 | 0 | 50 ms | 28; 27 |
-| One, 1 GB on 5.2 GB at 125 MB/s | 32,800 | 0 | 72 ms | 63; 56 |
-| The same on 8.4 GB, reading the past every 20 s | 26,400 | 0 | 72 ms | 74; 56 |
+| Three replicas, 600 MB on 4.2 GB at 50 MB/s | 60,800 | 0 | 200 ms | 28; 28 |
+| One, 1 GB on 5.2 GB at 125 MB/s | 32,800 | 0 | 100 ms | 63; 56 |
+| The same on 8.4 GB, reading the past every 20 s | 26,400 | 0 | 100 ms | 74; 56 |
 | The same on 13.6 GB, with no rate stated | 13,200 | 0 | 100 ms | 85; 98 |
-| One, with `ignore_value`, 100 MB on 3.1 GB | 3,800 | 0 | 6 ms | 755; 103 |
+| One, with `ignore_value`, 100 MB on 3.1 GB | 3,800 | 0 | 18 ms | 755; 104 |
 
 | A steady writer | Seconds slowed, before | With the loop alone | With fixed ends too |
 |---|--:|--:|--:|
@@ -59,7 +59,9 @@ One seed each, for 180 s, beside 2,000 small commands a second with leases of 8 
 | Skewed, 62 MB/s on 2.1 GB, 12.9 GB at 125, for 300 s | 26, with a stop | 13 | 0 or 1 |
 | Even, 250 MB, 2.1 GB at 45 | not run | 44 at 18 MB/s | 0 or 1 at 20 MB/s |
 
-On three real replicas with that last load, about 24,000 calls had failed. With the loop alone 1,260 of 255,423 did, and with fixed ends none of 255,801. Those are single runs on a busy machine.
+On three real replicas with that last load, about 24,000 calls had failed. With the loop alone 1,260 of 255,423 did, and with fixed ends none of 255,801. Five took it through one read of the past and two restarts, with no wrong answer and no lost lease. Those are single runs on a busy machine.
+
+On disks of 25 MB/s whose rate was not stated, a flood failed no call, but changed the leader 13 times in 240 s. Each time, the leader's syncs were slower than its peers'. The test uses 45 MB/s, and judges changes of leader only where the rate is stated.
 
 ## The tests that had been eased
 
@@ -70,6 +72,7 @@ On three real replicas with that last load, about 24,000 calls had failed. With 
 
 ## What it costs
 
+- [B2520](bugs/b2520-advance-never-lapsed.md) came from the first version.
 - With a stated rate, writes never take more than five sixths of it, but for a burst of one second's worth.
 - A fixed file may borrow an eighth of the memory budget, which it shares with copies.
 - A fixed file uses nearly all the room. A transaction that reads the past then voids it, and the writers have a twentieth to a fifth of the disk until a whole base is written, about 15 s for 1 GB.
