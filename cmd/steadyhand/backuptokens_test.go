@@ -37,6 +37,7 @@ func TestAnUpgradeFromVersionThreeVoidsTheTokensOfBackupsAndClientsLogInAgainUnn
 	must(t, err)
 	t.Cleanup(relay.Close)
 	must(t, relay.WaitServing(ctx))
+	must(t, relay.Install(ctx, localtest.Binary(t)))
 	var checks []func()
 	for _, open := range []func(clientv3.Config) (*clientv3.Client, error){client.New, clientv3.New} {
 		for _, endpoints := range [][]string{c.Endpoints(), {relay.Endpoint()}} {

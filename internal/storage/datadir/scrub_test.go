@@ -3,6 +3,7 @@ package datadir
 import (
 	"io"
 	"slices"
+	"sync"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -155,5 +156,24 @@ func TestNoRecordGoesToAFileThatIsKnownToBeMissing(t *testing.T) {
 		if got, err := Read(mem, self, &machine{}); err != nil || len(got.Damage) > 0 {
 			t.Fatalf("after entry %d a restart finds %q, %v", last+1, got.Damage, err)
 		}
+	}
+}
+
+// B2481.
+func TestARoundMayBeginWhileTheLogIsResumed(t *testing.T) {
+	for range 50 {
+		mem := vfs.NewMem()
+		first, _ := open(t, mem)
+		commitEntries(t, first, 0, 30)
+		must(t, first.Close(), mem.Remove(identityName)) // Damage postpones the resumption until the first write.
+		s, _ := open(t, mem)
+		var round sync.WaitGroup
+		round.Go(func() {
+			if damage := scrubRound(s.NewScrubber()); damage != "" {
+				t.Error(damage)
+			}
+		})
+		commitEntries(t, s, 30, 31)
+		round.Wait()
 	}
 }

@@ -24,6 +24,8 @@ type Scrubber struct {
 
 // NewScrubber returns a Scrubber of the segments that a checkpoint at index covered does not make needless.
 func (l *Log) NewScrubber(covered uint64) *Scrubber {
+	l.filing.Lock() // A postponed Resume may be listing the segments.
+	defer l.filing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first := 0
@@ -104,6 +106,9 @@ func (s *Scrubber) checkReady() (found string) {
 	l := s.log
 	l.filing.Lock()
 	defer l.filing.Unlock()
+	if !l.resumed {
+		return ""
+	}
 	l.mu.Lock()
 	next := l.ready
 	l.mu.Unlock()
