@@ -152,6 +152,7 @@ func (p *Poll) silenceBeside(n *Notice, endpoints []string) *silence {
 	s := &silence{cluster: n, endpoints: slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool {
 		return n.ClusterId == 0 || p.heard[endpoint].GetClusterId() != 0 || p.advertiserOf(endpoint, endpoints) != nil
 	})}
+	s.answered = slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool { return p.heard[endpoint].GetClusterId() == 0 })
 	for _, endpoint := range endpoints {
 		s.hear(endpoint, p.heard[endpoint])
 	}

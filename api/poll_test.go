@@ -161,6 +161,7 @@ func TestAPollDoubtsAClusterThatKnowsFewOfTheEndpoints(t *testing.T) {
 	}{
 		"one member of two":         {two, memberAt(1, "a"), true},
 		"one member of three":       {three, memberAt(1, "a", "x", "y"), true},
+		"two members, two relays":   {[]string{"a", "b", "c", "d"}, memberAt(1, "a", "b"), false}, // B2517
 		"one member has left":       {three, memberAt(1, "a", "b"), false},
 		"names are not advertised":  {three, memberAt(1, "x", "y", "z"), false},
 		"relays, which list nobody": {three, memberAt(1), false},
@@ -201,5 +202,16 @@ func TestAPollGoesOnHearingTheEndpointsThatWereSilent(t *testing.T) {
 		if p.Decide(endpoints[:1], 1, time.Unix(1000, 0)); p.Open() {
 			t.Errorf("%s: without that endpoint, the conflict is %v", name, p.Conflict())
 		}
+	}
+}
+
+// B2517. The list has a live relay, three dead ones, and a member to fall back on.
+func TestAMemberThatReturnsRaisesNoDoubt(t *testing.T) {
+	endpoints := []string{"relay", "member", "c", "d", "e"}
+	var p Poll
+	settle(&p, endpoints, memberAt(1))
+	p.Hear("member", memberAt(1, "member"), time.Unix(100, 0))
+	if p.Decide(endpoints, len(endpoints), time.Unix(100, 0)); p.Open() {
+		t.Error(p.Conflict())
 	}
 }

@@ -17,14 +17,15 @@ var ErrEndpointsInDoubt = status.Error(codes.FailedPrecondition,
 // Each may be a dead relay, or a member that has left. But it may also be of the client's own cluster, and the one that has
 // answered a stranger. So they are evidence in two ways:
 //
-//   - The list names a member as its cluster advertises it, and yet half of the list or more is unknown to that cluster.
-//     A list of relays, of balancers or of names that are not advertised shows nothing, and so waits for no dead endpoint.
+//   - The cluster advertises every endpoint that has answered, and yet it knows only one of the list, or under half.
+//     A list that has a live relay, balancer or name that is not advertised shows nothing, and so waits for no dead endpoint.
 //   - One of them answers after all, for an unrelated cluster that has a leader.
 type silence struct {
-	cluster   *Notice  // any of its notices
-	endpoints []string // that have not yet answered for it
-	member    string   // an endpoint that has answered for it, and that it advertises
-	rival     string   // one of the endpoints, whose latest answer was for an unrelated cluster
+	cluster    *Notice  // any of its notices
+	endpoints  []string // that have not yet answered for it
+	answered   []string // the others that had, when it was first heard; nil once a silent one has
+	advertised bool     // it advertises all of those
+	rival      string   // one of the endpoints, whose latest answer was for an unrelated cluster
 }
 
 // hear takes any endpoint's notice.
@@ -34,10 +35,11 @@ func (s *silence) hear(endpoint string, n *Notice) {
 	switch {
 	case n.GetClusterId() == 0:
 	case related || !s.cluster.isOfOtherCluster(n):
-		s.endpoints = slices.DeleteFunc(s.endpoints, func(silent string) bool { return silent == endpoint || n.advertises(silent) })
-		if n.advertises(endpoint) {
-			s.member = endpoint
+		if slices.Contains(s.endpoints, endpoint) {
+			s.answered = nil
 		}
+		s.endpoints = slices.DeleteFunc(s.endpoints, func(silent string) bool { return silent == endpoint || n.advertises(silent) })
+		s.advertised = s.advertised || !slices.ContainsFunc(s.answered, func(answered string) bool { return !n.advertises(answered) })
 	case n.isLed() && slices.Contains(s.endpoints, endpoint):
 		s.rival = endpoint
 	}
@@ -46,12 +48,14 @@ func (s *silence) hear(endpoint string, n *Notice) {
 // objection returns why the cluster must not be used by a client that now has these endpoints, or nil.
 func (s *silence) objection(endpoints []string) error {
 	s.endpoints = slices.DeleteFunc(s.endpoints, func(silent string) bool { return !slices.Contains(endpoints, silent) })
+	silent, known := len(s.endpoints), len(endpoints)-len(s.endpoints)
 	switch {
 	case slices.Contains(s.endpoints, s.rival):
 		return fmt.Errorf("%w; %s has answered late, for another cluster than the one that has had all calls so far; "+
 			"correct the endpoints, and make a new client or restart the relay", ErrEndpointsDisagree, s.rival)
-	case s.member != "" && 2*len(s.endpoints) >= len(endpoints):
-		return fmt.Errorf("%w; remove %s if that is a stranger, or else %s", ErrEndpointsInDoubt, s.member, strings.Join(s.endpoints, " and "))
+	case s.advertised && len(s.answered) > 0 && (silent > known || silent == 1 && known == 1):
+		return fmt.Errorf("%w; remove %s if that is a stranger, or else %s",
+			ErrEndpointsInDoubt, strings.Join(s.answered, " and "), strings.Join(s.endpoints, " and "))
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ That is so only for a list that the cluster does not advertise at all. It also o
 
 **Fix.** `api.silence` keeps the endpoints that have never answered, and that the answering cluster does not advertise.
 
-- If that cluster advertises an endpoint that has answered, the list was written in advertised addresses. If half of it or more is then unknown to the cluster, the cluster is not used. After 1 s calls fail with `api.ErrEndpointsInDoubt`, which names both sides, and a relay does not serve. That ends when one of the silent endpoints answers.
+- If that cluster advertises every endpoint that has answered, the list was written in advertised addresses. If the cluster then knows only one of the list, or under half, the cluster is not used. After 1 s calls fail with `api.ErrEndpointsInDoubt`, which names both sides, and a relay does not serve. That ends when one of the silent endpoints answers.
 - Otherwise the cluster is used, and those endpoints are dialled every 5 to 8 s. If one answers for an unrelated cluster that has a leader, the client closes its connections and fails every call, until that endpoint is taken off its list.
 
 With authentication on, the members come only with a login, so the first rule is applied then.
@@ -21,3 +21,13 @@ With authentication on, the members come only with a login, so the first rule is
 If that address is later given to another cluster, the client stops, as a new one would.
 
 **Tests.** `wholenode.TestNobodyBeginsWithAClusterThatKnowsFewOfItsEndpoints` and `client.TestAClientDoesNotStayWithAStrangerOnceItsOwnClusterAnswers` fail without the fix. `wholenode.TestANewClientOfRelaysDoesNotWaitForADeadOne` guards the right list, and two tests in `api` have the cases.
+
+## B2517
+
+**Found by** an independent attempt to break this fix, with lists that mix relays and members. A working client failed every call once a listed member *returned*, since that made its dead relays evidence. And a new client of two relays and two members was refused while both relays were down.
+
+**Fix.** Only the endpoints that had answered at the start can be such evidence, and only if the cluster advertises them all. One that answers late for the same cluster ends the doubt for good. Exactly half is doubted only in a list of two.
+
+**What is left.** A new client is still refused while all its relays are down, if they outnumber its members, or if it has one of each. It has then received just what the client of a stranger has.
+
+**Tests.** `api.TestAMemberThatReturnsRaisesNoDoubt`, and a case of `api.TestAPollDoubtsAClusterThatKnowsFewOfTheEndpoints`.
