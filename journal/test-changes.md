@@ -765,3 +765,66 @@ They cover "Fresh seeds" and the two sections above. **Two checks are looser, an
 The lease clock moves in ticks of 500 ms, so a lease is dated from the tick before its grant, and promise 6 says that the answer can differ from etcd's by a second.
 The test now allows that second. **It is looser by that much, and the change had no second reader.** The cause is from reading, and was not reproduced.
 `store.TestALeaseLastsAsLongAsTimeToLiveSays` still pins the value by the lease clock, from both sides.
+
+## Changes since 0.6.0
+
+These verdicts are model-labelled, by a reader that wrote none of the changes. They come from reading, and it ran none of the tests.
+It read every removed or altered line in a test, the harness, a planted bug, a lab scenario or `scripts/runtests`, from `6af32f7c` to `34def810`. New tests are judged only if they were eased while they were written.
+
+### Looser
+
+| Test | How | What would make it as strict |
+|---|---|---|
+| `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | Its guard went from one failed command in 1,000 to one in 70, as the run went back from 9 s to 12 s. **The short form was failing when it was dropped.** The long form failed at most 3,850 commands in 0.6.0, and now fails about 5,900 in a rack, which the guard lets pass. | Keep the short form and its guard beside the long one, and hold the long one to 3,850. |
+| `scenario.TestOneHeavyWriterIsSlowedAndStopsNobody`, which is new | It allows one change of leader if the disk's rate is stated, and any number if not. Its five replicas with no stated rate got disks of 45 MB/s, after 25 MB/s had given 13 changes of leader. | Keep the case of 25 MB/s as an expected failure, and bound the changes in the others. |
+| `steadyhand.TestAnUpgradeFromVersionThreeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed` | A full stop rightly replaces the finalize. But its relay now runs 0.5.0, so the present relay is not tested. | Install the present program in the relay. |
+| `background.TestACopyOutrunsWritesThatComeInBursts` and `TestRates` | Their bounds are the same, but the set-up now tells a catch-up what it needs. The donor works that out, and its test has no bursts, and takes the factor of 1.5 from the code. | Give the donor's test bursts, and the factor as a number. |
+| `steadyhand.TestBeforeTheUpgradeIsFinalizedNoWaiterJoinsAgainAfterADelete` is gone | No cluster serves at version 3 now, but a withdrawal from then can outlast a full stop. The test of that deletes nothing, and does not check that the line stays empty. | Add those steps to `TestAWithdrawalFromBeforeVersionFourIsNotTakenForAnExpiredSession`. |
+
+### The checks that 0.6.0 had eased
+
+| Check | Restored? | Now |
+|---|---|---|
+| No failed commands when links are full | **Partly** | The run has its 12 s and its keys again. Both cases are expected failures ([B1914](bugs/b1914-end-of-a-backlog-fails.md)), and the guard is looser, as above. |
+| Allocations for each put | **Partly** | The limit was 1, then 2, and is 1.5. A put's record at its frontend takes one. |
+| The drain in `client.TestCongestionKeepsTheExcessAtTheClient` | Yes, as a bound | The log must be busy for 88% of the time. The first limit, 99%, is back as an expected failure. |
+| The lab's limits for `standbys` | Yes, as a limit | The healthy p99 may be 28 ms, which also caps the multiples of it. **It was last measured at 32 to 42 ms,** so the scenario should fail. CI does not run it. |
+| Late expiries and serializable reads in `wholenode.TestSeeds` | Yes | The read covers a range again. Only a lease of etcd's client gets a flat 5 s, and only during or soon after a fault. |
+| Fresh seeds of whole nodes | Yes | There are 20 again. |
+| A lease's remaining time, in the differential test | Yes | It may count its age and 500 ms as used, rounded up. |
+| A compacted watch, in the same | Yes | A verdict or a cut excuses it only while that lasts, and for 10 s more. |
+| A login's error, in `differential.TestAuth` | Yes | Only etcd's side is masked. |
+| Scarce disks in the tests of overload | Yes | The capacity is 23,000, and no rate is stated. |
+| A checkpoint's least rates | Yes | They are 120 and 100 MB/s under pressing demand, and 30 on a disk with little to spare. |
+| The simulator's excuse for a very old disk | Yes | Only a removed member is excused, and the seed that had failed is an ordinary test. |
+| A catch-up after a long partition, and from a follower that failed and then leads | Yes | Both stories are back, and judge the time of a whole fetch. |
+| A moved member's stray process after a full stop | Yes | `sim.TestAMoveIsNotForgottenInAFullStop` has restarts and reboots, with and without a finalize. |
+| Answers stop waiting once a link mends | Yes | The condition is back, word for word. |
+
+### Outcomes that a fix changed on purpose
+
+| Test | Change |
+|---|---|
+| The tests of `init` in `node` and `steadyhand` | A lone container and two founders now need `init` ([B2301](bugs/b2301-emptied-minority-founds.md)). A sole founder is given `existing` before it grows, and before it rejoins. The faults still use its first flags. |
+| `sim.TestAVotersDiskBeyondTheMarksIsRefusedForWhatItIs` | It required the refusal that was [B2353](bugs/b2353-long-absent-member-refused.md). `TestAMemberCatchesUpHoweverMuchItHasMissed` requires a catch-up in that story, and in five more. |
+| `catchup.TestACopyBeginsOnlyWhenEveryHealthyPeerHasRefusedItsLog` | The leader is asked too ([B2344](bugs/b2344-log-refused.md)). The order is still exact. |
+| `linkowner.TestACatchUpGetsItsDemandUpToHalfOfAFullLink` | A demand replaces the ramp of 30 s ([B2343](bugs/b2343-slow-catch-up.md)). It keeps the old bounds, and adds more. |
+| `watch.TestALaneThatLosesItsPlaceDemotesAFleetInSlices` | A watch whose previous value was trimmed must end ([B2304](bugs/b2304-large-delete-drops-previous.md)). One that wants no such value must get both puts. |
+| `steadyhand.TestOnlyRootAcceptsRisk` | A user's password no longer logs in at a waiting replica ([B2335](bugs/b2335-old-password-logs-in.md)). The denial is checked with her certificate instead. |
+| `relay.TestARelayLeavesAForgottenMemberAndTellsItsClients` | Its list of endpoints is now refused ([B2303](bugs/b2303-settling-on-a-stranger.md)), so it names the member by an alias. The checks are the same, but no longer cover the advertised name. |
+| `console.TestTheTimelineTellsEachChangeOnce` | The first line no longer reads like an election. |
+| The tests of upgrades, rolls and greetings | They roll from 0.6.0 and version 4, and reach 0.5.0's data by a full stop. The checks of serving at version 3, for standbys, zones and locks, went with that code. |
+
+### Stricter, or as strict
+
+| Test | Verdict |
+|---|---|
+| `sim.TestAnAcceptedRiskOutlastsASilenceJustAfterItsElection`, and `forward`'s denied write | Stricter: two expected failures are assertions. The scripted peer marks its answer as conclusive, as a real one does. |
+| `watch`'s property test | Stricter: only a client's compaction excuses a missing previous value. |
+| `datadir.TestARoundFindsWhatARestartWouldAndABaseMendsIt` | Stricter: it damages the unopened segment too. |
+| `store.TestAShortJumpPassesTheSourceAndEveryEarlierMove` | Stricter: 600,000 writes a second, where it had 60,000. |
+| The recorded archives and folders, a backup's version in a roll, and the code of a relay's refusal | Stricter: they add 0.6.0's data, or a check. |
+| `store.TestTheLogMakesUpForALeanExport` and `TestUsageEqualsARecount` | As strict in each run. About half of the runs now go to the new kind of export, or to version 5. |
+| `checkpointer/room_test.go` | As strict. The set-up gives the log's rate and a chunk's progress, and the cases are the same. |
+| Five planted bugs | The same bugs, on lines that have changed. |
+| The harness's new settings, the lab's `init` for two founders, renames and split helpers | As strict. The new settings are off by default. |
