@@ -10,6 +10,7 @@
 The test through a relay at first passed without the fix. The relay hedged each waiting put, so it counted two or three times, and a user who made one put at a time was refused. A relay now sends no hedge until the wait is over.
 
 Each user has a second schedule, whose savings have no limit. For 1 s after a replica hears a peer that was silent for over 250 ms, or finds such a gap in its own steps, it goes by that one, back to the start of the silence.
+At first a new schedule had those savings too. A rate of 100 that was set just after a partition then let 1,819 calls through in 10 s.
 
 **What was not chosen.** A time in each report would mend only half. The calls that waited in the paused replica's sockets also come at once, and it then reports them to the others, or sends their clients there.
 

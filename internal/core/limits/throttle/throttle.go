@@ -123,12 +123,12 @@ func (t *Throttle) Take(v View, c *service.Call, kind store.Kind, bytes int) (ke
 // Refused, it would leave the replica to go by an old state. A client's own command has the credential that named its user.
 func isBarrier(c *api.Command) bool { return c.Op == api.Op_OP_AUTH_STATUS && len(c.Credential) == 0 }
 
-// scheduleOf returns a user's schedule, or a new one with full savings.
+// scheduleOf returns a user's schedule, or a new one. That has an idle user's savings, and none from a pause before it.
 func (t *Throttle) scheduleOf(q quota.Quota, now time.Duration) schedule {
 	if s := t.schedules[q.User]; s.rate == q.Rate {
 		return s
 	}
-	return schedule{rate: q.Rate, paidAt: now - burst, everPaidAt: t.pausedSince(now) - burst}
+	return schedule{rate: q.Rate, paidAt: now - burst, everPaidAt: now - burst}
 }
 
 // after returns what a user's schedule would be after more calls, and when the last of them may run.

@@ -205,6 +205,14 @@ func TestAfterAPauseAUserMaySpendOnlyWhatItLeftUnused(t *testing.T) {
 	}
 }
 
+func TestANewRateHasNoSavingsFromAnEarlierPause(t *testing.T) {
+	th, v := New(1<<20), viewOf(quota.Quota{User: "a", Rate: rate})
+	th.NoteSilence(v.Now-time.Minute, v.Now)
+	if passed, _, _ := offer(th, v, "a", api.Op_OP_PUT, 10*rate); passed != rate {
+		t.Errorf("%d calls passed at once", passed)
+	}
+}
+
 // B2364.
 func TestAClaimToBeAStepGetsNoMoreThanALockWould(t *testing.T) {
 	key := []byte("l/7")
