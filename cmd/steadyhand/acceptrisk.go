@@ -26,8 +26,8 @@ const (
 
 	riskWarning = `Acknowledged writes may be lost for good: those whose only remaining copies are on the missing
 members or on learners, which takes a voter present whose disk is old, empty or damaged. A lock
-may then have two holders. The revision jumps, so new fencing tokens are above all earlier ones,
-and every watch ends with an error.
+may then have two holders. The revision jumps, so new fencing tokens are above all earlier ones
+if the clocks are right, and every watch ends with an error.
 
 A missing member that returns with writes that the others lack keeps them, and stays out of
 service. Empty the data folder of such a member, once you have kept a copy. Do the same with

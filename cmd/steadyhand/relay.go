@@ -65,7 +65,7 @@ With --sidecar it runs on a worker's own machine, as that worker's only endpoint
 	f.StringVar(&cfg.Name, "name", "", "what status and the console call this relay (default: its host's name and its first port)")
 	f.Var((*zoneFlag)(&upstream.Zone), "zone", "the zone that this relay is in, whose replicas it prefers and whose clients prefer it (default: $ETCD_ZONE)")
 	f.StringVar(&files.TrustedCAFile, "cacert", "", "verify the replicas' certificates with this CA bundle")
-	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it")
+	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it only if this relay may speak for any user")
 	f.StringVar(&files.KeyFile, "key", "", "the key of --cert")
 	f.BoolVar(&upstream.LendCertificate, "lend-cert", false, "let local clients that bring no credential act as the user whom --cert names")
 	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:23790"}, "where to listen for clients, such as unix:///run/steadyhand-sidecar/socket")

@@ -33,7 +33,8 @@ on, it needs a user: give --user, or a --cert that names one.
 LAG is in log entries. CALLS/S, P99 and FSYNC (also a p99) cover the last second.
 
 The exit code is 0 if every endpoint answered, every member is serving, there is a leader, all
-have one history, and no member or relay is judged slow. Otherwise it is 1. With --watch it is 0 once
+have one history, no member or relay is judged slow, and none reports a trouble, such as an alarm,
+a damaged file, a small disk, or a late backup or archive. Otherwise it is 1. With --watch it is 0 once
 interrupted. Give every member's endpoint: one that is cut off may be serving a history of its own.
 
 After an incident, --last-minute shows what each replica or relay remembers of it, with the stages of
