@@ -876,7 +876,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2346](bugs/b2346-raw-call-under-the-routing-lock.md): a hold of the kernel's routing lock froze a replica.
 - [B2410](bugs/b2410-stream-that-raft-ignores.md): after a pause, a replica could fetch all that it lacked in vain.
 - [B2411](bugs/b2411-copy-passes-the-stated-rate.md): a copy was written faster than the disk's stated rate.
-- [B2412](bugs/b2412-catch-up-yields-to-those-who-wait-for-it.md): a catch-up yielded to the clients that were waiting for it.
+- [B2413](bugs/b2413-laggard-amid-bulk-writes.md): a laggard does not catch up while writes take half of every link. It is open.
 - [B2140](bugs/b2140-forgotten-stream.md): a copy stalled for good once its donor had forgotten the stream.
 - [B2105](bugs/b2105-timeout-in-a-sockets-words.md): an inspection's timeout could be reported in the socket's words.
 - [B1870](bugs/b1870-stopped-relay-keeps-a-join.md): a relay that stopped never answered a lock's join.

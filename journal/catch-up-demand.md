@@ -17,7 +17,6 @@ The other two were the receiver's credit, and a pace for replicas that are still
 - A read of the log is charged for what it took from the disk, by the kernel's count. Recent log is usually cached, and is then free.
 - Each laggard reports its donor. Of two that ask the same one, the one with the higher ID moves to a follower that is free.
 - The pace for slow replicas now applies to every receiver, above the demand.
-- While commits wait for a laggard, what is left is due in 2 s ([B2412](bugs/b2412-catch-up-yields-to-those-who-wait-for-it.md)).
 - Each piece says how fast the receiver's lack grows. A receiver that takes in less than that for ten seconds says so in its status.
 
 ## What the simulator showed
@@ -71,8 +70,20 @@ Each was found by reading one run second by second. Only the first and the last 
 - **A test of a link sent padding ahead of the pieces.** The laggard left three donors in a second as silent, and ended at the leader. A donor now sends its own receivers no padding.
 - **The leader logged a rejoin entry every 100 ms** for a process that had yet to fetch the first. On a link of 2 kB/s those took half of it. `TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries` had passed in its last second, and failed once every message grew by 15 bytes. It now needs 23 s of its 30.
 
+## A hurry that gained nothing
+
+Every brake yields when clients are late, and the demand follows the writes. So when a second pair of faults makes commits wait for a laggard, its catch-up seemed to be slowest just when it is the only cure.
+[A patch](data/catch-up-hurried.patch) made what is left due in 2 s whenever too few voters were both well and level. It was taken out again, since the links and the laggard's own disk are then the limit:
+
+| The second pair comes | Without | With |
+|---|---|---|
+| 4 s after the first has mended, on links of 1 Gbit/s: failed commands, two seeds | 2,100 and 650 | 350 and 1,150 |
+| 1 s after, on wide links: recovery, three seeds | 3.1, 2.6 and 2.4 s | 2.7, 2.6 and 2.4 s |
+
+So on links of 1 Gbit/s, a second pair that comes before the first is level can still fail commands. Four of the five replicas are then slow or behind.
+
 ## Not done
 
-- **A laggard has one donor at a time.** On links of 1 Gbit/s, that makes up 12 s in 7 to 10. Three donors together could do it in 4, but the fetcher is built around one stream.
+- **A laggard has one donor at a time.** On links of 1 Gbit/s, that makes up 12 s in 7 to 10. Three donors together could do it in 4, but the fetcher is built around one stream. With heavier writes it never ends ([B2413](bugs/b2413-laggard-amid-bulk-writes.md)).
 - **Trials remain,** beside the ranking and the race. They also move a copy to a faster donor, and pass over one that gives whole pieces too seldom.
 - **A demand of three times the log** would make up any fault in half of its time. As a floor it would go before clients' answers, so it was not tried.

@@ -54,8 +54,6 @@ func (s donorSource) LendsBytes() int64 {
 
 func (s donorSource) LogBytesAfter(index uint64) int64 { return s.r.archive.BytesAfter(index) }
 
-func (s donorSource) QuorumWaits() bool { return lacksSoundQuorum(s.r.view()) }
-
 func (s donorSource) Applied() (index uint64, sound bool) {
 	return s.r.applied(), !s.r.fetcher.importing() && !s.r.diverged && !s.r.rejoin.AwaitsEpoch(s.r.view())
 }

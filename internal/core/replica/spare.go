@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
@@ -26,15 +25,4 @@ func (r *Replica) paceDonor() {
 	}
 	crowded := r.monitor.Link().Queues && r.health.UsualQueueing(r.now) > crowdedFrom
 	r.due(r.donor.Pace(crowded, r.now))
-}
-
-// lacksSoundQuorum reports whether too few voters are both well and level for a commit to do without the others.
-func lacksSoundQuorum(v group.View) bool {
-	sound := v.CountVoters(func(p *group.Peer) bool {
-		return !v.Health.Slow(p.ID) && p.Report.Donor == 0 && !p.Report.Importing
-	})
-	if !v.Health.Slow(v.ID()) {
-		sound += v.OwnVote()
-	}
-	return sound < v.Quorum()
 }

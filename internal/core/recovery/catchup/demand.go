@@ -15,8 +15,7 @@ import (
 const (
 	// outrun is how much faster than the writes a catch-up must go. What a receiver missed is then made up in twice that time at most.
 	outrun = 1.5
-	// On top of that, the demand would send what is left in drainsIn, unless commits wait for it.
-	// For a state of 2 GB, that takes a quarter of a cloud's least disk or link.
+	// On top of that, the demand would send what is left in drainsIn. For a state of 2 GB, that takes a quarter of a cloud's least disk or link.
 	drainsIn = time.Minute
 )
 
@@ -68,11 +67,7 @@ func (d *Donor) Demand(now time.Duration) (bytesASecond float64) {
 		if s.state {
 			left = max(d.source.StateBytes()-s.spent, 0)
 		}
-		within := drainsIn
-		if !s.to.Standby && d.source.QuorumWaits() { // Clients are then late for want of this replica, so to spare them would prolong that.
-			within = longStall
-		}
-		bytesASecond += outrun*g.of(s) + float64(left)/within.Seconds()
+		bytesASecond += outrun*g.of(s) + float64(left)/drainsIn.Seconds()
 	}
 	return bytesASecond
 }

@@ -33,8 +33,6 @@ type Source interface {
 	StateBytes() int64
 	// LogBytesAfter is about the size of the applied entries after an index.
 	LogBytesAfter(index uint64) int64
-	// QuorumWaits reports whether commits need a voter that is slow, or is catching up.
-	QuorumWaits() bool
 	// LendsBytes is how much memory peers' catch-ups may hold.
 	LendsBytes() int64
 	Again()

@@ -16,7 +16,6 @@ func (endlessLog) MayWork() bool              { return true }
 func (endlessLog) Spend(int)                  {}
 func (endlessLog) Term() uint64               { return 1 }
 func (endlessLog) LogBytesAfter(uint64) int64 { return 60e6 }
-func (endlessLog) QuorumWaits() bool          { return false }
 func (endlessLog) Again()                     {}
 
 func (endlessLog) Entries(uint64, int) ([]*wire.LogEntry, uint64, bool) {

@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // onLargeDisks has the main job's load in zones, on large disks of a stated 125 MB a second. A third of the commands are puts, so
@@ -44,10 +47,12 @@ func pairsInTurn(name string, stateBytes int, gap time.Duration) Scenario {
 	return s
 }
 
-// B2412. The clients are late for want of the two, so their catch-ups must not yield to the clients.
-func TestACatchUpThatCommitsWaitForIsHurried(t *testing.T) {
+// Commits wait until the two are level, so their catch-ups must go on although the clients are late.
+func TestASecondPairOfFaultsDuringACatchUpFailsNoCommand(t *testing.T) {
 	t.Parallel()
-	play(t, pairsInTurn("pairs-too-soon", 1e9, 7*second), recovers(5*second))
+	s := pairsInTurn("pairs-too-soon", 1e9, second)
+	s.Machines.Card.BytesASecond = 1250e6 // so that the hardware allows it
+	play(t, s, recovers(5*second))
 }
 
 // B2343.
@@ -87,4 +92,22 @@ func TestAFaultIsMadeUpInHalfItsTimeThoughAnotherFollows(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each follower has about 60 MB a second of its link to spare, which is no more than the writes. Together they have three times that.
+func TestALaggardCatchesUpWhileWritesTakeHalfOfEveryLink(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "laggard-amid-bulk-writes", Lasts: 12 * second, Scale: 25, Machines: Zones(), Load: Writes(64_000)}
+	s.Machines.Card.BytesASecond = 125e6
+	s.Faults = []Fault{seated(A, 2*second, 2*second, Freeze, 0)}
+	play(t, s, func(t *testing.T, r *Result) {
+		if r.Failed() > 0 {
+			t.Errorf("%d commands failed", r.Failed())
+		}
+		var err error
+		if r.Seconds[len(r.Seconds)-1].Behind[r.Victims[0]] {
+			err = errors.New("it is still behind 8 s after a pause of 2")
+		}
+		knownbug.Expect(t, "B2413", "still behind", err)
+	})
 }
