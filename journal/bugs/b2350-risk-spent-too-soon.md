@@ -10,6 +10,7 @@ The operator's word had been spent at the win, and the command had returned at t
 **Fix.** The word is spent only once a quorum of the present voters is confirmed under one leader, or after its 30 s. So a second election follows by itself, with the standby in it.
 
 We had feared that the word's holder could miss that moment, and then use the word for a later fault. So once it has seen a leader, the word holds only while the same processes of the voters are present. A running process's disk has not gone back.
+At first only the holder checked that, and still told every peer of the word. Two members that came just as two others died could then campaign on it, before the holder had missed the dead. `sim.TestACopyWithoutALeaderKeepsToOneEra` showed that. Now no other process is told, and one that is present suspends the word.
 
 The command now waits until a serving replica's commit index rises within one term, and fails otherwise.
 

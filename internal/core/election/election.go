@@ -69,8 +69,11 @@ type Driver struct {
 
 	riskUntil time.Duration // when an operator's acceptance at this replica lapses
 	riskBump  int64         // the exact bump that it asked for
-	riskWith  []uint64      // the other voters' processes that were present when it first led to a leader, or nil before that
 	attested  []uint64      // the processes that could attest at a campaign at risk, since there was last a leader
+
+	// Once that acceptance has led to a leader: the peers' processes that were then present, and how many of them were voters.
+	riskWith   map[uint64]bool
+	riskVoters int
 
 	peers group.PerPeer[peer]
 }

@@ -19,7 +19,8 @@ import (
 //
 // An election does not spend it, since the winner may fall before a quorum is confirmed: a voter may be silent, or the first commit may
 // promote a standby that was no elector. But the holder could miss the moment at which the cluster works. So after the first election the
-// acceptance holds only while the same processes are present. Their disks cannot have gone back, and they are in every quorum since.
+// acceptance holds only while just the same processes are present, and no other is told of it. Their disks cannot have gone back,
+// and they are in every quorum since.
 
 const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
 
@@ -76,21 +77,32 @@ func (d *Driver) RiskLeft(v group.View) time.Duration {
 	if v.Now >= d.riskUntil || d.cfg.Judge.BetterJudge(v) != nil {
 		return 0
 	}
-	if v.CountVoters(func(p *group.Peer) bool { return slices.Contains(d.riskWith, p.Incarnation) }) < len(d.riskWith) {
-		return 0
+	if d.riskWith != nil {
+		stayed := v.CountVoters(func(p *group.Peer) bool { return d.riskWith[p.Incarnation] })
+		if stayed < d.riskVoters || stayed < v.CountVoters(func(*group.Peer) bool { return true }) {
+			return 0
+		}
 	}
 	return d.riskUntil - v.Now
 }
 
-// bindRisk is told that there is a leader. From then on, an acceptance at this replica holds only with the voters now present.
+// RiskLeftFor is what a report to p says of RiskLeft. A newcomer could use it before this replica has seen who has come and gone.
+func (d *Driver) RiskLeftFor(v group.View, p *group.Peer) time.Duration {
+	if d.riskWith != nil && !d.riskWith[p.Incarnation] {
+		return 0
+	}
+	return d.RiskLeft(v)
+}
+
+// bindRisk is told that there is a leader. From then on, an acceptance at this replica holds only among the processes now present.
 func (d *Driver) bindRisk(v group.View) {
 	if v.Now >= d.riskUntil || d.riskWith != nil {
 		return
 	}
-	d.riskWith = []uint64{}
+	d.riskWith, d.riskVoters = map[uint64]bool{}, v.CountVoters(func(*group.Peer) bool { return true })
 	for _, p := range v.Peers() {
-		if p.PresentVoter(v.Now) {
-			d.riskWith = append(d.riskWith, p.Incarnation)
+		if p.Present(v.Now) {
+			d.riskWith[p.Incarnation] = true
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		report.SentAt, report.Interval, report.Probe = int64(sentAt), int64(interval), lane == wire.Log
 		report.YouAreBehind, report.YouAreLeaving = slices.Contains(behind, p.ID), r.reconfig.AsksToLeave(p.ID, r.now)
 		report.Attestation = r.rejoin.Attestation(v, p)
-		if left := r.election.RiskLeft(v); left > 0 {
+		if left := r.election.RiskLeftFor(v, p); left > 0 {
 			report.RiskBump = r.election.RiskBump()
 			report.RiskUntil = p.Report.SentAt + int64(left) // its clock has passed that of its latest report
 		}
