@@ -900,3 +900,16 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2433](bugs/b2433-end-replaced-by-earlier-entries.md): a sound disk was taken for an old one, if its end had been replaced by earlier entries.
 - [B2434](bugs/b2434-a-new-field-hid-changes.md): a new field of the log's entries hid changes of members.
 - [B2510 to B2512, and B2514](bugs/b2510-gaps-in-the-rule-on-growth.md): gaps in the rule on growth.
+- [B2310](bugs/b2310-a-time-gave-an-older-state.md): `--at` gave a state from long before, or two states.
+- [B2311](bugs/b2311-a-piped-save-hid-a-failed-write.md): `snapshot save -` exited with 0 after a failed write.
+- [B2312](bugs/b2312-a-damaged-upload-was-kept.md): a damaged upload was stored.
+- [B2313](bugs/b2313-archiving-stopped-unseen.md): archiving stopped for good, and `status` succeeded.
+- [B2314](bugs/b2314-status-believed-the-archiver.md): `status` called an archive restorable that was not.
+- [B2315](bugs/b2315-a-cluster-that-went-back-was-archived.md): a cluster whose disks went back was added to its old history.
+- [B2316](bugs/b2316-put-back-went-astray-or-stopped.md): `--put-back` wrote to a stranger, and stopped at one value.
+- [B2317](bugs/b2317-a-salvage-hid-a-refused-put.md): a salvage brought back a refused put, and did not list it.
+- [B2318](bugs/b2318-whole-transfers-were-timed.md): a slow link or a lost request stopped the archive.
+- [B2319](bugs/b2319-the-archive-stopped-as-it-aged.md): four more ways in which the archive stopped.
+- [B2320](bugs/b2320-verify-took-gigabytes.md): `verify` took gigabytes, and a broken download was called tampering.
+- [B2330](bugs/b2330-plain-objects-passed-for-encrypted.md): objects in the clear passed for an encrypted archive.
+- [B2384](bugs/b2384-a-damaged-folder-was-called-empty.md): a folder that lacked its base checkpoint was called empty.
