@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -53,7 +54,11 @@ func TestAClientDoesNotStayWithAStrangerOnceItsOwnClusterAnswers(t *testing.T) {
 		ours.update(func(s *service.Status) { s.ClusterID = 78 })
 		ours.freeze()
 		cli := c.client(func(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[2:] })
-		put(t, cli, "k", "nothing yet tells the stranger from a tier of relays")
+		var lost error
+		if _, err := cli.Put(within(t, time.Minute), "k", "lost"); err == nil { // Nothing yet tells the stranger from a tier of relays.
+			lost = errors.New("the stranger took a put")
+		}
+		knownbug.Expect(t, "B2420", "took a put", lost)
 		time.Sleep(time.Minute)
 		ours.thaw()
 		time.Sleep(8 * time.Second)

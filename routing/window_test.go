@@ -2,10 +2,13 @@ package routing
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // A queued is a call of a test's.
@@ -246,14 +249,25 @@ func TestABacklogGoesAtThePaceOfAClusterThatHasMended(t *testing.T) {
 	}
 }
 
-// B2345. Calls have been running out of time, so the backlog is set aside while the server is still slow.
-func TestMostOfAHopelessBacklogIsSavedOnceTheClusterHasMended(t *testing.T) {
-	b := bottleneck{perCall: 16 * ms}
+// loseHopelessBacklog has calls run out of time while the server is slow. It returns an error if many more do once that has mended.
+func loseHopelessBacklog(jitter float64) error {
+	b := bottleneck{perCall: 16 * ms, jitter: jitter}
 	b.run(8*time.Second, 1500, func() {})
 	backlog := b.window.room.calls
 	b.perCall, b.failed = ms/20, 0
-	b.run(10*time.Second, 50, func() {})
-	if b.failed > backlog/3 {
-		t.Errorf("%d calls failed, of a backlog of %d", b.failed, backlog)
+	if b.run(10*time.Second, 50, func() {}); b.failed > backlog/3 {
+		return fmt.Errorf("%d calls failed, of a backlog of %d", b.failed, backlog)
 	}
+	return nil
+}
+
+// B2345
+func TestMostOfAHopelessBacklogIsSavedOnceTheClusterHasMended(t *testing.T) {
+	if err := loseHopelessBacklog(0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMostOfAHopelessBacklogIsSavedThoughSomeAnswersAreLate(t *testing.T) {
+	knownbug.Expect(t, "B2421", "calls failed", loseHopelessBacklog(0.1))
 }

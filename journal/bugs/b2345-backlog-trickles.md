@@ -10,6 +10,7 @@ In the model a backlog of 10,000 now takes about 3 s with no late answers, and u
 
 **Cost.** On a rationed disk more of a backlog fails than before, since it no longer runs into the limit again and again: see that entry's table.
 
-**What is left.** If calls have been running out of time, and many answers are late, the guess comes too late for a backlog with deadlines of 5 s. In the model, with one answer in ten late, about 6,500 of its 7,000 calls still fail. With none late it is about 1,900, where it was 3,463.
+**Still open: B2421.** If calls have been running out of time, and many answers are late, the guess comes too late for a backlog with deadlines of 5 s. In the model, with one answer in ten late, about 6,500 of its 7,000 calls still fail. With none late it is about 1,900, where it was 3,463.
 
 **Tests.** `routing.TestABacklogGoesAtThePaceOfAClusterThatHasMended` and `routing.TestMostOfAHopelessBacklogIsSavedOnceTheClusterHasMended` fail without the fix.
+`routing.TestMostOfAHopelessBacklogIsSavedThoughSomeAnswersAreLate` is expected to fail.
