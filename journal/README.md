@@ -700,7 +700,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waited for the slow replica.
-- [B2303](bugs/b2303-settling-on-a-stranger.md): a new client or relay wrote to a stranger's cluster, and stayed there.
+- [B2303, B2420, B2517](bugs/b2303-settling-on-a-stranger.md): a new client or relay wrote to a stranger's cluster, and stayed there. Open in part.
 - [B2305](bugs/b2305-sidecar-drops-result.md): a sidecar closed the only connection that had a write's result.
 - [B2360, B2461](bugs/b2360-dead-endpoints-in-turn.md): a client kept dialling relays that were dead or cut off, and never the live ones.
 - [B2361](bugs/b2361-lease-behind-reads.md): a worker's own reads through a sidecar cost it its lease.
@@ -708,6 +708,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2366](bugs/b2366-sidecar-lets-clients-go.md): a sidecar ended a new watch in an outage, and lost a client that follows the members.
 - [B2367](bugs/b2367-relay-is-a-poorer-client.md): relays lacked three of the Go client's rules.
 - [B2368, B2460](bugs/b2368-large-event-at-a-relay.md): a large response overran a sidecar's memory, or had Node's client repeat a write.
+- [B2345, B2421](bugs/b2345-backlog-trickles.md): after a slow spell, the Go client failed its backlog while the cluster idled. Open in part.
 - [B2300](bugs/b2300-one-replicas-refusal.md): a transaction was reported as refused, and was applied.
 - [B1505](bugs/b1505-stale-backups.md): a cut-off replica gave `etcdctl` a backup that lacked acknowledged writes.
 - [B1506](bugs/b1506-backups-fail-unseen.md): scheduled backups failed while `status` said healthy, and a URL was taken for a folder.
