@@ -74,6 +74,9 @@ probation can last 24 s and would turn a pause every 20 s into a lasting fault. 
 No time counts, except a silence, while most healthy voters say that they are overloaded. Without that rule, `TestNoiseBurstsAndOverloadCauseNoSwap` swaps two voters when every link is full
 ("replies take 2.7 s against 1.2 s on its peers"). Its cost is that two slow voters keep their votes for as long as the other three are overloaded. An operator can still swap them.
 
+**That rule was later deleted.** It bred [B2172](bugs/b2172-overload-hides-a-held-swap.md) and [B2173](bugs/b2173-brief-overloads-put-swaps-off.md), and slow voters can cause the very overload that spared them. The detector has since learnt to excuse a full link.
+Without the rule, the same test saw no swap in 16 runs, eight seeds on each kind of machine. Its runs of 20 minutes were not repeated. The risk is up to four needless swaps an hour. An overload still holds back the lead's return to its zone.
+
 The budget goes by the logged clock, so it is the same for every leader, and an outage earns nothing. So do the 10 s after which a swap is abandoned.
 Each leader at first timed those itself, so a swap could last for as long as leaders kept changing. That was found by reading. It was also blamed, wrongly, for the seeds
 abandoning almost no swap: their faults are so dense that the cluster has no leader for much of the time. Some seeds now begin with a swap that is about to be abandoned.

@@ -7,4 +7,4 @@ The reason "the cluster is overloaded" could show only for a moment, and the ale
 
 **Fix.** The reason is also given for a voter whose verdict has stood for the whole delay, while the cluster is overloaded. When swaps begin has not changed.
 
-**Test.** `scenario.TestStatusSaysThatAnOverloadHoldsASwapBack` fails without the fix.
+**Test.** An overload has since [ceased to hold swaps back](../standbys.md#when-to-swap), and `scenario.TestAnOverloadHoldsNoSwapBack` requires the swap.

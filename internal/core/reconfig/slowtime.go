@@ -41,11 +41,10 @@ func (pl *Planner) Observe(v group.View, overloaded bool) {
 	for _, m := range v.Roster().Members {
 		fault, t := faultOf(v, m.Id), s.of(v, m.Id)
 		_, quiet := v.Health.SlowPeriod(m.Id, v.Now)
-		// Load can make any replica look slow, but not silent.
-		// Nor does it show that an accused one is well, so that one's time stands still.
+		// An overload excuses nobody here: the detector has allowed for load, and slow voters may be its cause.
 		if fault == health.None || quiet >= lately {
 			*t = max(*t-elapsed, 0)
-		} else if v.Now >= s.overloadEnds || fault == health.Silent {
+		} else {
 			*t = min(*t+elapsed, members.SwapDelay(v.Roster().Swaps))
 		}
 	}

@@ -91,8 +91,6 @@ func (pl *Planner) beginSwap(v group.View) (next *wire.Roster, mustHandOver bool
 	return next, false
 }
 
-const overloadObstacle = "the cluster is overloaded"
-
 // dueVoter returns the voter that has been slow for long enough to lose its vote next, or zero, and why it keeps it for now, or "".
 func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 	roster := v.Roster()
@@ -128,8 +126,6 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 		return 0, ""
 	case roster.Swaps.GetSettings().GetPaused():
 		return due.Id, "an operator has paused swaps"
-	case v.Now < pl.slow.overloadEnds:
-		return due.Id, overloadObstacle
 	case wait > 0:
 		return due.Id, fmt.Sprintf("the budget of %d swaps an hour is spent for another %v", members.SwapBudget, wait.Round(time.Second))
 	}
@@ -145,27 +141,10 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 // SwapObstacle says, for an operator, why a voter that is due to lose its vote keeps it. Otherwise it returns "". Any replica may ask.
 func (pl *Planner) SwapObstacle(v group.View) string {
 	voter, obstacle := pl.dueVoter(v)
-	if voter == 0 {
-		voter, obstacle = pl.sparedByOverload(v), overloadObstacle
-	}
 	if voter == 0 || obstacle == "" {
 		return ""
 	}
 	return fmt.Sprintf("%s is slow and keeps its vote: %s", v.Name(voter), obstacle)
-}
-
-// sparedByOverload returns a voter that has had a verdict for the whole delay, of which an overload lets no time count, or zero.
-func (pl *Planner) sparedByOverload(v group.View) uint64 {
-	roster := v.Roster()
-	if v.Now >= pl.slow.overloadEnds || members.Standbys(roster) == nil || members.UnderWay(roster) != nil {
-		return 0
-	}
-	for _, id := range v.Voters() {
-		if length, quiet := v.Health.SlowPeriod(id, v.Now); length >= members.SwapDelay(roster.Swaps) && quiet < lately {
-			return id
-		}
-	}
-	return 0
 }
 
 // readyStandbys returns members.View.Ready. Suspects come last. Of the rest, those in the voter's own zone come first, which keeps

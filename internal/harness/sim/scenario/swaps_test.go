@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -89,15 +88,16 @@ func TestNoiseBurstsAndOverloadCauseNoSwap(t *testing.T) {
 	}
 }
 
-// B2172. No time counts during an overload, so the voter never becomes due.
-func TestStatusSaysThatAnOverloadHoldsASwapBack(t *testing.T) {
+// B2172 and B2173.
+func TestAnOverloadHoldsNoSwapBack(t *testing.T) {
 	t.Parallel()
 	s := Scenario{Name: "a slow disk amid an overload", Lasts: 6 * second, Machines: Quiet(), Load: Mixed(3000), Standbys: 1, SwapDelay: 2 * second}
 	s.Machines.Card.BytesASecond, s.Load.Clients = 8e6, 300
 	s.Load.Bursts = []load.Burst{{At: second, For: 5 * second, From: 20, To: 20}}
 	s.Faults = []Fault{{At: 2 * second, For: 4 * second, Target: Follower, Kind: Fsync, Amount: 500}}
 	play(t, s, func(t *testing.T, r *Result) {
-		if last := r.Seconds[len(r.Seconds)-1]; len(last.Swaps.GetRecent()) > 0 || !strings.HasSuffix(last.Obstacle, "the cluster is overloaded") {
+		last := r.Seconds[len(r.Seconds)-1]
+		if swaps := last.Swaps.GetRecent(); len(swaps) != 1 || int(swaps[0].From)-1 != r.Victims[0] {
 			t.Errorf("the obstacle is %q, and the swaps are %v", last.Obstacle, last.Swaps)
 		}
 		if early := r.Seconds[1].Obstacle; early != "" {
