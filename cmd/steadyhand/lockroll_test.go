@@ -177,13 +177,23 @@ func TestLinesOutlastARollFromTheLastReleaseAndBackAndTheFinalize(t *testing.T) 
 // Nothing has recorded that withdrawal, which must not pass for a client's delete once others are recorded.
 func TestAWithdrawalFromBeforeVersionFourIsNotTakenForAnExpiredSession(t *testing.T) {
 	t.Parallel()
-	c := localtest.StartWith(t, local.Config{Replicas: 1, Binary: localtest.OutdatedBinary(t)})
-	_, resume := withdrawnWaiter(t, c)
-	c.Install(0, localtest.Binary(t))
-	must(t, c.Roll(patient(t), 0))
-	awaitStatus(t, c, 0, "at version 4.")
-	if err := resume(); status.Code(err) != codes.Aborted {
-		t.Errorf("the call ended with %v", err)
+	for _, deletes := range []bool{false, true} {
+		c := localtest.StartWith(t, local.Config{Replicas: 1, Binary: localtest.OutdatedBinary(t)})
+		key, resume := withdrawnWaiter(t, c)
+		c.Install(0, localtest.Binary(t))
+		must(t, c.Roll(patient(t), 0))
+		awaitStatus(t, c, 0, "at version 4.")
+		cli := connect(t, c.Endpoints()...)
+		if deletes {
+			must(t, failure(cli.Delete(patient(t), key)))
+			must(t, failure(cli.Delete(patient(t), "l/holder")))
+		}
+		if err := resume(); status.Code(err) != codes.Aborted {
+			t.Errorf("with deletes=%t, the call ended with %v", deletes, err)
+		}
+		if deletes {
+			awaitContenders(t, cli, 0)
+		}
 	}
 }
 

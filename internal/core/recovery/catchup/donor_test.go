@@ -55,20 +55,28 @@ func TestADonorSendsOnlyAgainstCredit(t *testing.T) {
 }
 
 func TestTheDemandLetsEveryReceiverGainAndEndsWithTheLast(t *testing.T) {
-	const logRate, each = 30e6, outrun*30e6 + 1e6
+	for _, burstEvery := range []time.Duration{tick, 40 * tick} {
+		requireDemand(t, burstEvery)
+	}
+}
+
+func requireDemand(t *testing.T, burstEvery time.Duration) {
+	const logRate, each = 30e6, 1.5*30e6 + 1e6
 	d, peers := NewDonor(Limits{PieceBytes: 1000}, endlessLog{}), [2]Peer{}
 	var now time.Duration
 	for _, receivers := range []int{0, 1, 2, 0} {
 		for end := now + 10*longStall; now < end; now += tick {
-			d.Wrote(logRate/1000, logRate/1000, now)
+			if bytes := int(logRate * burstEvery.Seconds()); now%burstEvery == 0 {
+				d.Wrote(bytes, bytes, now)
+			}
 			d.Pace(false, now)
 			for i := range receivers {
 				d.Receive(&peers[i], 1, &wire.Fetch{Number: uint64(now), Credit: 1}, func(*wire.Piece) {})
 				d.Step()
 			}
 		}
-		if got, want := d.Demand(now), float64(receivers)*each; math.Abs(got-want) > want/100 {
-			t.Errorf("the demand for %d receivers is %.0f, want %.0f", receivers, got, want)
+		if got, want := d.Demand(now), float64(receivers)*each; math.Abs(got-want) > want*(0.01+burstEvery.Seconds()) {
+			t.Errorf("with a burst every %v, the demand for %d receivers is %.0f, want %.0f", burstEvery, receivers, got, want)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/load"
 )
 
@@ -90,6 +92,20 @@ func TestOneHeavyWriterIsSlowedAndStopsNobody(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodOfSlowDisksWhoseRateIsNotStatedKeepsItsLeader(t *testing.T) {
+	t.Parallel()
+	play(t, hogged("five", 5, 250e6, 2.1e9, 25e6).unstated(), func(t *testing.T, r *Result) {
+		if r.Failed() > 0 || r.LeasesLost > 0 {
+			t.Errorf("%d commands failed, and %d leases were lost", r.Failed(), r.LeasesLost)
+		}
+		var miss error
+		if n := r.Count(Unprovoked); n > 1 {
+			miss = fmt.Errorf("the leader changed %d times", n)
+		}
+		knownbug.Expect(t, "B2401", "leader changed", miss)
+	})
 }
 
 // B2342.
