@@ -23,3 +23,17 @@ A backlog now [asks only for the rate that it needs](../backlog-pace.md). `scena
 The overload of processors that lasts 60 s also had only 89% of the capacity in its first 5 s. Each client kept a probe out on every connection that was not being read, and those cost the replicas as much as calls.
 
 `scenario.TestASurgeEndsWithItsCause` and `scenario.TestALastingOverloadEndsWithItsCause` have both cases again, with every check. `routing.TestABacklogNearItsDeadlinesDoesNotKeepFreshCallsLate` and `routing.TestConnectionsThatAreNotReadTakeTurnsAtProbes` have the rules.
+
+## Against 0.6.0
+
+These are the commands that failed with seeds 1 to 3, in the simulator. The short form lasts 9 s with 500 keys, and ends before the backlog's deadlines.
+
+| | 0.6.0 | With the fixes since |
+|---|---|---|
+| Short, across zones | 300, 0, 0 | 290, 0, 0 |
+| Short, in a rack | 110, 110, 400 | 620, 200, 30 |
+| Long, across zones | 1,780, 2,070, 1,170 | 3,000, 2,390, 1,790 |
+| Long, in a rack | 6,890, 4,190, 4,650 | 5,890, 4,500, 5,620 |
+
+Across zones the long form has become worse with each seed, by 15 to 70%, and that was not traced. In a rack the seeds differ more than the programs do.
+The short form keeps its limit of one in a thousand, in `scenario.TestFewCallsFailWhileLinksAreFull`. Its first seed in a rack misses that, and is expected to fail.

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
@@ -12,16 +11,10 @@ func TestASuddenFloodOfStarvedReplicasWithSlowerCoresCostsNoLease(t *testing.T) 
 	t.Parallel()
 	calm, flood := allStarved(150), allStarved(150_000)
 	calm.Machines.Slowdown, flood.Machines.Slowdown = 2, 2
-	givenUp := func(r *Result) error {
-		if r.LeasesLost > 0 || r.LeasesNeglected > 0 {
-			return fmt.Errorf("%d leases were lost, and KeepAlive would have given up %d", r.LeasesLost, r.LeasesNeglected)
-		}
-		return nil
-	}
 	play(t, calm, func(t *testing.T, r *Result) {
-		if err := givenUp(r); err != nil {
+		if err := leasesGivenUp(r); err != nil {
 			t.Error(err)
 		}
 	})
-	play(t, flood, func(t *testing.T, r *Result) { knownbug.Expect(t, "B2041", "^0 leases were lost", givenUp(r)) })
+	play(t, flood, func(t *testing.T, r *Result) { knownbug.Expect(t, "B2041", "^0 leases were lost", leasesGivenUp(r)) })
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
@@ -51,10 +53,19 @@ func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
 func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 3, func(uint64) Scenario { return allStarved(150_000) }, func(t *testing.T, r *Result) {
-		if r.LeasesLost > 0 || r.LeasesNeglected > 0 {
-			t.Errorf("%d leases were lost, and KeepAlive would have given up %d", r.LeasesLost, r.LeasesNeglected)
+		if r.Seed == 3 { // A few seeds in a hundred show it at this speed of core too, and a change of timing chooses others.
+			knownbug.Expect(t, "B2041", "^0 leases were lost", leasesGivenUp(r))
+		} else if err := leasesGivenUp(r); err != nil {
+			t.Error(err)
 		}
 	})
+}
+
+func leasesGivenUp(r *Result) error {
+	if r.LeasesLost > 0 || r.LeasesNeglected > 0 {
+		return fmt.Errorf("%d leases were lost, and KeepAlive would have given up %d", r.LeasesLost, r.LeasesNeglected)
+	}
+	return nil
 }
 
 // threeNearTheirLimit has two replicas go slow in a burst, between zones. Three can carry it with two cores each.

@@ -18,6 +18,25 @@ func surgeOnNarrowLinks(name string, machines Machines) Scenario {
 	return s
 }
 
+// This ends before the backlog's deadlines, and so judges the calls that fail in the surge itself.
+func TestFewCallsFailWhileLinksAreFull(t *testing.T) {
+	t.Parallel()
+	for _, s := range []Scenario{surgeOnNarrowLinks("surge-zones", Zones()), surgeOnNarrowLinks("surge-rack", Quiet())} {
+		s.Lasts, s.Load.Keys = 9*second, 500
+		play(t, s, func(t *testing.T, r *Result) {
+			var miss error
+			if failed := float64(r.Failed()); failed > r.Goodput(0, r.Lasts)*r.Lasts.Seconds()/1000 {
+				miss = fmt.Errorf("%.0f commands failed, which is over one in a thousand", failed)
+			}
+			if s.Name == "surge-rack" {
+				knownbug.Expect(t, "B1914", "commands failed", miss)
+			} else if miss != nil {
+				t.Error(miss)
+			}
+		})
+	}
+}
+
 func TestFullLinksDrawNoVerdictAndChangeNoLeader(t *testing.T) {
 	t.Parallel()
 	for _, s := range []Scenario{surgeOnNarrowLinks("surge-zones", Zones()), surgeOnNarrowLinks("surge-rack", Quiet())} {
