@@ -139,7 +139,9 @@ func (n *node) describeArchive(status *service.Status) (_ *api.ArchiveVitals, tr
 		theirs := m.Vitals.GetArchive()
 		return m.ID != status.MemberID && m.VitalsAge < snapshot.Stall && theirs != nil && !theirs.Unheard
 	})
-	n.archiveHealth.Expect(n.monitor.latest.Load().Archived, peerHears, time.Now())
+	figures := n.monitor.latest.Load()
+	n.archiveHealth.Retire(figures.ArchiveRetirements)
+	n.archiveHealth.Expect(figures.Archived, peerHears, time.Now())
 	v := n.archiveHealth.Vitals(status.HistoryID, time.Now())
 	switch {
 	case v.GetOverdue():

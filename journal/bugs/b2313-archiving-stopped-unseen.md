@@ -17,3 +17,9 @@
 **Cost.** The stream of the log has a connection of its own. Retiring an archiver takes a command, where it took a restart of every replica. At cluster version 4 a replica still forgets the archive when it restarts.
 
 **Tests.** `TestAnArchiverFollowsTheMembers`, `TestAClusterRemembersItsArchiveUntilItIsRetired`, `TestARestartedArchiverDoesNotListItsOldSegments`, `TestABackupComesFromAnyReplicaThatWillGiveOne` and `snapshot.TestAnArchiveThatIsExpectedIsOverdueWithoutAReport`.
+
+## B2530, which came from this fix
+
+An independent test of it started an archiver that reported once, and exited for want of `--encrypt-to`. `status` then failed, and went on failing after `archive retire`.
+A replica forgot its reports only when the roster's flag fell, and that archiver had never raised it. The roster now counts retirements, and each one makes every replica forget. It costs nothing.
+`snapshot.TestARetirementForgetsAReportThatWasNeverRecorded` shows it.

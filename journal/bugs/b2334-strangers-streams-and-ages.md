@@ -10,6 +10,9 @@
 
 Ranking every slow call by the server's own time was tried too. It stopped `top` from showing the calls that had waited longest in their clients, which is what an operator needs in an overload. So users are still believed, and `top` names them.
 
-**Cost.** None for users, or with authentication off.
+**B2531** came from this fix, and an independent test of it found it. A relay takes a token that it has not seen accepted for a stranger's, so after its restart only 21 of 300 users could open a JSON watch.
+A relay now asks a voter about such a token before it opens the stream, as it does for gRPC. `steadyhand.TestUsersOpenJSONWatchesAtARelayThatHasNotSeenTheirTokens` shows it.
+
+**Cost.** One read at a voter for each stream whose token a relay does not know yet.
 
 **Tests.** `gateway.TestAStrangersIdleStreamsAreChargedToItsShare` and `explain.TestWhatAStrangerSaysOfItsAgeHidesNoSlowCall`.

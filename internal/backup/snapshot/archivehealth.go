@@ -15,19 +15,24 @@ type ArchiveHealth struct {
 	heardAt time.Time          // of the first report
 	best    *api.ArchiveReport // the one with the newest moment
 
-	archived   bool      // as the roster last said
-	expectedAt time.Time // since when a report has been owed, or zero
+	retirements uint64    // as the roster last said
+	expectedAt  time.Time // since when a report has been owed, or zero
+}
+
+// Retire is told how many times an operator has retired the archive. At each, the reports until then are forgotten.
+func (h *ArchiveHealth) Retire(retirements uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if retirements != h.retirements {
+		h.retirements, h.heardAt, h.best = retirements, time.Time{}, nil
+	}
 }
 
 // Expect is told whether the roster says that the cluster is archived, and whether any peer has had a report.
-// Once the roster no longer says so, the reports until then are forgotten.
 func (h *ArchiveHealth) Expect(archived, peerHears bool, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.archived && !archived {
-		h.heardAt, h.best = time.Time{}, nil
-	}
-	h.archived, h.expectedAt = archived, cmp.Or(h.expectedAt, now)
+	h.expectedAt = cmp.Or(h.expectedAt, now)
 	if !archived || peerHears {
 		h.expectedAt = time.Time{}
 	}

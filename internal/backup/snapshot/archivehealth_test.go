@@ -48,5 +48,19 @@ func TestAnArchiveThatIsExpectedIsOverdueWithoutAReport(t *testing.T) {
 	check(true, false, true)
 	h.Note(new(api.ArchiveReport), now)
 	check(true, true, true)
+	h.Retire(1)
 	check(false, false, false)
+}
+
+// B2530.
+func TestARetirementForgetsAReportThatWasNeverRecorded(t *testing.T) {
+	var h ArchiveHealth
+	began := time.Now()
+	h.Note(new(api.ArchiveReport), began)
+	for retirements, overdue := range []bool{true, false} {
+		h.Retire(uint64(retirements))
+		if h.Expect(false, false, began); h.Vitals(1, began.Add(time.Hour)).GetOverdue() != overdue {
+			t.Errorf("after %d retirements, overdue is not %t", retirements, overdue)
+		}
+	}
 }

@@ -43,10 +43,11 @@ type Figures struct {
 	HistorySpan, HistoryPeriod time.Duration
 
 	// BackupsFailing says that a scheduled backup has failed, hung or is overdue. BackedUpAt is when the newest began, or zero.
-	BackupsFailing bool
-	BackedUpAt     time.Time
-	Archive        *api.ArchiveVitals // nil unless an archiver has reported, or should have
-	Archived       bool               // as the roster says
+	BackupsFailing     bool
+	BackedUpAt         time.Time
+	Archive            *api.ArchiveVitals // nil unless an archiver has reported, or should have
+	Archived           bool               // as the roster says
+	ArchiveRetirements uint64             // likewise
 
 	Pending                       int // writes taken and not answered
 	Compacted                     int64

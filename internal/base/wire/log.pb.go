@@ -337,6 +337,7 @@ type Roster struct {
 	FewestBesideStandbys uint32       `protobuf:"varint,250,opt,name=fewest_beside_standbys,json=fewestBesideStandbys,proto3" json:"fewest_beside_standbys,omitempty"` // the fewest voters that the cluster has had while it had standbys, or zero
 	Swaps                *api.Swaps   `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`                                                              // from cluster version 4
 	Archived             bool         `protobuf:"varint,241,opt,name=archived,proto3" json:"archived,omitempty"`                                                       // from cluster version 5: an archiver has reported, and no operator has retired it since
+	ArchiveRetirements   uint64       `protobuf:"varint,242,opt,name=archive_retirements,json=archiveRetirements,proto3" json:"archive_retirements,omitempty"`         // how many times an operator has
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -439,6 +440,13 @@ func (x *Roster) GetArchived() bool {
 		return x.Archived
 	}
 	return false
+}
+
+func (x *Roster) GetArchiveRetirements() uint64 {
+	if x != nil {
+		return x.ArchiveRetirements
+	}
+	return 0
 }
 
 // A Lineage identifies a history up to one entry. Package lineage explains it.
@@ -1575,7 +1583,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa7\x03\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd9\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -1586,7 +1594,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x125\n" +
 	"\x16fewest_beside_standbys\x18\xfa\x01 \x01(\rR\x14fewestBesideStandbys\x12,\n" +
 	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12\x1b\n" +
-	"\barchived\x18\xf1\x01 \x01(\bR\barchived\"\x85\x04\n" +
+	"\barchived\x18\xf1\x01 \x01(\bR\barchived\x120\n" +
+	"\x13archive_retirements\x18\xf2\x01 \x01(\x04R\x12archiveRetirements\"\x85\x04\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +

@@ -359,6 +359,13 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.ArchiveRetirements != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveRetirements))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Archived {
 		i--
 		if m.Archived {
@@ -1662,6 +1669,9 @@ func (m *Roster) SizeVT() (n int) {
 	}
 	if m.Archived {
 		n += 3
+	}
+	if m.ArchiveRetirements != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveRetirements))
 	}
 	if m.FewestBesideStandbys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FewestBesideStandbys))
@@ -3023,6 +3033,25 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Archived = bool(v != 0)
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveRetirements", wireType)
+			}
+			m.ArchiveRetirements = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveRetirements |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FewestBesideStandbys", wireType)

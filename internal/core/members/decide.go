@@ -152,6 +152,9 @@ func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision,
 	switch {
 	case op == api.Op_OP_SET_ARCHIVED:
 		next.Archived, response = r.archived, new(emptypb.Empty)
+		if !r.archived {
+			next.ArchiveRetirements++
+		}
 	case op == api.Op_OP_SWAP:
 		err = decideSwap(next, r.swap, view)
 		response = &api.SwapResponse{Swaps: next.Swaps}

@@ -28,7 +28,8 @@ func (r *Replica) Figures() *service.Figures {
 		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases, Expired: r.summary.Expired,
 		HistorySpan: r.summary.Horizon.Span, HistoryPeriod: r.summary.Horizon.Period,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.stateLoopQueue.queues),
-		Quotas: r.summary.QuotaFigures, Throttled: r.throttle.Counts(), Archived: r.group.Roster().GetArchived(),
+		Quotas: r.summary.QuotaFigures, Throttled: r.throttle.Counts(),
+		Archived: r.group.Roster().GetArchived(), ArchiveRetirements: r.group.Roster().GetArchiveRetirements(),
 		WatchStreams: r.stateLoopQueue.gauges.WatchStreams, LaggingWatchers: r.stateLoopQueue.gauges.LaggingWatchers,
 	}
 	if r.fetcher.Phase() >= catchup.Receiving {

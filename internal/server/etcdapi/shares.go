@@ -55,6 +55,13 @@ func (s *Server) holderOf(ctx context.Context) share.Holder {
 	return share.Holder{Tenant: s.backend.Tenant(s.credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
 }
 
+// Recognize has a relay ask a voter about a caller's credential, unless it has seen that accepted. The context is as for NewMeter.
+func (s *Server) Recognize(ctx context.Context) {
+	if s.holderOf(ctx).Tenant == share.Unauthenticated {
+		s.recognize(ctx)
+	}
+}
+
 // recognize is holderOf, once a voter has been asked about the credential. A relay knows only those that it has seen accepted.
 func (s *Server) recognize(ctx context.Context) share.Holder {
 	_, isReplica := s.backend.(service.Maintainer)
