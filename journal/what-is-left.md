@@ -1,9 +1,58 @@
-# What is left after cluster version 4
+# What is left
 
-This lists the goals of this version that were missed, or never checked. [Known issues](../docs/known-issues.md) has the open bugs that have tests.
-[The final check](final-check.md) found no lost write or wrong answer, and [the final measurements](final-measurements.md) have the runs.
+This lists what was tried and failed, and what has not been done or checked. [Known issues](../docs/known-issues.md) has the open bugs that have tests.
 
-## Do these first
+## Since 0.6.0
+
+The fixes were made and checked on a machine that was several times overloaded. So each case on real processes ran once or twice, and **nothing has been timed against 0.6.0.**
+
+### Not run yet
+
+- The main job at full size: the gate, faults back to back, two alike, long writes on 12 GiB, the surge, the lab's `standbys`, a fleet that reconnects, and separate machines. The manual's figures for those are of 0.6.0. The healthy p99 of `standbys` now has a fixed limit of 28 ms, which its last runs would miss.
+- Ten minutes of the main job archived to S3 and restored, and Amazon's own S3.
+- A record of clients' requests, checked against every promise, on the fixed code. The last was of 0.6.0.
+- The long search of seeds, and seeds that hold single messages back across restarts.
+- kubeadm under the new rules for growth. The Java worker has still not been compiled.
+- An independent test of B2305, B2307, B2345, B2346, B2352, B2353, B2360 to B2362, B2366 to B2368, the console's fixes, and the fixes of B2510 to B2517, B2520, B2530 and B2531.
+
+### Tried, and not met
+
+| What | Where it stands |
+|---|---|
+| A fault of 12 s made up within 6 s | [Met on wide links.](catch-up-demand.md) At 1 Gbit/s two laggards took 6.5 to 7.5 s, and a second pair of faults 4 s later fails commands in the simulator. Fetching from several donors comes next (B2413). |
+| A surge that fails no call | B1914 is open, and [is worse across zones](bugs/b1914-end-of-a-backlog-fails.md#against-060) than at 0.6.0. On a rationed disk the new pace fails about twice as many calls, but recovers sooner. One seed of four still needs 2.9 s, against 2. |
+| Starved replicas keep their leases | B2041 is open. Two changes to the client only moved the failing seed. |
+| Three emptied founders of a large cluster | They cannot be told from a first start, so the growth to seven is refused until their flags are up to date. Cases that grow a cluster without that step no longer run as they are. |
+
+### Not attempted
+
+- B2430 has a possible fix, which would refuse replacements and swaps until a survivor has been restarted. B2480's would tie root's login to a data folder.
+- B1164, B66, B233, B56, B1135, B1033, B1284, B1248 and B1249, which can cost a lease or stop writes, and the other older open bugs.
+- A flipped bit in a lease, a user or a kept result can still reach answers, and old backups still yield tokens.
+- The trial of donors is not deleted. A backup must still outrun the history under puts with `ignore_value`.
+- Parts of [B2385](bugs/b2385-chart-and-unit.md) and [B2386](bugs/b2386-documents-contradict.md).
+
+### Leads from the tests of the fixes
+
+- A slowed heavy writer's own deletes waited 7 to 10 s or failed, and with etcd's client so did its reads. `status` sometimes succeeded while a stated disk rate made puts fail.
+- A named write that every replica refuses always has an unknown outcome, so a loop that retries those would never end.
+- A frozen relay spares no lease that a relay behind it has renewed.
+- Another cluster's refusal during an outage may end the archiver, whose reports also count against its user's rate.
+- One run of writes with JWTs hung after its faults had ended, and seven more did not.
+
+### What the fixes cost
+
+Each bug's file has its own. These are the largest.
+
+- One import or export now leaves revisions that Lua can hold only until 2031 (B2471).
+- Small clusters need more steps to be founded and grown, and two voters wait for an operator after both reboot (B2301, B2302). Three intact voters wait too, in one corner (B2514).
+- A stated disk rate now limits clients' writes (B2340).
+
+## At 0.6.0
+
+These goals were missed then, and still stand unless the section above says otherwise. [The final check](final-check.md) found no lost write or wrong answer, and [the final measurements](final-measurements.md) have the runs.
+
+### The largest
 
 1. **On separate machines, commands fail.** All six runs did, up to 8% with large disks, on busy hosts. Catching up from a donor's disk [seems barely to outrun the log](where-the-time-goes.md#what-stands-in-the-way). No test shows it yet.
 2. **The gate passed one run of five,** where ten in a row are wanted. One recovery took 8.9 s. All three runs on small disks kept the gate's limits, so look for what differs.
@@ -11,7 +60,7 @@ This lists the goals of this version that were missed, or never checked. [Known 
 4. **Standbys do not reliably take over [at full load](standbys.md#at-full-size).** One run of three made both swaps. With two slow voters, calls waited for up to 5 s in the clients, for no known reason.
 5. **Fresh seeds of the simulator still find rare faults of progress,** [in about one CI run of four](fresh-seeds.md). The last three were B2140, B2101 and B2102.
 
-## By goal
+### By goal
 
 | Goal | Missed | Not checked |
 |---|---|---|
@@ -23,12 +72,3 @@ This lists the goals of this version that were missed, or never checked. [Known 
 | Other languages | A sidecar takes 38 MiB, not 25, and adds 0.5 ms at p99. B233 is open, and B1531 stays by proof. | The Java worker has never been compiled. |
 | Quotas | Through a shared relay, a greedy team raises others' p99 1.6 times, not 1.5. | That quotas and the audit log cost under 3%. |
 | The archive | | More than 26 s of load, a restore of ten minutes, and timing with S3. |
-
-## Tests and promises that are weaker than they were
-
-[The record of changed tests](test-changes.md) has each with its reason.
-
-- The simulator excuses a voter's disk that is older than 32 marks ([B1950](bugs/b1950-old-disk-taken-for-a-second-cluster.md)), and an unreleased promise was narrowed to match.
-- B1914's workload and the scenario of a scarce disk are eased.
-- The checks of a late expiry, of a watch from a compacted revision and of a lease's remaining time now allow what the guarantees allow, which is more than before.
-- The lab's delay lines now share the replicas' cores. That raised its healthy p99, and so loosened its relative limits.
