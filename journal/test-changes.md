@@ -769,23 +769,30 @@ The test now allows that second. **It is looser by that much, and the change had
 ## Changes since 0.6.0
 
 These verdicts are model-labelled, by a reader that wrote none of the changes. They come from reading, and it ran none of the tests.
-It read every removed or altered line in a test, the harness, a planted bug, a lab scenario or `scripts/runtests`, from `6af32f7c` to `34def810`. New tests are judged only if they were eased while they were written.
+It read every removed or altered line in a test, the harness, a planted bug, a lab scenario or `scripts/runtests`, from `6af32f7c` to `09539227`. New tests are judged only if they were eased while they were written.
 
 ### Looser
 
 | Test | How | What would make it as strict |
 |---|---|---|
-| `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | Its guard went from one failed command in 1,000 to one in 70, as the run went back from 9 s to 12 s. **The short form was failing when it was dropped.** The long form failed at most 3,850 commands in 0.6.0, and now fails about 5,900 in a rack, which the guard lets pass. | Keep the short form and its guard beside the long one, and hold the long one to 3,850. |
-| `scenario.TestOneHeavyWriterIsSlowedAndStopsNobody`, which is new | It allows one change of leader if the disk's rate is stated, and any number if not. Its five replicas with no stated rate got disks of 45 MB/s, after 25 MB/s had given 13 changes of leader. | Keep the case of 25 MB/s as an expected failure, and bound the changes in the others. |
-| `steadyhand.TestAnUpgradeFromVersionThreeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed` | A full stop rightly replaces the finalize. But its relay now runs 0.5.0, so the present relay is not tested. | Install the present program in the relay. |
-| `background.TestACopyOutrunsWritesThatComeInBursts` and `TestRates` | Their bounds are the same, but the set-up now tells a catch-up what it needs. The donor works that out, and its test has no bursts, and takes the factor of 1.5 from the code. | Give the donor's test bursts, and the factor as a number. |
-| `steadyhand.TestBeforeTheUpgradeIsFinalizedNoWaiterJoinsAgainAfterADelete` is gone | No cluster serves at version 3 now, but a withdrawal from then can outlast a full stop. The test of that deletes nothing, and does not check that the line stays empty. | Add those steps to `TestAWithdrawalFromBeforeVersionFourIsNotTakenForAnExpiredSession`. |
+| `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` | **Its third seed passed in 0.6.0, and is now an expected failure** ([B2041](bugs/b2041-flood-still-costs-leases.md#at-the-usual-speed-of-core)). Any number of leases may go unanswered in it, though none may be lost. Load and limits are the same. | Fix the bug. Until then, bound that seed at its 20 leases. |
+| `scenario.TestFullLinksDrawNoVerdictAndChangeNoLeader` | Its run went back from 9 s to 12 s, with a guard of one failed command in 70. That lets pass [a rise since 0.6.0](bugs/b1914-end-of-a-backlog-fails.md#against-060) across zones, from 1,780 to 3,000. The short form keeps its one in 1,000 in `TestFewCallsFailWhileLinksAreFull`. **But its case in a rack passed in 0.6.0, and is now an expected failure,** with no bound. | Fix the rise. Until then, give each case a guard near its own figure. |
+| `scenario.TestASecondPairOfFaultsDuringACatchUpFailsNoCommand`, which is new | It began with links of 1 Gbit/s, and 7 s between the pairs. It now has 1 s, which is harder, but links of 10 Gbit/s. On the narrow links a gap of 4 s [fails commands](catch-up-demand.md#a-hurry-that-gained-nothing), and no test shows that. | Keep the first form too, and add the gap of 4 s as an expected failure. |
+| `scenario.TestOneHeavyWriterIsSlowedAndStopsNobody`, which is new | It allows one change of leader if the disk's rate is stated, and any number if not. Five replicas with no stated rate got disks of 45 MB/s, after 25 MB/s had given 13 changes. That case is back as an expected failure ([B2401](bugs/b2401-flood-changes-the-leader.md)). | Bound the changes of leader where no rate is stated. |
+
+### Looser at first, and made as strict
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `steadyhand.TestAnUpgradeFromVersionThreeVoidsTheTokensOfBackupsAndClientsLogInAgainUnnoticed` | When a full stop replaced its finalize, its relay came to run 0.5.0. | The relay runs the present program. |
+| `background.TestACopyOutrunsWritesThatComeInBursts` and `TestRates` | Their set-up tells a catch-up what it needs, so nothing showed that this is worked out from bursts. | The donor's test has bursts, and states the factor of 1.5. |
+| `steadyhand.TestBeforeTheUpgradeIsFinalizedNoWaiterJoinsAgainAfterADelete`, which is gone | Its deletes, and the check that the line stays empty. | `TestAWithdrawalFromBeforeVersionFourIsNotTakenForAnExpiredSession` has both. |
 
 ### The checks that 0.6.0 had eased
 
 | Check | Restored? | Now |
 |---|---|---|
-| No failed commands when links are full | **Partly** | The run has its 12 s and its keys again. Both cases are expected failures ([B1914](bugs/b1914-end-of-a-backlog-fails.md)), and the guard is looser, as above. |
+| No failed commands when links are full | **Partly** | The run has its 12 s and its keys again. Both cases are expected failures ([B1914](bugs/b1914-end-of-a-backlog-fails.md)), with the guard described above. |
 | Allocations for each put | **Partly** | The limit was 1, then 2, and is 1.5. A put's record at its frontend takes one. |
 | The drain in `client.TestCongestionKeepsTheExcessAtTheClient` | Yes, as a bound | The log must be busy for 88% of the time. The first limit, 99%, is back as an expected failure. |
 | The lab's limits for `standbys` | Yes, as a limit | The healthy p99 may be 28 ms, which also caps the multiples of it. **It was last measured at 32 to 42 ms,** so the scenario should fail. CI does not run it. |
@@ -812,6 +819,7 @@ It read every removed or altered line in a test, the harness, a planted bug, a l
 | `watch.TestALaneThatLosesItsPlaceDemotesAFleetInSlices` | A watch whose previous value was trimmed must end ([B2304](bugs/b2304-large-delete-drops-previous.md)). One that wants no such value must get both puts. |
 | `steadyhand.TestOnlyRootAcceptsRisk` | A user's password no longer logs in at a waiting replica ([B2335](bugs/b2335-old-password-logs-in.md)). The denial is checked with her certificate instead. |
 | `relay.TestARelayLeavesAForgottenMemberAndTellsItsClients` | Its list of endpoints is now refused ([B2303](bugs/b2303-settling-on-a-stranger.md)), so it names the member by an alias. The checks are the same, but no longer cover the advertised name. |
+| `scenario.TestStatusSaysThatAnOverloadHoldsASwapBack` | [That rule is gone](standbys.md#when-to-swap). `TestAnOverloadHoldsNoSwapBack` has the same run, and requires one swap, of the slow voter. |
 | `console.TestTheTimelineTellsEachChangeOnce` | The first line no longer reads like an election. |
 | The tests of upgrades, rolls and greetings | They roll from 0.6.0 and version 4, and reach 0.5.0's data by a full stop. The checks of serving at version 3, for standbys, zones and locks, went with that code. |
 
@@ -826,5 +834,6 @@ It read every removed or altered line in a test, the harness, a planted bug, a l
 | The recorded archives and folders, a backup's version in a roll, and the code of a relay's refusal | Stricter: they add 0.6.0's data, or a check. |
 | `store.TestTheLogMakesUpForALeanExport` and `TestUsageEqualsARecount` | As strict in each run. About half of the runs now go to the new kind of export, or to version 5. |
 | `checkpointer/room_test.go` | As strict. The set-up gives the log's rate and a chunk's progress, and the cases are the same. |
+| The new tests of an archive's health, a stranger's put and a hopeless backlog | As strict. The first now retires the archive by a call. The second calls the put that it required an expected failure, and the third gains one. |
 | Five planted bugs | The same bugs, on lines that have changed. |
 | The harness's new settings, the lab's `init` for two founders, renames and split helpers | As strict. The new settings are off by default. |
