@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,6 +54,17 @@ func TestASecondPairOfFaultsDuringACatchUpFailsNoCommand(t *testing.T) {
 	s := pairsInTurn("pairs-too-soon", 1e9, second)
 	s.Machines.Card.BytesASecond = 1250e6 // so that the hardware allows it
 	play(t, s, recovers(5*second))
+}
+
+func TestASecondPairOfFaultsDuringACatchUpOnLinksOfAGigabitFailsNoCommand(t *testing.T) {
+	t.Parallel()
+	play(t, pairsInTurn("pairs-too-soon-narrow", 1e9, 4*second), func(t *testing.T, r *Result) {
+		var miss error
+		if r.Failed() > 0 || r.LeasesLost > 0 {
+			miss = fmt.Errorf("%d leases were lost, and %d commands failed", r.LeasesLost, r.Failed())
+		}
+		knownbug.Expect(t, "B2413", "^0 leases were lost", miss)
+	})
 }
 
 // B2343.

@@ -54,7 +54,7 @@ func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 3, func(uint64) Scenario { return allStarved(150_000) }, func(t *testing.T, r *Result) {
 		if r.Seed == 3 { // A few seeds in a hundred show it at this speed of core too, and a change of timing chooses others.
-			knownbug.Expect(t, "B2041", "^0 leases were lost", leasesGivenUp(r))
+			knownbug.Expect(t, "B2041", "^0 leases were lost, .* given up [12]0$", leasesGivenUp(r))
 		} else if err := leasesGivenUp(r); err != nil {
 			t.Error(err)
 		}

@@ -28,7 +28,7 @@ func TestFewCallsFailWhileLinksAreFull(t *testing.T) {
 			if failed := float64(r.Failed()); failed > r.Goodput(0, r.Lasts)*r.Lasts.Seconds()/1000 {
 				miss = fmt.Errorf("%.0f commands failed, which is over one in a thousand", failed)
 			}
-			if s.Name == "surge-rack" {
+			if s.Name == "surge-rack" && r.Failed() <= 700 {
 				knownbug.Expect(t, "B1914", "commands failed", miss)
 			} else if miss != nil {
 				t.Error(miss)
@@ -47,8 +47,8 @@ func TestFullLinksDrawNoVerdictAndChangeNoLeader(t *testing.T) {
 			}
 			knownbug.Expect(t, "B1914", "commands failed", miss)
 			// This keeps it from getting worse.
-			if failed := float64(r.Failed()); failed > r.Goodput(0, r.Lasts)*r.Lasts.Seconds()/70 || r.LeasesLost > 0 {
-				t.Errorf("%.0f commands failed, and %d leases were lost", failed, r.LeasesLost)
+			if most := map[string]int{"surge-zones": 3200, "surge-rack": 6200}[s.Name]; int(r.Failed()) > most || r.LeasesLost > 0 {
+				t.Errorf("%d commands failed, and %d leases were lost", r.Failed(), r.LeasesLost)
 			}
 			atMostUnprovoked(t, r, 0)
 			for at, counts := range r.Seconds { // A verdict lasts longer than a second.
