@@ -14,14 +14,14 @@ import (
 // B2306.
 func TestASoleMemberRestartsAsSoonAsStatusStopsReportingDamage(t *testing.T) {
 	t.Parallel()
-	const value = "the value of a damaged record"
+	const piece = "damage " // Some copy lies whole between the stamps that the log has in each sector.
 	flip := func(path string) error {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
 			return err
 		}
 		data, err := os.ReadFile(path)
-		if at := bytes.Index(data, []byte(value)); at >= 0 {
+		if at := bytes.Index(data, []byte(piece)); at >= 0 {
 			_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
 		}
 		return errors.Join(err, file.Close())
@@ -32,7 +32,7 @@ func TestASoleMemberRestartsAsSoonAsStatusStopsReportingDamage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := localtest.Start(t, 1, "--corrupt-check-time=1s")
-			putValue(t, c, 0, value+strings.Repeat(".", 100_000)) // The log's last page would be written again.
+			putValue(t, c, 0, strings.Repeat(piece, 15_000)) // The log's last page would be written again.
 			segments, err := filepath.Glob(filepath.Join(c.DataDir(0), "log-*"))
 			must(t, err)
 			for _, path := range segments {

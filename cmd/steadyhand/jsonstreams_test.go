@@ -12,8 +12,8 @@ import (
 
 // B2531. The strangers' share of so small a relay holds about 20 streams.
 func TestUsersOpenJSONWatchesAtARelayThatHasNotSeenTheirTokens(t *testing.T) {
-	t.Parallel()
-	c, root := withPasswords(t, local.Config{Replicas: 1, Env: []string{"GOMEMLIMIT=144MiB"}})
+	c, root := withPasswords(t, local.Config{Replicas: 1})
+	t.Setenv("GOMEMLIMIT", "144MiB")
 	relay, err := c.StartRelay("relay")
 	must(t, err)
 	t.Cleanup(relay.Close)
