@@ -837,3 +837,13 @@ It read every removed or altered line in a test, the harness, a planted bug, a l
 | The new tests of an archive's health, a stranger's put and a hopeless backlog | As strict. The first now retires the archive by a call. The second calls the put that it required an expected failure, and the third gains one. |
 | Five planted bugs | The same bugs, on lines that have changed. |
 | The harness's new settings, the lab's `init` for two founders, renames and split helpers | As strict. The new settings are off by default. |
+
+### After that reading
+
+These changes follow its advice, and have had no second reader.
+
+- The flood's third seed may leave at most 20 leases unanswered. The long surge may fail at most 3,200 commands across zones and 6,200 in a rack, and the short one 700 in a rack.
+- A flood of disks with no stated rate may change the leader at most twice.
+- A second pair of faults on links of 1 Gbit/s is back, as an expected failure of B2413.
+- **Looser:** in `TestOneHeavyWriterIsSlowedAndStopsNobody`, five replicas with no stated rate began to fail the limit of 1 s on another client's call. That case is an expected failure of [B2401](bugs/b2401-flood-changes-the-leader.md), up to 3 s.
+- As strict: the test of an expected archive now retires it by the new count (B2530), and the planted bug `forks-only-sole-voters-mark` compiles again.
