@@ -47,7 +47,7 @@ func TestFullLinksDrawNoVerdictAndChangeNoLeader(t *testing.T) {
 			}
 			knownbug.Expect(t, "B1914", "commands failed", miss)
 			// This keeps it from getting worse.
-			if most := map[string]int{"surge-zones": 3200, "surge-rack": 6200}[s.Name]; int(r.Failed()) > most || r.LeasesLost > 0 {
+			if most := map[string]int{"surge-zones": 3200, "surge-rack": 6200}[s.Name]; r.Failed() > most || r.LeasesLost > 0 {
 				t.Errorf("%d commands failed, and %d leases were lost", r.Failed(), r.LeasesLost)
 			}
 			atMostUnprovoked(t, r, 0)

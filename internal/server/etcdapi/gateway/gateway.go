@@ -80,11 +80,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		if !cfg.admit(w, r) {
 			return
 		}
-		caller := callerOf(r)
-		if isStream(r) || wantsWebSocket(r) { // It keeps its meter, and so its share, for life.
-			server.Recognize(caller)
-		}
-		meter, ctx := server.NewMeter(caller)
+		meter, ctx := meterFor(server, r)
 		defer meter.Release()
 		meter.Arrived(arrivalOf(r), strings.Contains(r.URL.Path, "/kv/"))
 		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfRequest(r, meter), length: r.ContentLength}

@@ -70,6 +70,15 @@ func costOfRequest(r *http.Request, m *etcdapi.Meter) int {
 	return cost + int(min(r.ContentLength, StreamWindow))
 }
 
+// meterFor returns a request's meter, and the context for its call. A stream keeps its share for life, so its caller is recognized first.
+func meterFor(server *etcdapi.Server, r *http.Request) (*etcdapi.Meter, context.Context) {
+	caller := callerOf(r)
+	if isStream(r) || wantsWebSocket(r) {
+		server.Recognize(caller)
+	}
+	return server.NewMeter(caller)
+}
+
 // isStream reports whether a request's body is a series of messages.
 func isStream(r *http.Request) bool {
 	return strings.HasSuffix(r.URL.Path, "/watch") || strings.HasSuffix(r.URL.Path, "/lease/keepalive")
