@@ -282,7 +282,7 @@ func (s *Store) advanceDeletions() {
 	}
 	if d.due == 0 {
 		s.settleDeletion()
-		s.gc.noteReplaced(s.nextSeq, d.bytes)
+		s.gc.noteReplaced(s.nextSeq, d.first, d.bytes)
 	}
 }
 

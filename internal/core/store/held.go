@@ -15,11 +15,12 @@ import (
 // replacedValues is what a span of changes was charged for old values, beyond the size of their new ones.
 type replacedValues struct {
 	first, last uint64 // positions
+	cause       uint64 // where the first was replaced, which for a large deletion is before it is charged
 	bytes       int64
 }
 
 // noteReplaced notes such a charge at a position. Small charges share an item, so the list is short beside the history.
-func (c *collector) noteReplaced(position uint64, bytes int64) {
+func (c *collector) noteReplaced(position, cause uint64, bytes int64) {
 	if bytes == 0 {
 		return
 	}
@@ -31,22 +32,29 @@ func (c *collector) noteReplaced(position uint64, bytes int64) {
 	for len(c.replaced) > 0 && c.replaced[0].last < c.tidiedSeq {
 		c.replaced = c.replaced[1:]
 	}
-	c.replaced = append(c.replaced, replacedValues{position, position, bytes})
+	c.replaced = append(c.replaced, replacedValues{position, position, cause, bytes})
 }
 
 // compactedAfter returns about how many bytes of compacted history were written after the record at a position,
-// whose own running cost is spent. It leaves out the values that were deleted or replaced by smaller ones.
+// whose own running cost is spent. It leaves out the values of earlier deletions, however late they were charged.
+// While there is room, it leaves out all values that were deleted or replaced by smaller ones.
 func (c *collector) compactedAfter(position uint64, spent int64) int64 {
-	bytes := c.of.compactedSpent - spent
+	bytes, hasRoom := c.of.compactedSpent-spent, c.hasRoom()
 	for _, values := range c.replaced {
 		if values.last >= c.of.historySeq {
 			break
 		}
-		if values.first > position {
+		if values.first > position && (hasRoom || values.cause < position) {
 			bytes -= values.bytes
 		}
 	}
 	return bytes
+}
+
+// hasRoom reports whether the store is within its share of memory. Once new writes have taken the place of deleted values, it may not be.
+func (c *collector) hasRoom() bool {
+	arena, limit := &c.of.table.arena, c.of.limits.ArenaBytes
+	return !arena.Overflowing() && (limit == 0 || int64(arena.Resident()) <= limit)
 }
 
 // A trimmedRevision is the compacted revision, and the logged time at which the collector first saw it.
@@ -58,7 +66,6 @@ type trimmedRevision struct {
 // sparesTrimmed reports whether the values that the compacted revision replaced must stay for now. A watch may begin at that
 // revision, and one that a relay had no room for, or that has lost its connection, does so a moment later at any replica.
 // Until the next write they stay if they are few, since a client that watches from its list's own revision could not begin otherwise.
-// A store that does not fit in its memory spares nothing.
 func (c *collector) sparesTrimmed() bool {
 	s := c.of
 	if c.trimmed.revision != s.compacted {
@@ -66,7 +73,7 @@ func (c *collector) sparesTrimmed() bool {
 	}
 	isRecent := s.loggedTime()-c.trimmed.since < mvcc.ReaderTimeout
 	isPresent := s.compacted == s.rev && c.untidiedReplacedBytes() < minHeldBytes
-	return (isRecent || isPresent) && s.compacted > max(s.explicit, 0) && !s.table.arena.Overflowing()
+	return (isRecent || isPresent) && s.compacted > max(s.explicit, 0) && c.hasRoom()
 }
 
 func (c *collector) untidiedReplacedBytes() (bytes int64) {

@@ -167,7 +167,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 			s.locks.NoteDetached(s.table.keyOf(old), old.Create)
 		}
 	}
-	s.gc.noteReplaced(s.nextSeq, cost-int64(len(value)))
+	s.gc.noteReplaced(s.nextSeq, s.nextSeq, cost-int64(len(value)))
 	s.nextSeq++
 	s.written += usualRecordPrefix + entry.Size() + int64(len(value))
 	s.added += index.RecordBytes + entry.Size() + int64(len(value))

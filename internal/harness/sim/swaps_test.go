@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -26,6 +27,14 @@ func TestAMessageThatManySwapsOvertookShowsNoConflict(t *testing.T) {
 	if v := SeedWithSwaps(142461621308342, nil, false).Violation; v != nil {
 		t.Fatal(v)
 	}
+}
+
+func TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter(t *testing.T) {
+	var outcome error
+	if v := SeedWithSwaps(276835993948091, nil, false).Violation; v != nil {
+		outcome = fmt.Errorf("%v", v)
+	}
+	knownbug.Expect(t, "B2482", "the disks of r3, r5 are empty", outcome)
 }
 
 // withStandbys founds a cluster whose voters lose their votes after 2 s.
