@@ -13,6 +13,10 @@ import (
 )
 
 // This file takes late renewals round links that are clogged; see routing.Router.Clogged. The bypass is a second router.
+// A renewal goes both ways under one stamp, so whichever copy is held up does not prolong the lease when it arrives.
+
+// stampKey is the context key of the Identity under which the bypass sends a renewal. That has no born, so it opens no session.
+type stampKey struct{}
 
 // A bypass is guarded by the mutex of the router that has it.
 type bypass struct {
@@ -51,7 +55,7 @@ func (r *router) beginBypassing(c *call) {
 	c.bypassing.cancel = cancel
 	body := bytes.Clone(c.command.Body)
 	time.AfterFunc(routing.CloggedAfter-time.Since(c.began), func() {
-		result := r.renewByBypass(ctx, body)
+		result := r.renewByBypass(ctx, c, body)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if result == nil || ctx.Err() != nil { // By now c may be another call.
@@ -79,22 +83,19 @@ func (b *bypassing) end(out response, err error) error {
 }
 
 // renewByBypass waits for a link to be clogged, and then renews. It returns nil if that brings no result.
-func (r *router) renewByBypass(ctx context.Context, body []byte) *pb.LeaseKeepAliveResponse {
-	if ctx.Err() != nil {
-		return nil
-	}
-	b := r.takeBypass()
+func (r *router) renewByBypass(ctx context.Context, c *call, body []byte) *pb.LeaseKeepAliveResponse {
+	b, stamp := r.takeBypass(ctx, c)
 	for b == nil {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(routing.CloggedAfter):
-			b = r.takeBypass()
+			b, stamp = r.takeBypass(ctx, c)
 		}
 	}
 	defer r.leaveBypass(b)
 	resp := new(pb.LeaseKeepAliveResponse)
-	err := b.exchange(ctx, api.Op_OP_LEASE_RENEW, renewal, body, resp)
+	err := b.exchange(context.WithValue(ctx, stampKey{}, stamp), api.Op_OP_LEASE_RENEW, renewal, body, resp)
 	if err != nil || b.usedHistory().Differs(r.usedHistory()) {
 		return nil
 	}
@@ -107,15 +108,18 @@ func (r *router) usedHistory() api.History {
 	return r.pool.history
 }
 
-// takeBypass returns nil unless a link is clogged.
-func (r *router) takeBypass() *bypass {
+// takeBypass returns the bypass and c's stamp, or nil unless a link is clogged. Once ctx has ended, c may be another call.
+func (r *router) takeBypass(ctx context.Context, c *call) (*bypass, Identity) {
 	r.mu.Lock()
 	defer r.unlock()
+	if ctx.Err() != nil {
+		return nil, Identity{}
+	}
 	now := time.Now()
 	r.pool.reportHeard()
 	clogged := r.policy.Clogged(r.calls.bytes, r.clock.read(now))
 	if r.schedulePlan(now); !clogged {
-		return nil
+		return nil, Identity{}
 	}
 	if r.bypass == nil {
 		r.bypass = &bypass{router: newRouter(r.cli, r.config, r.options, r)}
@@ -125,7 +129,9 @@ func (r *router) takeBypass() *bypass {
 		b.idle.Stop()
 		b.idle = nil
 	}
-	return b
+	r.identify(c)
+	c.MayRun = true
+	return b, Identity{session: c.command.Session, sequence: c.command.Sequence, fingerprint: fingerprint(c.command.Op, c.command.Body)}
 }
 
 func (r *router) leaveBypass(b *bypass) {

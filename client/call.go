@@ -159,7 +159,13 @@ func (r *router) carryOut(c *call) error {
 // vet checks a command before anything is sent, and returns the identity that it is to reuse, if any.
 func vet(ctx context.Context, md metadata.MD, op api.Op, class class, body []byte) (*reused, error) {
 	var identity *reused
-	if class == write {
+	switch class {
+	case read:
+	case renewal:
+		if stamp, ok := ctx.Value(stampKey{}).(Identity); ok {
+			identity = &reused{Identity: stamp}
+		}
+	case write:
 		if borrowed, ok := ctx.Value(identityKey{}).(Identity); ok {
 			identity = &reused{Identity: borrowed}
 		} else if len(md[api.RequestIDKey]) > 0 {

@@ -147,12 +147,17 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	return true, time.Time{}
 }
 
-// send queues a copy of c on l.
-func (r *router) send(c *call, l *link, now time.Time) {
+// identify gives c its identity, if it needs one and has none.
+func (r *router) identify(c *call) {
 	if c.class != read && c.command.Session == 0 {
 		c.session, c.history = r.sessions.of(c, len(r.account.token) > 0), r.pool.history
 		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.Begin(), r.pool.born
 	}
+}
+
+// send queues a copy of c on l.
+func (r *router) send(c *call, l *link, now time.Time) {
+	r.identify(c)
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.Lowest()
 	} else if c.class == write {
