@@ -127,6 +127,7 @@ A system call cannot be abandoned, so none of these has a limit in time. Each ha
 | | the answer to its greeting | `helloTimeout`, which doubles up to `maxHelloTimeout` while greetings run out of it | it dials again after `redialEvery` |
 | | a connection of its own | `sendBackAfter` | meanwhile it sends on the one that the peer made |
 | | TCP's acknowledgements, on Linux; a peer that says that it hears nothing | `stuckTimeout` | it dials again; meanwhile messages beyond `laneBytes` are dropped |
+| | the peer's acknowledgement of a long message's parts | `stuckTimeout` and a round trip since the last | it dials again; what was held behind that message is lost, and sent again by its owner |
 | | on the bulk lane, its turn on [a full link](../docs/capacity.md#the-link) | none; its class has a floor | only that lane waits |
 | A flusher, or a client connection's own writer | its turn on a full link | none; every class has a floor | answers stay in their connections' queues, within those limits |
 | `peer`, a receiver | the greeting | `helloTimeout` | it closes the connection |

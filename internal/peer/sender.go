@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -77,14 +78,16 @@ func (t *Transport) send(ctx context.Context, l *link, to *route, lane wire.Lane
 func (s *sender) rest(ctx context.Context) error {
 	s.working.Unlock()
 	defer s.working.Lock()
-	return s.await(ctx, nil)
+	return s.await(ctx, nil, nil)
 }
 
-// await returns once there may be messages, or opened has a value, or ctx has ended.
-func (s *sender) await(ctx context.Context, opened <-chan struct{}) error {
+// await returns once there may be messages, or opened has a value, or ctx has ended. It fails if stuck comes first.
+func (s *sender) await(ctx context.Context, opened <-chan struct{}, stuck <-chan time.Time) error {
 	select {
 	case <-s.link.ended:
 		return net.ErrClosed
+	case <-stuck:
+		return os.ErrDeadlineExceeded
 	case <-ctx.Done():
 	case <-s.outbox.Urgent():
 	case <-opened:
@@ -117,7 +120,14 @@ func (s *sender) write(ctx context.Context, messages []*wire.Message) error {
 }
 
 // writeParts sends a long message as its flow allows, and between its parts all that may pass it.
+//
+// It gives the connection up if acknowledgements stop. Probes would go on passing, so the link would seem sound
+// to both ends, while appends and forwarded writes were held for ever.
 func (s *sender) writeParts(ctx context.Context, encoded []byte) error {
+	patience := stuckTimeout + s.link.roundTrip
+	stuck := time.NewTimer(patience)
+	defer stuck.Stop()
+	var acknowledged uint64
 	s.link.flow.begin()
 	s.buffer = s.link.appendHeader(s.buffer, beginFrame, len(encoded))
 	for len(encoded) > 0 && ctx.Err() == nil {
@@ -132,7 +142,11 @@ func (s *sender) writeParts(ctx context.Context, encoded []byte) error {
 		if bytes > 0 {
 			continue
 		}
-		if err := s.await(ctx, s.link.flow.opened); err != nil {
+		if delivered, _ := s.link.flow.progress(); delivered != acknowledged {
+			acknowledged = delivered
+			stuck.Reset(patience)
+		}
+		if err := s.await(ctx, s.link.flow.opened, stuck.C); err != nil {
 			return err
 		}
 		s.passOrHold(s.outbox.Take(nil))
