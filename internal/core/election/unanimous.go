@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -49,14 +50,15 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 	voters = []*group.Peer{}
 	var missing, emptied, existing []string
 	confirmed, attesting, founding := 0, 0, v.Roster().Version == members.Founders
-	count := func(name string, report *wire.Report) {
+	count := func(id uint64, report *wire.Report) {
+		name := v.Name(id)
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
 		}
 		if report.KnowsAllMarks {
 			attesting++
 		}
-		if !report.NoKnownLoss {
+		if !report.NoKnownLoss && !isBeingDemoted(v, id) {
 			emptied = append(emptied, name)
 		}
 		if report.Existing {
@@ -68,13 +70,13 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 	if v.Votes() {
 		own := &wire.Report{Term: v.Term, LastIndex: v.Log.Last().Index, Existing: d.cfg.Existing}
 		process.Describe(v, own, d.cfg.WAL.State().NoKnownLoss)
-		count(v.Name(v.ID()), own)
+		count(v.ID(), own)
 	}
 	census := d.cfg.Forks.TakeCensus(v)
 	for _, p := range v.Peers() {
 		if p.PresentVoter(v.Now) {
 			voters = append(voters, p)
-			count(p.Name, p.Report)
+			count(p.ID, p.Report)
 		} else if !p.Learner && d.cfg.Forks.ConflictsNow(p, v.Now) && census.Founding() {
 			emptied = append(emptied, p.Name)
 		} else if !p.Learner {
@@ -110,6 +112,18 @@ func (d *Driver) unanimousVoters(v group.View) (voters []*group.Peer, obstacle s
 			strings.Join(census.Restored, ", "), strings.Join(census.Started, ", "), riskAdvice)
 	}
 	return voters, obstacle
+}
+
+// isBeingDemoted reports whether the log holds the end of a swap that takes a voter's vote, and leaves the quorum smaller.
+// That may have been committed, so the voter's disk may be lost beside a minority of the others. Together they are less than a quorum
+// of this roster, and a minority of the next. From version.Fifth on, a leader logs it only once the roster before can commit nothing more.
+func isBeingDemoted(v group.View, id uint64) bool {
+	if members.UnderWay(v.Roster()) == nil || len(v.Voters())%2 != 0 || v.ClusterVersion() < version.Fifth {
+		return false
+	}
+	return v.Log.HasChange(v.Applied, func(c *wire.Change) bool {
+		return c.GetFrom() == v.Roster().Version && c.Roster != nil && members.Find(c.Roster, id).GetStandby()
+	})
 }
 
 // standInAdvice is a clause that offers empty replicas in the place of the missing voters, or "" where that would not end the wait.

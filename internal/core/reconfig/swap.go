@@ -22,7 +22,7 @@ import (
 // demotes itself. It hands over, and its successor reads in the roster what is left to do.
 //
 // For example, the disk of r2 has had a verdict for 30 s. Tend logs that r6 is to take its vote, then promotes r6 once
-// that is in step, and then demotes r2 once the voters that stay have acknowledged the promotion.
+// that is in step, and then demotes r2 once the voters that stay have acknowledged an entry that shows the promotion committed.
 
 // stepSwap returns the roster that begins a swap or takes it further, if one is due. Or else it reports whether this leader is in the way.
 func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool) {
@@ -43,7 +43,10 @@ func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool)
 		}
 		hindrance = swap.ToName + " did not keep up with the log"
 	default:
-		if view.Active = heard; members.FinishSwap(next, view) {
+		// An entry that follows the promotion's commit tells of that commit. Once the demotion is logged, no quorum of the
+		// earlier voters can then go by the earlier roster, which election's isBeingDemoted relies on.
+		later := pl.rollCallFor(v, new(api.Command)).index
+		if view.Active = func(id uint64) bool { return heard(id) && pl.acknowledged(id, later) }; members.FinishSwap(next, view) {
 			return next, false
 		}
 		hindrance = "too few voters acknowledged the promotion"

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -29,12 +28,48 @@ func TestAMessageThatManySwapsOvertookShowsNoConflict(t *testing.T) {
 	}
 }
 
+// B2482. The power fails at the moment that the demotion is committed, so no disk says that it was.
 func TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter(t *testing.T) {
-	var outcome error
-	if v := SeedWithSwaps(276835993948091, nil, false).Violation; v != nil {
-		outcome = fmt.Errorf("%v", v)
+	for place, name := range []string{"the leader", "the voter that stays", "the new voter"} {
+		t.Run(name, func(t *testing.T) {
+			c, standbys := withStandbys(t, 3, 1)
+			from, voters := followers(c)[0], []*Machine{c.Leader(), followers(c)[1], standbys[0]}
+			written := c.Put(c.Leader(), 1)
+			setSwaps(t, c, &api.SwapRequest{From: from.id})
+			within(t, c, 2*time.Second, "the demotion", func() bool { return from.Member().Standby })
+			for _, m := range c.Machines {
+				m.PowerOff()
+			}
+			from.Replace(vfs.NewMem())
+			voters[place].Replace(vfs.NewMem())
+			startAll(c.Machines...)
+			within(t, c, 5*time.Second, "the return of all", c.Whole)
+			if got, _ := c.Get(standbys[0], 1); got != written || c.Swaps().Finished != 1 {
+				t.Errorf("read %d, want %d, and the swaps are %v", got, written, c.Swaps())
+			}
+			c.Finish()
+		})
 	}
-	knownbug.Expect(t, "B2482", "the disks of r3, r5 are empty", outcome)
+}
+
+// The two followers are cut off just as the promotion is committed. For all that the others can tell, they
+// have not heard of that, and have gone on as two voters of three. So the loss of both their disks may have lost writes.
+func TestNoDiskIsExcusedWhileTheVotersBeforeASwapCouldGoOn(t *testing.T) {
+	c, standbys := withStandbys(t, 3, 1)
+	leader, others := c.Leader(), followers(c)[:2]
+	setSwaps(t, c, &api.SwapRequest{From: others[0].id})
+	within(t, c, 2*time.Second, "the promotion", func() bool { return !standbys[0].Member().Learner })
+	setCut(c, true, others...)
+	c.Run(3 * time.Second)
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	for _, m := range others {
+		m.Replace(vfs.NewMem())
+	}
+	setCut(c, false, others...)
+	startAll(c.Machines...)
+	requireNoLeader(t, c, []*Machine{leader, standbys[0]}, "more than a minority")
 }
 
 // withStandbys founds a cluster whose voters lose their votes after 2 s.
