@@ -847,3 +847,4 @@ These changes follow its advice, and have had no second reader.
 - A second pair of faults on links of 1 Gbit/s is back, as an expected failure of B2413.
 - **Looser:** in `TestOneHeavyWriterIsSlowedAndStopsNobody`, five replicas with no stated rate began to fail the limit of 1 s on another client's call. That case is an expected failure of [B2401](bugs/b2401-flood-changes-the-leader.md), up to 3 s.
 - As strict: the test of an expected archive now retires it by the new count (B2530), and the planted bug `forks-only-sole-voters-mark` compiles again.
+- Stricter: `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` was one seed and an expected failure. It is now an assertion, scripted for each of three disks ([B2482](bugs/b2482-swap-ends-unknown.md)).
