@@ -901,6 +901,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2433](bugs/b2433-end-replaced-by-earlier-entries.md): a sound disk was taken for an old one, if its end had been replaced by earlier entries.
 - [B2434](bugs/b2434-a-new-field-hid-changes.md): a new field of the log's entries hid changes of members.
 - [B2510 to B2512, and B2514](bugs/b2510-gaps-in-the-rule-on-growth.md): gaps in the rule on growth.
+- [B2482](bugs/b2482-swap-ends-unknown.md): a power cut just as a swap ended still counted the former voter's disk.
+- [B2540](bugs/b2540-bypass-renews-twice.md): a renewal that took the client's bypass counted twice.
+- [B2541](bugs/b2541-parts-never-acknowledged.md): a long message that was never acknowledged stopped its follower's writes.
 - [B2310](bugs/b2310-a-time-gave-an-older-state.md): `--at` gave a state from long before, or two states.
 - [B2311](bugs/b2311-a-piped-save-hid-a-failed-write.md): `snapshot save -` exited with 0 after a failed write.
 - [B2312](bugs/b2312-a-damaged-upload-was-kept.md): a damaged upload was stored.
