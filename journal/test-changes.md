@@ -848,3 +848,4 @@ These changes follow its advice, and have had no second reader.
 - **Looser:** in `TestOneHeavyWriterIsSlowedAndStopsNobody`, five replicas with no stated rate began to fail the limit of 1 s on another client's call. That case is an expected failure of [B2401](bugs/b2401-flood-changes-the-leader.md), up to 3 s.
 - As strict: the test of an expected archive now retires it by the new count (B2530), and the planted bug `forks-only-sole-voters-mark` compiles again.
 - Stricter: `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` was one seed and an expected failure. It is now an assertion, scripted for each of three disks ([B2482](bugs/b2482-swap-ends-unknown.md)).
+- As strict, with no second reader: `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.

@@ -16,7 +16,7 @@ Within the promise no election was ever unsafe without this count: `model/swaps.
 Cut off just then, the old voter and one other can elect a leader as two of the *earlier* three, and commit writes together with its first entry. If both then lose their disks, the survivors see exactly what they see in this bug.
 
 So the leader now logs the demotion only once the voters that stay have acknowledged an entry that it logged after applying the promotion. That is the roll call that a removal already has.
-Such an entry carries the commit index, so whoever holds it goes by the four, and refuses its vote to a log that lacks it. A leader of 0.6.0 holds no roll call, so the disk is excused only from cluster version 5 on.
+Such an entry carries the commit index, so whoever holds it goes by the four, and refuses its vote to a log that lacks it. A leader of 0.6.0 holds no roll call, so both halves apply only from cluster version 5 on.
 
 **Option not taken.** To count the two members of a swap as one disk needs no roll call, and mends this seed. But it leaves the same wait when the other lost disk is not the new voter's, which is two cases in three.
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/group"
 	"github.com/quarrystone/steadyhand/internal/core/members"
@@ -43,10 +44,7 @@ func (pl *Planner) stepSwap(v group.View) (next *wire.Roster, mustHandOver bool)
 		}
 		hindrance = swap.ToName + " did not keep up with the log"
 	default:
-		// An entry that follows the promotion's commit tells of that commit. Once the demotion is logged, no quorum of the
-		// earlier voters can then go by the earlier roster, which election's isBeingDemoted relies on.
-		later := pl.rollCallFor(v, new(api.Command)).index
-		if view.Active = func(id uint64) bool { return heard(id) && pl.acknowledged(id, later) }; members.FinishSwap(next, view) {
+		if view.Active = func(id uint64) bool { return heard(id) && pl.knowsCommitted(v, id) }; members.FinishSwap(next, view) {
 			return next, false
 		}
 		hindrance = "too few voters acknowledged the promotion"
@@ -75,6 +73,12 @@ func (pl *Planner) isOverdue(v group.View, swap *api.Swap, promoted bool) bool {
 // a standby's may be from before it lost its disk.
 func (pl *Planner) hasHeard(v group.View, id uint64) bool {
 	return isActive(v, id) && pl.acknowledged(id, v.Roster().Lineage.GetCommittedIndex())
+}
+
+// knowsCommitted reports whether a member has acknowledged an entry that was logged after the latest change took effect, and so
+// tells of its commit. Such a member helps no election by the roster before, which election's isBeingDemoted relies on from version.Fifth on.
+func (pl *Planner) knowsCommitted(v group.View, id uint64) bool {
+	return v.ClusterVersion() < version.Fifth || pl.acknowledged(id, pl.rollCallFor(v, new(api.Command)).index)
 }
 
 func (pl *Planner) beginSwap(v group.View) (next *wire.Roster, mustHandOver bool) {

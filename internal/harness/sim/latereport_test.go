@@ -13,9 +13,12 @@ import (
 
 // B1890. The witness has logged the promotion, and hears no more of the swap. Its link from the standby stalls, and later
 // delivers reports from before the swap. Only one voter's disk is lost, beside that of the former voter.
+// The cluster runs version 4, since from version 5 on no swap ends while the witness knows so little.
 func TestAStandbysLateReportElectsNoFormerVoters(t *testing.T) {
 	for stall := 2 * time.Second; stall < 3*time.Second; stall += 200 * ms { // The reports must come just before a campaign.
-		c, standbys := withStandbys(t, 3, 1)
+		c := founded(t, Config{Replicas: 3, Spares: 1, OldPrograms: 4})
+		standbys := c.StartStandbys(1)
+		setSwaps(t, c, &api.SwapRequest{DelayMs: 2000})
 		setSwaps(t, c, &api.SwapRequest{Paused: new(true)})
 		leader, leaving, witness, standby := c.Leader(), followers(c)[0], followers(c)[1], standbys[0]
 		for _, m := range c.Machines {
