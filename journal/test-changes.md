@@ -849,3 +849,4 @@ These changes follow its advice, and have had no second reader.
 - As strict: the test of an expected archive now retires it by the new count (B2530), and the planted bug `forks-only-sole-voters-mark` compiles again.
 - Stricter: `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` was one seed and an expected failure. It is now an assertion, scripted for each of three disks ([B2482](bugs/b2482-swap-ends-unknown.md)).
 - As strict, with no second reader: `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.
+- As strict, with no second reader: the set-up `addStandby` in `cmd/steadyhand` now also waits until the standby is listed by its name. Three tests used that name at once, and one failed in four runs of seven on a quiet machine. No check has changed.

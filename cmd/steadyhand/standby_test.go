@@ -15,13 +15,19 @@ import (
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-// addStandby adds a standby, starts it as the command says, and waits until it serves.
+// addStandby adds a standby, starts it as the command says, and waits until it serves and is listed by its name.
 func addStandby(t *testing.T, c *local.Cluster) int {
 	t.Helper()
 	i := spare(t, c)
 	flags := joiningFlags.FindString(member(t, c, 0, "add", c.Name(i), "--standby", "--peer-urls", c.PeerURL(i)))
 	must(t, c.RestartWith(i, strings.Fields(flags)...))
 	must(t, c.WaitServing(patient(t), i))
+	eventually(t, func() error { // The leader logs the name within 20 ms, and the standby may serve sooner.
+		if list := member(t, c, 0, "list"); !strings.Contains(list, "  "+c.Name(i)+"  ") {
+			return errors.New(list)
+		}
+		return nil
+	})
 	return i
 }
 
