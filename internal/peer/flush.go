@@ -59,6 +59,10 @@ func (s *sender) tryWrite() bool {
 	l.flow.sentWhole(len(frames))
 	s.owner.Sent(linkowner.Quorum, len(frames))
 	s.traffic.sentBytes.Add(uint64(len(frames)))
+	if l.secure != nil {
+		s.sealed = l.secure.Seal(s.sealed[:0], frames)
+		frames = s.sealed
+	}
 	if written := l.socket.TryWrite(frames); written < len(frames) {
 		go l.finishWrite(bytes.Clone(frames[written:]))
 		return true
@@ -68,10 +72,10 @@ func (s *sender) tryWrite() bool {
 	return true
 }
 
-// finishWrite takes over the lock on writing, and waits to send what the socket had no room for.
+// finishWrite takes over the lock on writing, and waits to send what the socket had no room for. That has been sealed.
 func (l *link) finishWrite(rest []byte) {
 	defer l.writing.Unlock()
-	if _, err := l.stream.Write(rest); err != nil {
+	if _, err := l.socket.Write(rest); err != nil {
 		_ = l.Close()
 	}
 }

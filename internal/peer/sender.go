@@ -34,6 +34,7 @@ type sender struct {
 	packets packetCounter
 	traffic *traffic
 	taken   []*wire.Message // by tryWrite, for its memory
+	sealed  []byte          // likewise
 	buffer  []byte          // frames that have yet to be written
 	class   linkowner.Class // of the latest of those
 	// held are the messages that came during a long one, and may not pass it.

@@ -29,6 +29,11 @@ type receiver struct {
 
 // newReceiver never finishes delivering a Piece, so the connection that brings one is stuck.
 func newReceiver(t *testing.T) *receiver {
+	return newReceiverBehind(t, func(conn net.Conn) net.Conn { return conn })
+}
+
+// newReceiverBehind serves what secure makes of each connection, unless that is nil.
+func newReceiverBehind(t *testing.T, secure func(net.Conn) net.Conn) *receiver {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +57,11 @@ func newReceiver(t *testing.T) *receiver {
 	wg.Go(func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			r.conns <- conn
-			wg.Go(func() { r.ServeConn(ctx, conn) })
+			wg.Go(func() {
+				if secured := secure(conn); secured != nil {
+					r.ServeConn(ctx, secured)
+				}
+			})
 		}
 	})
 	t.Cleanup(func() { listener.Close(); wg.Wait() })
@@ -60,7 +69,12 @@ func newReceiver(t *testing.T) *receiver {
 }
 
 func runSender(t *testing.T, peers map[uint64]string) *Transport {
-	sender := New(Config{ClusterID: 7, ID: 1, ClientURLs: []string{"http://one:1"}, Peers: peers, Log: quiet})
+	return runSenderWith(t, Config{Peers: peers})
+}
+
+func runSenderWith(t *testing.T, cfg Config) *Transport {
+	cfg.ClusterID, cfg.ID, cfg.ClientURLs, cfg.Log = 7, 1, []string{"http://one:1"}, quiet
+	sender := New(cfg)
 	var wg sync.WaitGroup
 	wg.Go(func() { sender.Run(t.Context()) })
 	t.Cleanup(wg.Wait)
