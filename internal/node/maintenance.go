@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/observe/audit"
@@ -120,7 +121,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 	if !st.Serving {
 		return api.ErrNotServing
 	}
-	spool := &spool{out: w, dir: n.cfg.DataDir, room: n.writer.DiskRoom, ask: n.askDisk(ctx)}
+	spool := &spool{out: w, dir: n.cfg.DataDir, room: n.writer.DiskRoom, ask: n.askDisk(ctx, diskowner.Backup)}
 	defer func() { err = spool.finish(err) }()
 	out := snapshot.NewWriter(spool, snapshot.Origin{
 		ClusterID: st.ClusterID, Member: n.cfg.Name, Version: version.String(), Began: time.Now().UTC(),

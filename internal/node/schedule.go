@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 )
 
 const (
@@ -220,7 +221,7 @@ func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err e
 			n.log.Warn("the backups' disk cannot be noted in the data folder", "error", err)
 		}
 		if !n.backupFolder.Apart {
-			w = pacedWriter{w, n.askDisk(ctx)}
+			w = pacedWriter{w, n.askDisk(ctx, diskowner.Backup)}
 		}
 		return n.backUp(ctx, n.backupHealth.Follow(w), false, func() error { return nil })
 	})

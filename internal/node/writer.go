@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/limits/diskowner"
 	"github.com/quarrystone/steadyhand/internal/core/recovery/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -71,6 +72,7 @@ func (w *writer) DiskCapacity() int64 { return w.capacity.Load() }
 func (w *writer) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.prepareSegments(ctx) })
+	wg.Go(func() { w.fillSegments(ctx) })
 	wg.Go(func() { w.writeCheckpoints(ctx) })
 	wg.Go(func() { w.scrubber.run(ctx) })
 	wg.Go(func() { w.measureCapacity(ctx) })
@@ -163,6 +165,18 @@ func (w *writer) prepareSegments(ctx context.Context) {
 	}
 }
 
+// fillSegments has a goroutine of its own, since it may wait long for its turn at the disk.
+func (w *writer) fillSegments(ctx context.Context) {
+	ask, bytes := w.node.askDisk(ctx, diskowner.Fill), w.node.cfg.Budget.Limits.BatchBytes
+	for w.node.cfg.Idle.Sleep(ctx, upkeepEvery) {
+		for w.files.Log.Unfilled() {
+			if ask(bytes) != nil || w.files.Log.Fill(bytes) != nil { // if it matters, the log's next write fails too
+				break
+			}
+		}
+	}
+}
+
 func (w *writer) measureCapacity(ctx context.Context) {
 	for {
 		select {
@@ -206,11 +220,11 @@ func (w pacedWriter) Write(b []byte) (int, error) {
 	return w.Writer.Write(b)
 }
 
-// askDisk returns a function that waits until a backup may write so many bytes to the data folder's disk.
-func (n *node) askDisk(ctx context.Context) func(bytes int) error {
+// askDisk returns a function that waits until work of some class may write so many bytes to the data folder's disk.
+func (n *node) askDisk(ctx context.Context, class diskowner.Class) func(bytes int) error {
 	return func(bytes int) error {
 		granted := make(chan error, 1)
-		return n.await(ctx, func(time.Duration) { n.replica.AskDisk(bytes, func() { granted <- nil }) }, granted)
+		return n.await(ctx, func(time.Duration) { n.replica.AskDisk(class, bytes, func() { granted <- nil }) }, granted)
 	}
 }
 

@@ -67,8 +67,10 @@ func (r *Replica) checkpointView() checkpointer.View {
 	}
 }
 
-// AskDisk has start called, on the loop, once a backup may write so many bytes to this replica's disk.
-func (r *Replica) AskDisk(bytes int, start func()) { r.disk.Queue(diskowner.Backup, bytes, start) }
+// AskDisk has start called, on the loop, once work of some class may write so many bytes to this replica's disk.
+func (r *Replica) AskDisk(class diskowner.Class, bytes int, start func()) {
+	r.disk.Queue(class, bytes, start)
+}
 
 func (r *Replica) stepCheckpoints() {
 	if export := r.checkpoints.Step(r.checkpointView()); export != nil {

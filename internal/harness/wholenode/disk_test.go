@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // A disk is a vfs.Mem whose syncs take time.
 type disk struct {
 	mem      *vfs.Mem
 	syncTime time.Duration // when it is healthy: each takes one to two times this
+
+	// logSyncs counts the syncs of the log's files, and firstWrites those that followed a write to a part that had had none.
+	logSyncs, firstWrites atomic.Int64
 
 	mu       sync.Mutex
 	slowness time.Duration // added to each sync
@@ -80,7 +84,7 @@ func (m *mount) open(open func(string) (vfs.File, error), name string) (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	return mountedFile{f, m}, nil
+	return &mountedFile{File: f, mount: m, isLog: wal.Owns(name)}, nil
 }
 
 func (m *mount) Create(name string) (vfs.File, error) { return m.open(m.FS.Create, name) }
@@ -102,9 +106,24 @@ func (m *mount) SyncDir() error {
 type mountedFile struct {
 	vfs.File
 	mount *mount
+	isLog bool
+
+	writtenTo, syncedTo int64
 }
 
-func (f mountedFile) Sync() error {
+func (f *mountedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.writtenTo = max(f.writtenTo, offset+int64(len(p)))
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *mountedFile) Sync() error {
+	if f.isLog {
+		f.mount.disk.logSyncs.Add(1)
+		if f.writtenTo > f.syncedTo {
+			f.mount.disk.firstWrites.Add(1)
+		}
+		f.syncedTo = f.writtenTo
+	}
 	f.mount.awaitSync()
 	if !f.mount.killed.Load() && f.mount.failSync.Swap(false) {
 		f.mount.disk.mem.FailNextSync()
@@ -112,7 +131,7 @@ func (f mountedFile) Sync() error {
 	return f.File.Sync()
 }
 
-func (f mountedFile) Flush() error {
+func (f *mountedFile) Flush() error {
 	f.mount.awaitSync()
 	return f.File.Flush()
 }

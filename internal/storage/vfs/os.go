@@ -180,7 +180,7 @@ func (f osFile) Allocate(size int64) error {
 	}
 	err = f.reserve(old, size)
 	if errors.Is(err, errors.ErrUnsupported) {
-		err = writeZeros(f.File, old, size)
+		err = WriteZeros(f.File, old, size)
 	}
 	if err != nil {
 		_ = f.File.Truncate(old) // give back a partial reservation, if possible
@@ -206,8 +206,8 @@ func (f osFile) Truncate(size int64) error {
 
 var zeros [256 << 10]byte
 
-// writeZeros fills f with zeros from offset from up to offset to.
-func writeZeros(f io.WriterAt, from, to int64) error {
+// WriteZeros fills f with zeros from offset from up to offset to.
+func WriteZeros(f io.WriterAt, from, to int64) error {
 	for ; from < to; from += int64(len(zeros)) {
 		if _, err := f.WriteAt(zeros[:min(to-from, int64(len(zeros)))], from); err != nil {
 			return err

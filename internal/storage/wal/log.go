@@ -86,6 +86,8 @@ type tip struct {
 	salt     uint64
 	end      int64 // where the next frame goes
 	recorded int64 // the size in its header
+	// Fill has yet to write this part. Log.mu guards it.
+	blankFrom, blankTo int64
 }
 
 // A Log takes Write, Sync and Close from one goroutine at a time. Release and
@@ -116,6 +118,9 @@ type Log struct {
 	made       *tip   // the next segment, until the pointer names it
 	uncached   span   // the new space of the segment last made, as far as it has no memory yet
 
+	// claiming is held, across I/O, by whoever writes to the ready segment or takes it. It comes after filing.
+	claiming ioLock
+
 	leave atomic.Uint64 // a segment that the writer must leave at its next write, since a Scrubber has found damage
 
 	mu          sync.Mutex // never held across I/O
@@ -125,7 +130,6 @@ type Log struct {
 	poolBytes   int64      // the most that the pool may keep
 	fittedBytes int64      // see Fit
 	ready       *tip
-	takingReady bool // the writer is stretching it, to use it
 	failure     error
 }
 
@@ -323,6 +327,8 @@ func (l *Log) Close() error {
 	if err == nil && l.active != nil {
 		err = l.active.file.Sync() // the last mark
 	}
+	l.claiming.Lock()
+	defer l.claiming.Unlock()
 	l.mu.Lock()
 	ready := cmp.Or(l.ready, l.made)
 	l.ready, l.made, l.failure = nil, nil, ErrClosed

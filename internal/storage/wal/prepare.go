@@ -231,19 +231,19 @@ func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
 			return nil, err
 		}
 	}
+	l.claiming.Lock()
+	defer l.claiming.Unlock()
 	l.mu.Lock()
 	next := l.ready
-	l.takingReady = next != nil
 	l.mu.Unlock()
 	if next == nil {
 		return nil, nil
 	}
-	err := next.stretch(size)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.takingReady = false; err != nil {
+	if err := next.stretch(size); err != nil {
 		return nil, err
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.ready = nil
 	return next, nil
 }
@@ -287,6 +287,7 @@ func (l *Log) makeSegment(size int64, urgent bool) error {
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
 	err = t.format(l.owner, size, urgent)
 	grown := span{segmentName(t.number), s.size, t.size}
+	t.blankFrom, t.blankTo = max(grown.from&^(vfs.PageBytes-1), vfs.PageBytes), grown.to
 	if kernelPageBytes > vfs.PageBytes {
 		grown.from = 0
 	}
@@ -325,8 +326,7 @@ func (l *Log) openSpare() (vfs.File, error) {
 }
 
 // format sizes the file and gives it a durable header. On a full disk, a file too small to be
-// useful is stretched only if somebody is waiting. New space is not written with zeros: that would
-// make its first syncs cheaper, but double the log's traffic just when checkpoints are behind.
+// useful is stretched only if somebody is waiting.
 func (t *tip) format(owner Owner, size int64, urgent bool) error {
 	const leastBytes = headerBytes + openingBytes + frameHeaderBytes
 	err := t.stretch(max(size, leastBytes))

@@ -40,7 +40,7 @@ func Inspect(fs vfs.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, owner: owner, filing: make(ioLock, 1), segmentBytes: cmp.Or(max(segmentBytes, 0), DefaultSegmentBytes)}
+	l := &Log{fs: fs, owner: owner, filing: make(ioLock, 1), claiming: make(ioLock, 1), segmentBytes: cmp.Or(max(segmentBytes, 0), DefaultSegmentBytes)}
 	for _, number := range vfs.Numbers(names, sparePrefix) {
 		s := spare{name: vfs.NumberedName(sparePrefix, number)}
 		if s.size, err = vfs.SizeOf(fs, s.name); err != nil {
@@ -293,9 +293,13 @@ func (r *Recovery) beginSegment(how Resumption) error {
 			return err
 		}
 	}
+	l.claiming.Lock()
+	defer l.claiming.Unlock()
 	if err := l.makeReady(min(firstSegmentBytes, l.segmentBytes), true); err != nil {
 		return err
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.begin(l.ready, o)
 	l.ready = nil
 	return nil

@@ -130,9 +130,11 @@ func (s *Scrubber) checkReady() (found string) {
 
 // takeBack reports whether a segment was still waiting for the writer, which will then not use it.
 func (l *Log) takeBack(next *tip) bool {
+	l.claiming.Lock()
+	defer l.claiming.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.ready != next || l.takingReady {
+	if l.ready != next {
 		return false
 	}
 	l.ready = nil

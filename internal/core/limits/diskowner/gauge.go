@@ -17,6 +17,7 @@ type gauge struct {
 	ceiling ceiling
 
 	proven  float64
+	best    float64 // the most that proven has been
 	proving tally
 	busy    time.Duration // the part of that period that the log has spent in long syncs
 
@@ -41,7 +42,7 @@ type tally struct {
 func (t tally) rate(now time.Duration) float64 { return t.bytes / (now - t.began).Seconds() }
 
 func newGauge(cfg Config, now time.Duration) gauge {
-	g := gauge{stated: cfg.Stated, modest: cfg.Modest, proven: cfg.Learnt.Proven, proving: tally{began: now}, flushedAt: now - provingPeriod}
+	g := gauge{stated: cfg.Stated, modest: cfg.Modest, proven: cfg.Learnt.Proven, best: cfg.Learnt.Proven, proving: tally{began: now}, flushedAt: now - provingPeriod}
 	if cfg.Learnt.Ceiling > 0 {
 		g.ceiling = ceiling{rate: cfg.Learnt.Ceiling, seenAt: now, trustedUntil: now + ceilingLasts}
 	}
@@ -54,6 +55,9 @@ func (g *gauge) known() bool { return g.stated > 0 || g.ceiling.found() }
 
 // capacity is the disk's rate when it is well. No fault lowers it below a modest disk's, so the floors that derive from it outlast one.
 func (g *gauge) capacity() float64 { return cmp.Or(usablePart*g.stated, max(g.proven, g.modest)) }
+
+// shown is the part that may be used of the most that the disk is known to have taken. It assumes nothing.
+func (g *gauge) shown() float64 { return usablePart * cmp.Or(g.stated, g.best) }
 
 // safe is the limit that needs no probing.
 func (g *gauge) safe() float64 {
@@ -91,6 +95,7 @@ func (g *gauge) stored(bytes int, now time.Duration) {
 	wasFull := g.busy.Seconds() > cutFactor*(now-g.proving.began).Seconds() && rate > cutFactor*g.proven
 	g.proving, g.busy = tally{began: now}, 0
 	g.proven = max(g.proven, rate)
+	g.best = max(g.best, g.proven)
 	switch {
 	case wasFull: // An overload has shown the ceiling, so no flush need seek it. If a fault has feigned it, other work soon passes it.
 		g.ceiling = ceiling{rate: g.proven, seenAt: now, trustedUntil: now + ceilingLasts}

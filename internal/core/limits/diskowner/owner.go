@@ -30,6 +30,8 @@ type Class = bandwidth.Class
 // The classes, in the order in which they get what the floors leave.
 const (
 	log Class = iota
+	// Fill is writing zeros over the log's new space, which makes its syncs cheaper. It takes only its floor.
+	Fill
 	// CatchUp is reading old entries for a peer.
 	CatchUp
 	checkpoint
@@ -124,6 +126,16 @@ func (o *Owner) leisure(now time.Duration) float64 {
 	return ampleShare*o.modest + outrun*max(o.UsualLogRate(now), o.shares.Used(log, now))
 }
 
+// fillPace outruns the log, if the disk has shown that it can take both. Late flushes do not lower it, since a log
+// in new space makes them late, and would then never leave it. Slow syncs do, since the bytes may be too many after all.
+func (o *Owner) fillPace(now time.Duration) float64 {
+	logRate, shown := o.shares.Used(log, now), o.gauge.shown()
+	if logRate > (1-mostFloors)*shown || o.lastSync >= busySync {
+		return 0
+	}
+	return min(ampleShare*o.modest+logRate, mostFloors*shown)
+}
+
 // SurePace is what a checkpoint can count on beside a log of some rate, whatever else wants the disk. Space is planned by it.
 func (o *Owner) SurePace(logRate float64) float64 {
 	capacity := o.gauge.capacity()
@@ -191,6 +203,9 @@ func (o *Owner) spend(class Class, bytes int, now time.Duration) {
 	switch class {
 	case Backup: // Its writer syncs every few megabytes, so the disk takes them about as they are granted.
 		o.gauge.stored(bytes, now)
+	case Fill:
+		o.gauge.stored(bytes, now)
+		o.rest(Fill, bytes, o.floors[Fill], now)
 	case Scrub:
 		pace := o.ScrubRate()
 		if o.lastSync >= busySync { // Its reads are not timed, so only the log shows that they are too many.
@@ -289,9 +304,9 @@ func (o *Owner) divide(now time.Duration) {
 	if o.gauge.known() || o.lastSync >= busySync {
 		copying = ampleShare * o.modest
 	}
-	wanted := [classes]float64{checkpoint: o.demand.Least, CatchUp: o.catchUp, Backup: copying}
+	wanted := [classes]float64{checkpoint: o.demand.Least, CatchUp: o.catchUp, Backup: copying, Fill: o.fillPace(now)}
 	left := mostFloors * o.gauge.capacity()
-	for _, class := range [...]Class{checkpoint, CatchUp, Backup, Scrub} {
+	for _, class := range [...]Class{checkpoint, CatchUp, Backup, Fill, Scrub} {
 		o.floors[class] = max(min(wanted[class], left), leastShare*min(o.modest, o.gauge.capacity()))
 		o.shares.SetFloor(class, o.floors[class]/rate)
 		if o.active(class, now) {

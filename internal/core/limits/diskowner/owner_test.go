@@ -217,6 +217,52 @@ func TestACatchUpGetsItsDemand(t *testing.T) {
 	}
 }
 
+func TestNewSpaceIsFilledOnlyOnADiskThatCanTakeTheLogTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		rationedDisk
+		outruns bool
+	}{
+		"a light log":           {rationedDisk{disk: 125e6, log: 20e6}, true},
+		"on a stated disk":      {rationedDisk{disk: 60e6, log: 15e6, cfg: Config{Stated: 60e6}}, true},
+		"a heavy log":           {rationedDisk{disk: 125e6, log: 67e6}, false},
+		"a slow disk":           {rationedDisk{disk: 40e6, log: 20e6}, false},
+		"beside a hurried base": {rationedDisk{disk: 125e6, log: 20e6, cfg: Config{Stated: 125e6}, demand: Demand{Least: math.Inf(1)}}, false},
+	} {
+		alone := c.run()
+		c.others = []Class{Fill}
+		r := c.run()
+		if c.outruns && r.rates[Fill] < c.log || !c.outruns && r.rates[Fill] > 2*leastShare*modest {
+			t.Errorf("%s: it is filled at %.1f MB/s, beside a log of %.0f", name, r.rates[Fill]/1e6, c.log/1e6)
+		}
+		if r.p99 > alone.p99+5*ms {
+			t.Errorf("%s: the log waits %v at p99, and %v without filling", name, r.p99, alone.p99)
+		}
+	}
+}
+
+// A log in new space uses up the disk's operations, which makes a checkpoint's flushes late. Only filling ends that.
+func TestLateFlushesDoNotStopTheFilling(t *testing.T) {
+	const logRate = 20e6
+	o := New(Config{Modest: modest, Learnt: service.DiskRates{Proven: 125e6}}, 0)
+	filled, queued := 0.0, false
+	for now := time.Duration(0); now < time.Minute; now += ms {
+		o.Logged(logRate/1000, now)
+		o.Synced(logRate/1000, ms, now)
+		if now%(100*ms) == 0 {
+			o.Flushed(chunkBytes, ms, now)
+			o.Flushed(chunkBytes, 15*ms, now)
+		}
+		if !queued {
+			queued = true
+			o.Queue(Fill, chunkBytes, func() { queued, filled = false, filled+chunkBytes })
+		}
+		o.Step(now)
+	}
+	if limit := o.Rates(time.Minute).Limit; limit > 2*logRate || filled/60 < logRate {
+		t.Errorf("under a limit of %.0f MB/s, it is filled at %.1f", limit/1e6, filled/60e6)
+	}
+}
+
 func TestLoadExplainsALongSyncButASlowDiskDoesNot(t *testing.T) {
 	for _, logRate := range []float64{27e6, 300e6} {
 		o := New(Config{Modest: modest, Learnt: service.DiskRates{Ceiling: max(modest, logRate)}}, 0)
