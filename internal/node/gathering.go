@@ -3,11 +3,12 @@ package node
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
-	// Pollers rest while so many calls come in a period, with a write among them. With fewer, they would save no wake-ups.
+	// Pollers rest for long enough that so many calls come, with a write among them. With fewer, they would save no wake-ups.
 	gatheredCalls = 4
 	// They do not for promptLasts after a serializable read, since that waits for no batch or round.
 	promptLasts = 100 * time.Millisecond
@@ -15,11 +16,11 @@ const (
 
 // A readSchedule says when the clients' sockets should next be read.
 //
-// A busy frontend sends a batch of writes once in a period, and its rounds of reads go with those. A call that is read
-// sooner only waits here and not in its socket, having woken a thread. So the pollers read once in a period, all at the same
+// A busy frontend sends only so many batches of writes in a period, and its rounds of reads go with those. A call that is read
+// sooner only waits here and not in its socket, having woken a thread. So the pollers read once for each batch, all at the same
 // moment, and what they have read goes at once (journal/gathered-input.md).
 type readSchedule struct {
-	period      time.Duration
+	replica.Gathering
 	began       time.Duration // the latest period
 	calls       [2]int        // in that, and in the one before
 	writeAt     time.Duration
@@ -39,8 +40,8 @@ func (c *readSchedule) note(kind store.Kind, now time.Duration) {
 }
 
 func (c *readSchedule) advance(now time.Duration) {
-	switch began := now.Truncate(c.period); {
-	case began == c.began+c.period:
+	switch began := now.Truncate(c.Period); {
+	case began == c.began+c.Period:
 		c.began, c.calls = began, [2]int{0, c.calls[0]}
 	case began > c.began:
 		c.began, c.calls = began, [2]int{}
@@ -50,17 +51,19 @@ func (c *readSchedule) advance(now time.Duration) {
 // rest returns the time until the next reading, or zero if input should be read as it comes.
 func (c *readSchedule) rest(now time.Duration) time.Duration {
 	c.advance(now)
-	if max(c.calls[0], c.calls[1]) < gatheredCalls || c.writeAt < c.began-c.period || now < c.promptUntil {
+	readings := min(max(c.calls[0], c.calls[1])/gatheredCalls, c.Batches)
+	if readings == 0 || c.writeAt < c.began-c.Period || now < c.promptUntil {
 		return 0
 	}
-	return c.began + c.period - now
+	between := c.Period / time.Duration(readings)
+	return between - (now-c.began)%between
 }
 
-// gatherFor changes the period.
-func (b *clientQueue) gatherFor(period time.Duration) {
+// gatherBy changes the schedule.
+func (b *clientQueue) gatherBy(g replica.Gathering) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.readSchedule.period = period
+	b.readSchedule.Gathering = g
 }
 
 // A readScheduler makes the queue a poll.Gatherer.

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -14,20 +15,23 @@ func TestPollersRestOnlyWhileCallsWouldWaitAnyway(t *testing.T) {
 	const period, us = 800 * time.Microsecond, time.Microsecond
 	const start = 1000 * period
 	for name, test := range map[string]struct {
-		kind        store.Kind
-		calls       int
-		staleBefore time.Duration
-		askAt, want time.Duration
+		kind                store.Kind
+		calls, extraBatches int
+		staleBefore         time.Duration
+		askAt, want         time.Duration
 	}{
 		"a few writes":                   {kind: store.Write, calls: gatheredCalls - 1, askAt: 100 * us},
 		"writes":                         {kind: store.Write, calls: gatheredCalls, askAt: 100 * us, want: 700 * us},
 		"writes in the last period":      {kind: store.Write, calls: gatheredCalls, askAt: 900 * us, want: 700 * us},
 		"writes before that":             {kind: store.Write, calls: gatheredCalls, askAt: 1700 * us},
+		"writes for two batches":         {kind: store.Write, calls: 2 * gatheredCalls, extraBatches: 3, askAt: 500 * us, want: 300 * us},
+		"writes for many":                {kind: store.Write, calls: 100, extraBatches: 3, askAt: 500 * us, want: 100 * us},
+		"writes for many, with no room":  {kind: store.Write, calls: 100, askAt: 100 * us, want: 700 * us},
 		"only reads":                     {kind: store.Read, calls: gatheredCalls, askAt: 100 * us},
 		"after a serializable read":      {kind: store.Write, calls: 100, staleBefore: promptLasts / 2, askAt: 100 * us},
 		"well after a serializable read": {kind: store.Write, calls: 100, staleBefore: promptLasts, askAt: 100 * us, want: 700 * us},
 	} {
-		c := readSchedule{period: period}
+		c := readSchedule{Gathering: replica.Gathering{Period: period, Batches: 1 + test.extraBatches}}
 		if test.staleBefore > 0 {
 			c.note(store.StaleRead, start-test.staleBefore)
 		}

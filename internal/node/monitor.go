@@ -97,7 +97,7 @@ func (n *node) takeFigures(now time.Duration) {
 	if now-m.takenAt < figuresEvery {
 		return
 	}
-	n.clientQueue.gatherFor(n.replica.GatherPeriod())
+	n.clientQueue.gatherBy(n.replica.Gathering())
 	f := n.replica.Figures()
 	f.Syncs, m.takenAt = m.syncs, now
 	select {

@@ -186,7 +186,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.founds, n.named, n.trusted, n.growth = s.founds, s.named, s.trusted, s.growthFlags(&c)
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.clientQueue = newClientQueue(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
-	n.clientQueue.readSchedule.period = 2 * cfg.Budget.Limits.BatchSpacing
+	n.clientQueue.gatherBy(replica.Gathering{Period: 2 * cfg.Budget.Limits.BatchSpacing, Batches: 1})
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
 	n.auditor = s.audit.Auditor(audited{n}, request.Limits(cfg.Budget.Requests))

@@ -30,13 +30,25 @@ func (r *Replica) planWakeUp() {
 	r.deferrable.batches = !needsCopy
 }
 
-// GatherPeriod is how long a busy replica lets its clients' calls gather for one batch. It is a spacing longer if the quorum is far away.
-// Each batch then costs a poll of every voter too, and the wait is a small part of a call's time (journal/gate.md).
-func (r *Replica) GatherPeriod() time.Duration {
-	v, period := r.view(), 2*r.limits.BatchSpacing
+// A Gathering says how a busy replica lets its clients' calls gather for batches.
+type Gathering struct {
+	// Period is the longest that a call waits for others.
+	Period time.Duration
+	// Batches is the most that may go in one period.
+	Batches int
+}
+
+// Gathering is one batch in two spacings, unless the quorum is far away. Each batch then costs a poll of every voter too.
+// A replica that is short of processor time loses more by those than its calls gain, so it takes three spacings.
+// Any other sends a batch in each (journal/gate.md and journal/one-clock.md).
+func (r *Replica) Gathering() Gathering {
+	v, spacing := r.view(), r.limits.BatchSpacing
 	near := v.OwnVote() + v.CountVoters(func(p *group.Peer) bool { return p.Path.Distance() < r.limits.DirectFrom })
-	if near <= len(v.Voters())/2 {
-		period += r.limits.BatchSpacing
+	switch {
+	case near > len(v.Voters())/2:
+		return Gathering{Period: 2 * spacing, Batches: 1}
+	case r.cfg.Processor().HasRoom():
+		return Gathering{Period: 3 * spacing, Batches: 3}
 	}
-	return period
+	return Gathering{Period: 3 * spacing, Batches: 1}
 }

@@ -39,7 +39,7 @@ func TestCallsGatherForLongerOnlyWhereTheQuorumIsFar(t *testing.T) {
 			cfg.Latency = latency
 			c, _ := warm(t, cfg)
 			for _, m := range c.Machines {
-				if got := m.process.replica.GatherPeriod(); got != want {
+				if got := m.process.replica.Gathering().Period; got != want {
 					t.Errorf("the period is %v, want %v", got, want)
 				}
 			}

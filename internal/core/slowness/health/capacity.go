@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,12 @@ type Processor struct {
 	Used float64
 	// Cores is how many it may run on.
 	Cores float64
+}
+
+// HasRoom reports whether a third of the processors' time is known to be unused. With less, a thread that is woken often waits for a core.
+func (p Processor) HasRoom() bool {
+	const mostUsed = 2.0 / 3
+	return p.Used < mostUsed*min(cmp.Or(p.Limit, p.Cores), p.Cores)
 }
 
 // Capacity is what a replica says of its own processors and link.

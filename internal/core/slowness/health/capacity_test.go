@@ -175,3 +175,17 @@ func TestFullDisksThatFallBehindByTurnsAreNotSlow(t *testing.T) {
 		t.Errorf("once the others had mended for good, %v were convicted", w.convicted)
 	}
 }
+
+func TestAProcessorHasRoomOnlyIfThatIsKnown(t *testing.T) {
+	for p, want := range map[Processor]bool{
+		{}:                               false,
+		{Used: 1.8, Cores: 3}:            true,
+		{Used: 2.1, Cores: 3}:            false,
+		{Limit: 2, Used: 1.5, Cores: 32}: false,
+		{Limit: 8, Used: 1.5, Cores: 2}:  false,
+	} {
+		if p.HasRoom() != want {
+			t.Errorf("of %+v, it says %v", p, !want)
+		}
+	}
+}

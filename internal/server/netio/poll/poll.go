@@ -22,10 +22,7 @@ var hangUps atomic.Int64
 
 // Closing reports whether many descriptors are about to be freed. Their clients may be dialling again, and should
 // not be accepted yet, only to be refused for want of room.
-func Closing() bool {
-	const many = 128
-	return hangUps.Load() >= many
-}
+func Closing() bool { return hangUps.Load() >= swampedSockets }
 
 // A Gatherer is what a server's calls go to, if that takes them in batches. Its methods are called by all the pollers, and must not block.
 type Gatherer interface {
