@@ -904,6 +904,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2482](bugs/b2482-swap-ends-unknown.md): a power cut just as a swap ended still counted the former voter's disk.
 - [B2540](bugs/b2540-bypass-renews-twice.md): a renewal that took the client's bypass counted twice.
 - [B2541](bugs/b2541-parts-never-acknowledged.md): a long message that was never acknowledged stopped its follower's writes.
+- [B2542](bugs/b2542-a-mutex-across-a-write.md): a mutex that was held across a write to a peer stopped virtual time.
 - [B2310](bugs/b2310-a-time-gave-an-older-state.md): `--at` gave a state from long before, or two states.
 - [B2311](bugs/b2311-a-piped-save-hid-a-failed-write.md): `snapshot save -` exited with 0 after a failed write.
 - [B2312](bugs/b2312-a-damaged-upload-was-kept.md): a damaged upload was stored.

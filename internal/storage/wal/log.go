@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -110,7 +111,7 @@ type Log struct {
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
-	filing     ioLock
+	filing     queue.IOLock
 	resumed    bool
 	nextNumber uint64
 	pool       pool
@@ -119,7 +120,7 @@ type Log struct {
 	uncached   span   // the new space of the segment last made, as far as it has no memory yet
 
 	// claiming is held, across I/O, by whoever writes to the ready segment or takes it. It comes after filing.
-	claiming ioLock
+	claiming queue.IOLock
 
 	leave atomic.Uint64 // a segment that the writer must leave at its next write, since a Scrubber has found damage
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -40,7 +41,7 @@ func Inspect(fs vfs.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, owner: owner, filing: make(ioLock, 1), claiming: make(ioLock, 1), segmentBytes: cmp.Or(max(segmentBytes, 0), DefaultSegmentBytes)}
+	l := &Log{fs: fs, owner: owner, filing: make(queue.IOLock, 1), claiming: make(queue.IOLock, 1), segmentBytes: cmp.Or(max(segmentBytes, 0), DefaultSegmentBytes)}
 	for _, number := range vfs.Numbers(names, sparePrefix) {
 		s := spare{name: vfs.NumberedName(sparePrefix, number)}
 		if s.size, err = vfs.SizeOf(fs, s.name); err != nil {
