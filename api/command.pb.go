@@ -49,7 +49,7 @@ const (
 	Op_OP_HASH               Op = 31  // HashRequest
 	Op_OP_HASH_KV            Op = 32  // HashKVRequest
 	// These two are answered by the receiving replica, even without a quorum.
-	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest
+	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest, and an AuthenticateExtension to get a token without one
 	Op_OP_AUTHORIZE                   Op = 51 // AuthUserGetRequest: "root" for that role, or no name for any user; there is no response
 	Op_OP_AUTH_STATUS                 Op = 52 // AuthStatusRequest
 	Op_OP_AUTH_ENABLE                 Op = 53 // AuthEnableRequest
@@ -306,6 +306,53 @@ func (x *Command) GetCredential() []byte {
 	return nil
 }
 
+// An AuthenticateExtension may be appended to etcd's AuthenticateRequest. A replica of release 0.6.0 ignores it.
+type AuthenticateExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As with a serializable read, the caller accepts the answer of a replica that no quorum confirms, whose users may be old.
+	// Such a replica gives a token only then, and only to a user with the root role. It is for an operator's tools in an outage.
+	AllowStale    bool `protobuf:"varint,240,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthenticateExtension) Reset() {
+	*x = AuthenticateExtension{}
+	mi := &file_api_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthenticateExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthenticateExtension) ProtoMessage() {}
+
+func (x *AuthenticateExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthenticateExtension.ProtoReflect.Descriptor instead.
+func (*AuthenticateExtension) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuthenticateExtension) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 // A FinalizeRequest moves the cluster to the newest version that any member can run, if all can. It is for root.
 type FinalizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +363,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_api_command_proto_msgTypes[1]
+	mi := &file_api_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +375,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[1]
+	mi := &file_api_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +388,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{1}
+	return file_api_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FinalizeRequest) GetAtLeast() uint32 {
@@ -361,7 +408,7 @@ type FinalizeResponse struct {
 
 func (x *FinalizeResponse) Reset() {
 	*x = FinalizeResponse{}
-	mi := &file_api_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +420,7 @@ func (x *FinalizeResponse) String() string {
 func (*FinalizeResponse) ProtoMessage() {}
 
 func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +433,7 @@ func (x *FinalizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeResponse) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{2}
+	return file_api_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FinalizeResponse) GetFrom() uint32 {
@@ -417,7 +464,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04born\x18\x06 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"credential\x18\a \x01(\fR\n" +
-	"credential\",\n" +
+	"credential\"9\n" +
+	"\x15AuthenticateExtension\x12 \n" +
+	"\vallow_stale\x18\xf0\x01 \x01(\bR\n" +
+	"allowStale\",\n" +
 	"\x0fFinalizeRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\rR\aatLeast\"<\n" +
 	"\x10FinalizeResponse\x12\x12\n" +
@@ -488,12 +538,13 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_command_proto_goTypes = []any{
-	(Op)(0),                  // 0: steadyhand.api.Op
-	(*Command)(nil),          // 1: steadyhand.api.Command
-	(*FinalizeRequest)(nil),  // 2: steadyhand.api.FinalizeRequest
-	(*FinalizeResponse)(nil), // 3: steadyhand.api.FinalizeResponse
+	(Op)(0),                       // 0: steadyhand.api.Op
+	(*Command)(nil),               // 1: steadyhand.api.Command
+	(*AuthenticateExtension)(nil), // 2: steadyhand.api.AuthenticateExtension
+	(*FinalizeRequest)(nil),       // 3: steadyhand.api.FinalizeRequest
+	(*FinalizeResponse)(nil),      // 4: steadyhand.api.FinalizeResponse
 }
 var file_api_command_proto_depIdxs = []int32{
 	0, // 0: steadyhand.api.Command.op:type_name -> steadyhand.api.Op
@@ -515,7 +566,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,7 +65,7 @@ func inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config, as *ap
 	return status, nil
 }
 
-// logInAt returns a token from one replica, or none if there is no user or no authentication.
+// logInAt returns a token from one replica, or none if there is no user or no authentication. Root gets one without a quorum.
 func logInAt(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) ([]byte, error) {
 	if user == "" {
 		return nil, nil
@@ -74,7 +74,7 @@ func logInAt(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, 
 	if err != nil {
 		return nil, err
 	}
-	command := &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}
+	command := &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: api.AllowStaleLogin(body)}
 	body, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_REQUEST, command)
 	if errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 		return nil, nil

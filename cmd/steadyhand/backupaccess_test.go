@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -113,4 +116,45 @@ func TestRootTakesTheLastBackupWithoutAQuorum(t *testing.T) {
 	if code != 0 {
 		t.Errorf("exit code %d\n%s%s", code, out, stderr)
 	}
+}
+
+// B2480. The survivor cannot know whether the password has been changed.
+func TestWithoutAQuorumRootLogsInOnlyIfItAcceptsAStaleAnswer(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, 3, "--bcrypt-cost", "4"), patient(t)
+	survivor := c.Endpoints()[0]
+	cli := connect(t, survivor)
+	must(t, failure(cli.UserAdd(ctx, "root", "secret")))
+	must(t, failure(cli.UserGrantRole(ctx, "root", "root")))
+	must(t, failure(cli.AuthEnable(ctx)))
+	c.Kill(1)
+	c.Kill(2)
+	byGRPC := func(allowStale string) error {
+		asking := metadata.AppendToOutgoingContext(ctx, api.AllowStaleKey, allowStale)
+		return failure(pb.NewAuthClient(connectGRPC(t, survivor)).Authenticate(asking, &pb.AuthenticateRequest{Name: "root", Password: "secret"}))
+	}
+	byJSON := func(allowStale string) error {
+		url := "http://" + strings.TrimPrefix(survivor, "http://") + "/v3/auth/authenticate"
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"name": "root", "password": "secret"}`))
+		must(t, err)
+		request.Header.Set("Grpc-Metadata-"+api.AllowStaleKey, allowStale)
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			return errors.New(response.Status)
+		}
+		return nil
+	}
+	for name, logIn := range map[string]func(string) error{"gRPC": byGRPC, "JSON": byJSON} {
+		if err := logIn("false"); err == nil || !strings.Contains(err.Error(), "Unavailable") {
+			t.Errorf("by %s, an ordinary login ended with %v", name, err)
+		}
+		eventually(t, func() error { return logIn("true") })
+	}
+	if status, err := client.InspectAs(ctx, survivor, nil, "root", "secret"); err != nil || status.MembersWithheld {
+		t.Errorf("root was told %v, %v", status, err)
+	}
+	asRoot := []string{"--endpoints", survivor, "--user", "root:secret"}
+	mustRefuse(t, "`steadyhand status` says why", append([]string{"member", "list", "--timeout", "1s"}, asRoot...)...)
+	mustRefuse(t, "--allow-stale", append([]string{"snapshot", "save", "backup", "--timeout", patience.String()}, asRoot...)...)
 }

@@ -11,12 +11,16 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 	"github.com/quarrystone/steadyhand/internal/observe/top"
@@ -86,7 +90,16 @@ func (c *clusterFlags) config(endpoints ...string) clientv3.Config {
 	}
 	return clientv3.Config{
 		Endpoints: endpoints, DialTimeout: c.timeout, TLS: c.tls, Username: c.user, Password: c.password, Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(allowStaleLogin)},
 	}
+}
+
+// allowStaleLogin lets etcd's client log in as root at a replica that has no quorum, to save or archive what that has.
+func allowStaleLogin(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if method == pb.Auth_Authenticate_FullMethodName {
+		ctx = metadata.AppendToOutgoingContext(ctx, api.AllowStaleKey, "true")
+	}
+	return invoke(ctx, method, request, reply, conn, options...)
 }
 
 // connect returns Steadyhand's client, unless the endpoints belong to several clusters: it would use whichever answered first.
@@ -94,7 +107,15 @@ func (c *clusterFlags) connect(ctx context.Context) (*clientv3.Client, error) {
 	if c.mixed(ctx) {
 		return nil, errMixed
 	}
-	return client.New(c.config())
+	cli, err := client.New(c.config())
+	if errors.Is(err, context.DeadlineExceeded) { // A login needs a quorum.
+		return nil, c.errNoAnswer()
+	}
+	return cli, err
+}
+
+func (c *clusterFlags) errNoAnswer() error {
+	return fmt.Errorf("no answer within %v: `steadyhand status` says why", c.timeout)
 }
 
 // mixed reports whether the endpoints that answer at once belong to several clusters.
@@ -117,7 +138,7 @@ func (c *clusterFlags) callAsRoot(ctx context.Context, calls func(context.Contex
 	case errors.Is(err, rpctypes.ErrUserEmpty), errors.Is(err, rpctypes.ErrPermissionDenied):
 		return top.ErrNotRoot
 	case errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("no answer within %v: `steadyhand status` says why", c.timeout)
+		return c.errNoAnswer()
 	case err != nil && isStatus:
 		return errors.New(strings.TrimPrefix(refusal.Message(), "steadyhand: "))
 	}

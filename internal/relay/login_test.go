@@ -11,7 +11,9 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
@@ -23,7 +25,7 @@ func TestARelayPassesOnThatATokenIsUnconfirmed(t *testing.T) {
 	cli := connect(t, clientv3.New, url, "root")
 	c.Kill(1)
 	c.Kill(2)
-	login, err := cli.Authenticate(patient(t), "root", "root")
+	login, err := cli.Authenticate(metadata.AppendToOutgoingContext(patient(t), api.AllowStaleKey, "true"), "root", "root")
 	if must(t, err); !strings.HasSuffix(login.Token, service.Unconfirmed) {
 		t.Errorf("without a quorum, the token is %q", login.Token)
 	}

@@ -12,12 +12,4 @@
 
 **Test.** `login.TestWithoutAQuorumAnOrdinaryUserGetsNoToken`.
 
-## Open: B2480
-
-Root's old password still logs in at a replica that has not heard of the change, and a user's old password still opens its console and metrics.
-The token is void at every replica that knows better, but it can read, and take a stale backup of, the state that the cut-off replica has.
-
-Root must be able to log in without a quorum: that is how an operator takes a last backup from the survivors of a lost majority, and how `status` says why a cluster waits.
-To close this, those commands would have to prove access to the data folder, as `accept-risk` does, and so could no longer be run from another machine. That has not been built.
-
-`login.TestWithoutAQuorumRootsOldPasswordGetsNoToken` is expected to fail.
+Root's old password still logged in, which was [B2480](b2480-roots-old-password.md).

@@ -104,6 +104,19 @@ type pinnedStream struct {
 
 func (s pinnedStream) Context() context.Context { return s.ctx }
 
+// allowsStale reports whether a caller accepts a backup or a login that no quorum has confirmed.
+func allowsStale(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, api.AllowStaleKey), "true")
+}
+
+// loginBody puts what a login's metadata asks for in its body, which is all that a relay passes on.
+func loginBody(ctx context.Context, request []byte) []byte {
+	if allowsStale(ctx) {
+		return api.AllowStaleLogin(request)
+	}
+	return request
+}
+
 // usersMayBeOld reports whether the backend is a replica that is out of service, perhaps for good. It still
 // knows some users, for the operator's tools. etcd's clients would take its word on them as final.
 func (s *Server) usersMayBeOld() bool {

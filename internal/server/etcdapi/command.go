@@ -56,6 +56,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, arrivedAt time
 	}
 	if command.Op == api.Op_OP_AUTHENTICATE {
 		call.Unwanted = func() bool { return ctx.Err() != nil }
+		command.Body = loginBody(ctx, command.Body)
 	}
 	early, op, body := s.tracer.Begin(call, arrivedAt), command.Op, command.Body
 	call.Done = func(a service.Answer) {

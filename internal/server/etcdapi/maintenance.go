@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -56,7 +55,7 @@ func (g *generation) snapshot(stream grpc.ServerStream) error {
 	st, _ := g.backend.Status()
 	out := &blobWriter{stream: stream, remaining: st.StateBytes}
 	ctx := stream.Context()
-	allowStale := slices.Contains(metadata.ValueFromIncomingContext(ctx, api.AllowStaleKey), "true")
+	allowStale := allowsStale(ctx)
 	err := m.Snapshot(ctx, g.credentialOf(ctx), allowStale, out)
 	if err == nil {
 		return stream.SendMsg(&pb.SnapshotResponse{Version: StorageVersion})

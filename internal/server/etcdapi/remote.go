@@ -179,7 +179,7 @@ func (g *generation) startCommand(op api.Op, s *h2.Stream) {
 	}
 	if op != api.Op_OP_AUTHENTICATE {
 		visitOf(s).sawCommand(op, body)
-	} else if g.passesLoginOn(s) {
+	} else if body = loginBody(s.Values(), body); g.passesLoginOn(s) {
 		return
 	}
 	g.submitRequest(remoteRequest{op: op, body: body, arrivedAt: s.ArrivedAt()}, s)

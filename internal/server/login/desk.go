@@ -181,7 +181,7 @@ func fail(call *service.Call, err error, current bool) {
 }
 
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
-// replica knows them, since root must be able to log in to a cluster that is stuck. A token
+// replica knows them, since root's tools must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
 func (d *Authenticator) state(ctx context.Context, holder share.Holder, timeout time.Duration) (s *auth.State, current bool, err error) {
 	if current, err = d.catchUp(ctx, holder, timeout); err != nil {
@@ -245,7 +245,8 @@ func (d *Authenticator) authorize(ctx context.Context, call *service.Call) {
 
 func (d *Authenticator) authenticate(ctx context.Context, call *service.Call) {
 	var request pb.AuthenticateRequest
-	if proto.Unmarshal(call.Command.Body, &request) != nil {
+	var asked api.AuthenticateExtension
+	if proto.Unmarshal(call.Command.Body, &request) != nil || proto.Unmarshal(call.Command.Body, &asked) != nil {
 		fail(call, errMalformed, true)
 		return
 	}
@@ -265,7 +266,7 @@ func (d *Authenticator) authenticate(ctx context.Context, call *service.Call) {
 	default:
 		err = d.passwords.check(ctx, call, state, request.Name, request.Password)
 	}
-	if err == nil && !current && !state.User(request.Name).Unlimited() {
+	if err == nil && !current && (!asked.AllowStale || !state.User(request.Name).Unlimited()) {
 		err = api.ErrNotServing // The password may have been changed since.
 	}
 	var token string

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
@@ -47,7 +46,7 @@ func TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader(t *testing.T) {
 		body, _ := proto.Marshal(&pb.AuthenticateRequest{Name: auth.Root, Password: "old"})
 		answer := make(chan service.Answer, 1)
 		desk.Submit(&service.Call{
-			Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body},
+			Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: api.AllowStaleLogin(body)},
 			Done:    func(a service.Answer) { answer <- a },
 		})
 		return <-answer
@@ -74,6 +73,7 @@ func TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown(t *testing.T) 
 	desk := NewDesk(&oldDisk{service.Status{Serving: true, Leader: 2}, users}, Config{})
 	defer desk.Close()
 	body, _ := proto.Marshal(&pb.AuthenticateRequest{Name: auth.Root, Password: "old"})
+	body = api.AllowStaleLogin(body)
 	answer := make(chan service.Answer, 1)
 	desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}, Done: func(a service.Answer) { answer <- a }})
 	if a := <-answer; a.Err != nil || !a.Unconfirmed {
@@ -82,7 +82,7 @@ func TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown(t *testing.T) 
 }
 
 // logInWithoutAQuorum has a user with some roles show the password that a cut-off replica still has for it.
-func logInWithoutAQuorum(t *testing.T, roles ...string) service.Answer {
+func logInWithoutAQuorum(t *testing.T, allowStale bool, roles ...string) service.Answer {
 	hash, err := bcrypt.GenerateFromPassword([]byte("old"), bcrypt.MinCost)
 	if err != nil {
 		t.Fatal(err)
@@ -93,6 +93,9 @@ func logInWithoutAQuorum(t *testing.T, roles ...string) service.Answer {
 	desk := NewDesk(&oldDisk{service.Status{Serving: true, Leader: 2}, users}, Config{})
 	defer desk.Close()
 	body, _ := proto.Marshal(&pb.AuthenticateRequest{Name: "ann", Password: "old"})
+	if allowStale {
+		body = api.AllowStaleLogin(body)
+	}
 	answer := make(chan service.Answer, 1)
 	desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}, Done: func(a service.Answer) { answer <- a }})
 	return <-answer
@@ -100,17 +103,18 @@ func logInWithoutAQuorum(t *testing.T, roles ...string) service.Answer {
 
 // B2335.
 func TestWithoutAQuorumAnOrdinaryUserGetsNoToken(t *testing.T) {
-	if a := logInWithoutAQuorum(t); !errors.Is(a.Err, api.ErrNotServing) || a.Outcome != service.Refused {
-		t.Errorf("got %+v, want a refusal", a)
+	for _, allowStale := range []bool{false, true} {
+		if a := logInWithoutAQuorum(t, allowStale); !errors.Is(a.Err, api.ErrNotServing) || a.Outcome != service.Refused {
+			t.Errorf("with allowStale %t it got %+v, want a refusal", allowStale, a)
+		}
 	}
 }
 
+// B2480.
 func TestWithoutAQuorumRootsOldPasswordGetsNoToken(t *testing.T) {
-	var outcome error
-	if logInWithoutAQuorum(t, auth.Root).Err == nil {
-		outcome = errors.New("it got a token")
+	if a := logInWithoutAQuorum(t, false, auth.Root); !errors.Is(a.Err, api.ErrNotServing) || a.Outcome != service.Refused {
+		t.Errorf("got %+v, want a refusal", a)
 	}
-	knownbug.Expect(t, "B2480", "got a token", outcome)
 }
 
 func TestWithoutAQuorumOnlyAnExpiryIsFinal(t *testing.T) {
