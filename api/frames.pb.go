@@ -1116,8 +1116,10 @@ type Status struct {
 	// If it was asked for: the seconds that had calls, oldest first. They are withheld with the members.
 	LastMinute []*Second `protobuf:"bytes,150,rep,name=last_minute,json=lastMinute,proto3" json:"last_minute,omitempty"`
 	// The roster's record of swaps, and why a voter that is due for one keeps its vote. They are withheld with the members.
-	Swaps         *Swaps `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`
-	SwapObstacle  string `protobuf:"bytes,241,opt,name=swap_obstacle,json=swapObstacle,proto3" json:"swap_obstacle,omitempty"`
+	Swaps        *Swaps `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	SwapObstacle string `protobuf:"bytes,241,opt,name=swap_obstacle,json=swapObstacle,proto3" json:"swap_obstacle,omitempty"`
+	// That some swaps would be held back until some members have other flags, and what to do. It is withheld too.
+	HeldSwaps     string `protobuf:"bytes,242,opt,name=held_swaps,json=heldSwaps,proto3" json:"held_swaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1311,13 @@ func (x *Status) GetSwaps() *Swaps {
 func (x *Status) GetSwapObstacle() string {
 	if x != nil {
 		return x.SwapObstacle
+	}
+	return ""
+}
+
+func (x *Status) GetHeldSwaps() string {
+	if x != nil {
+		return x.HeldSwaps
 	}
 	return ""
 }
@@ -1716,7 +1725,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04zone\x18\xf1\x01 \x01(\tR\x04zone\"2\n" +
 	"\x0eInspectRequest\x12 \n" +
 	"\vlast_minute\x18\x96\x01 \x01(\bR\n" +
-	"lastMinute\"\x94\x06\n" +
+	"lastMinute\"\xb4\x06\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1745,7 +1754,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vlast_minute\x18\x96\x01 \x03(\v2\x16.steadyhand.api.SecondR\n" +
 	"lastMinute\x12,\n" +
 	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12$\n" +
-	"\rswap_obstacle\x18\xf1\x01 \x01(\tR\fswapObstacle\"\xea\x02\n" +
+	"\rswap_obstacle\x18\xf1\x01 \x01(\tR\fswapObstacle\x12\x1e\n" +
+	"\n" +
+	"held_swaps\x18\xf2\x01 \x01(\tR\theldSwaps\"\xea\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +

@@ -700,7 +700,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1421](bugs/b1400-relays-floor.md#b1421-a-half-open-link-kept-the-floor): a half-open link kept a relay's floor.
 - [B1405](bugs/b1405-stranger-beside-a-dead-member.md): beside a dead member, a relay or a client still began with a stranger.
 - [B1406](bugs/b1046-hedged-error-waits.md): a hedged write that is denied, or over the quota, waited for the slow replica.
-- [B2303, B2420, B2517](bugs/b2303-settling-on-a-stranger.md): a new client or relay wrote to a stranger's cluster, and stayed there. Open in part.
+- [B2303, B2517](bugs/b2303-settling-on-a-stranger.md): a new client or relay wrote to a stranger's cluster, and stayed there.
+- [B2420](bugs/b2420-stranger-behind-silent-endpoints.md), open: a new client can write to a stranger while its own cluster is silent.
 - [B2305](bugs/b2305-sidecar-drops-result.md): a sidecar closed the only connection that had a write's result.
 - [B2360, B2461](bugs/b2360-dead-endpoints-in-turn.md): a client kept dialling relays that were dead or cut off, and never the live ones.
 - [B2361](bugs/b2361-lease-behind-reads.md): a worker's own reads through a sidecar cost it its lease.
@@ -895,7 +896,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2351](bugs/b2351-flags-name-standbys.md): five intact voters waited for two standbys that their flags named.
 - [B2352](bugs/b2352-replace-amid-swap.md): `member replace` removed a standby that had just become a voter.
 - [B2353](bugs/b2353-long-absent-member-refused.md): a member that had missed 17 swaps was refused.
-- [B2430](bugs/b2430-former-voters-without-votes.md), open: former voters that have lost their votes can go on as a second cluster.
+- [B2430](bugs/b2430-former-voters-without-votes.md), open: former voters that have been removed can go on as a second cluster.
+- [B2560](bugs/b2560-swaps-left-former-voters-a-minority.md): swaps left former voters as a minority that could go on alone.
 - [B2431](bugs/b2431-growth-past-an-absent-voter.md): three voters became five while one of them was away.
 - [B2432](bugs/b2432-restart-forgets-a-peers-progress.md): a restart forgot how far a peer had got.
 - [B2433](bugs/b2433-end-replaced-by-earlier-entries.md): a sound disk was taken for an old one, if its end had been replaced by earlier entries.
@@ -917,4 +919,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B2319](bugs/b2319-the-archive-stopped-as-it-aged.md): four more ways in which the archive stopped.
 - [B2320](bugs/b2320-verify-took-gigabytes.md): `verify` took gigabytes, and a broken download was called tampering.
 - [B2330](bugs/b2330-plain-objects-passed-for-encrypted.md): objects in the clear passed for an encrypted archive.
+- [B2335](bugs/b2335-old-password-logs-in.md) and [B2480](bugs/b2480-roots-old-password.md): an old password logged in at a cut-off replica.
 - [B2384](bugs/b2384-a-damaged-folder-was-called-empty.md): a folder that lacked its base checkpoint was called empty.

@@ -25,7 +25,7 @@ No history of the sets is kept. Every former set of three or more that has no re
 Flags are no evidence against a disk that has already run with them. The first version of the rule overlooked that: three founders that were given all seven names at once passed the check, and their disks of that day went on.
 So the roster now has, for each member, the fewest voters that the cluster has had under its present flags, and the flags count only against smaller sets. `sim.TestFormerVotersDoNotGoOnWithFlagsThatNamedTheOthersInAdvance` showed it.
 
-The rule leaves out sets whose members have been removed or become standbys: [B2430](bugs/b2430-former-voters-without-votes.md).
+Swaps have [a rule of the same kind](bugs/b2560-swaps-left-former-voters-a-minority.md). Sets whose members have been removed are left out: [B2430](bugs/b2430-former-voters-without-votes.md).
 
 A cluster on loopback is left alone, so that trials and test suites stay as they are. It has one machine, and so no minority of machines.
 

@@ -22,11 +22,11 @@ The fixes were made and checked on a machine that was several times overloaded. 
 | A fault of 12 s made up within 6 s | [Met on wide links.](catch-up-demand.md) At 1 Gbit/s two laggards took 6.5 to 7.5 s, and a second pair of faults 4 s later fails commands in the simulator. Fetching from several donors comes next (B2413). |
 | A surge that fails no call | B1914 is open, and [is worse across zones](bugs/b1914-end-of-a-backlog-fails.md#against-060) than at 0.6.0. On a rationed disk the new pace fails about twice as many calls, but recovers sooner. One seed of four still needs 2.9 s, against 2. |
 | Starved replicas keep their leases | B2041 is open. Two changes to the client only moved the failing seed. |
+| No removed voters go on, and no client begins with a stranger | A fix was built for each of [B2430](bugs/b2430-former-voters-without-votes.md) and [B2420](bugs/b2420-stranger-behind-silent-endpoints.md), and each did more harm than its bug. |
 | Three emptied founders of a large cluster | They cannot be told from a first start, so the growth to seven is refused until their flags are up to date. Cases that grow a cluster without that step no longer run as they are. |
 
 ### Not attempted
 
-- B2430 has a possible fix, which would refuse replacements and swaps until a survivor has been restarted. B2480's would tie root's login to a data folder.
 - B1164, B66, B233, B56, B1135, B1033, B1284, B1248 and B1249, which can cost a lease or stop writes, and the other older open bugs.
 - A flipped bit in a lease, a user or a kept result can still reach answers, and old backups still yield tokens.
 - The trial of donors is not deleted. A backup must still outrun the history under puts with `ignore_value`.

@@ -272,3 +272,54 @@ func TestAnEmptiedMemberWithALoneContainersFlagsFoundsNothingOnceCalled(t *testi
 	})
 	awaitRefusal(t, c, 0, "It is ignoring a call")
 }
+
+// B2560.
+func TestThreeEmptiedFoundersFoundNothingOnceTwoAreStandbys(t *testing.T) {
+	t.Parallel()
+	c := localtest.StartWith(t, local.Config{Replicas: 3, PeerRelay: seemsRemote})
+	standbys, endpoints := []int{addStandby(t, c), addStandby(t, c)}, strings.Join(c.Endpoints(), ",")
+	warning := awaitHealthyStatus(t, endpoints, true)
+	swap := func(voter, standby int) error {
+		if _, stderr, code := steadyhand(t, "member", "swap", c.Name(voter), c.Name(standby), "--endpoints", endpoints); code != 0 {
+			return errors.New(stderr)
+		}
+		return nil
+	}
+	eventually(t, func() error { return swap(1, standbys[0]) })
+	eventually(t, func() error {
+		refusal := swap(2, standbys[1])
+		if refusal == nil {
+			t.Fatal("the second standby took a vote with the founders' first flags")
+		}
+		return logged(refusal.Error(), "swaps are held back")
+	})
+	steps := stepsToGrow.FindStringSubmatch(warning)
+	for _, i := range []int{0, 1, 2, standbys[0]} {
+		// As in the chart, which cannot take that flag away.
+		must(t, c.RestartWith(i, append(strings.Fields(steps[2]), "--initial-standbys", c.Name(standbys[0]))...))
+		must(t, c.WaitServing(patient(t), i))
+	}
+	awaitHealthyStatus(t, endpoints, false)
+	eventually(t, func() error { return swap(2, standbys[1]) })
+	putValue(t, c, 0, "v")
+	requireValue(t, c, "v", standbys...)
+
+	must(t, errors.Join(c.Pause(standbys[0]), c.Pause(standbys[1])))
+	must(t, errors.Join(c.Wipe(0), c.Wipe(1), c.Wipe(2), c.Restart(0), c.Restart(1), c.Restart(2)))
+	awaitRefusal(t, c, 0, "waiting to be called")
+	must(t, errors.Join(c.Resume(standbys[0]), c.Resume(standbys[1])))
+	requireValue(t, c, "v", 0, 1, 2)
+}
+
+// awaitHealthyStatus returns what `status` says, once it passes with or without the steps that free a swap.
+func awaitHealthyStatus(t *testing.T, endpoints string, withSteps bool) (out string) {
+	t.Helper()
+	eventually(t, func() error {
+		var code int
+		if out, _, code = steadyhand(t, "status", "--endpoints", endpoints); code != 0 || stepsToGrow.MatchString(out) != withSteps {
+			return errors.New(out)
+		}
+		return nil
+	})
+	return out
+}

@@ -118,7 +118,11 @@ func settleFounding(cfg *node.Config, state string, standbys []string) error {
 	if cfg.Existing = state == "existing"; !slices.Contains(standbys, cfg.Name) {
 		return nil
 	}
-	if cfg.InitialCluster == "" || len(cfg.InitialAdvertisePeerURLs) == 0 || strings.Contains(","+cfg.InitialCluster, ","+cfg.Name+"=") {
+	named := strings.Contains(","+cfg.InitialCluster, ","+cfg.Name+"=")
+	if named && cfg.Existing { // Those are a member's flags already, and found nothing.
+		return nil
+	}
+	if cfg.InitialCluster == "" || len(cfg.InitialAdvertisePeerURLs) == 0 || named {
 		return errors.New("a replica in --initial-standbys needs --initial-advertise-peer-urls, and an --initial-cluster that names only the founders")
 	}
 	for _, url := range cfg.InitialAdvertisePeerURLs {

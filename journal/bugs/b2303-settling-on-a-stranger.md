@@ -15,7 +15,7 @@ With authentication on, the members come only with a login, so the first rule is
 
 **Options that lost.** To require a majority of the endpoints in every case would stop each new client of a tier whose zone is down, and that list is right. To give up doubting after some seconds would only move the fault to longer pauses.
 
-**Still open: B2420.** A list of relays, balancers or unadvertised names with a stranger in it, or one that is mostly a stranger's members, can still take writes until the client's own cluster answers. Nothing that the client has received tells it from a right list with dead endpoints. A list of more than five is believed once five agree.
+**Still open: [B2420](b2420-stranger-behind-silent-endpoints.md).** A list of relays, balancers or unadvertised names with a stranger in it, or one that is mostly a stranger's members, can still take writes until the client's own cluster answers. Nothing that the client has received tells it from a right list with dead endpoints. A list of more than five is believed once five agree.
 
 **Cost.** A new client whose list is half or more departed members is refused until the list is corrected, where it used to go on. So is one that lists members that have yet to be added. A client makes a dial every few seconds to an unadvertised endpoint that has been dead since it began.
 If that address is later given to another cluster, the client stops, as a new one would.

@@ -298,6 +298,8 @@ type Status struct {
 	// Swaps is the roster's record of them, which may be nil. SwapObstacle says why a voter that is due for one keeps its vote.
 	Swaps        *api.Swaps
 	SwapObstacle string
+	// HeldSwaps says that some swaps would be held back until some members have other flags, and what to do.
+	HeldSwaps string
 
 	Members []Member
 }

@@ -327,19 +327,19 @@ func (x *Place) GetPosition() uint64 {
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change. It is 1 for the founders, and 0 for a replica that knows no roster.
-	Version              uint64       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Members              []*Member    `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                                            // the founders by name, then the others as they were added
-	Removed              []uint64     `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`                                                   // the latest to leave. An ID is never used again.
-	Lineage              *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                                           // of the log in which it was made; absent for the founders
-	Token                uint64       `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                                             // a digest of the founders' --initial-cluster-token, or zero if it is not known
-	ClusterVersion       uint32       `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                     // as in package version; zero counts as the first
-	RejoinMarks          *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`                               // those of the leader that made it, from cluster version 3
-	FewestBesideStandbys uint32       `protobuf:"varint,250,opt,name=fewest_beside_standbys,json=fewestBesideStandbys,proto3" json:"fewest_beside_standbys,omitempty"` // the fewest voters that the cluster has had while it had standbys, or zero
-	Swaps                *api.Swaps   `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`                                                              // from cluster version 4
-	Archived             bool         `protobuf:"varint,241,opt,name=archived,proto3" json:"archived,omitempty"`                                                       // from cluster version 5: an archiver has reported, and no operator has retired it since
-	ArchiveRetirements   uint64       `protobuf:"varint,242,opt,name=archive_retirements,json=archiveRetirements,proto3" json:"archive_retirements,omitempty"`         // how many times an operator has
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Version            uint64       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members            []*Member    `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`                                                    // the founders by name, then the others as they were added
+	Removed            []uint64     `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`                                           // the latest to leave. An ID is never used again.
+	Lineage            *Lineage     `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                                   // of the log in which it was made; absent for the founders
+	Token              uint64       `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`                                                     // a digest of the founders' --initial-cluster-token, or zero if it is not known
+	ClusterVersion     uint32       `protobuf:"varint,495,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`             // as in package version; zero counts as the first
+	RejoinMarks        *RejoinMarks `protobuf:"bytes,260,opt,name=rejoin_marks,json=rejoinMarks,proto3" json:"rejoin_marks,omitempty"`                       // those of the leader that made it, from cluster version 3
+	FewestAlone        uint32       `protobuf:"varint,250,opt,name=fewest_alone,json=fewestAlone,proto3" json:"fewest_alone,omitempty"`                      // the fewest voters, above two, that the cluster has had with under half as many standbys, or zero
+	Swaps              *api.Swaps   `protobuf:"bytes,240,opt,name=swaps,proto3" json:"swaps,omitempty"`                                                      // from cluster version 4
+	Archived           bool         `protobuf:"varint,241,opt,name=archived,proto3" json:"archived,omitempty"`                                               // from cluster version 5: an archiver has reported, and no operator has retired it since
+	ArchiveRetirements uint64       `protobuf:"varint,242,opt,name=archive_retirements,json=archiveRetirements,proto3" json:"archive_retirements,omitempty"` // how many times an operator has
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -421,9 +421,9 @@ func (x *Roster) GetRejoinMarks() *RejoinMarks {
 	return nil
 }
 
-func (x *Roster) GetFewestBesideStandbys() uint32 {
+func (x *Roster) GetFewestAlone() uint32 {
 	if x != nil {
-		return x.FewestBesideStandbys
+		return x.FewestAlone
 	}
 	return 0
 }
@@ -692,6 +692,7 @@ type Member struct {
 	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
 	WasAlone      bool   `protobuf:"varint,72,opt,name=was_alone,json=wasAlone,proto3" json:"was_alone,omitempty"`             // it has been the only voter
 	FewestVoters  uint32 `protobuf:"varint,71,opt,name=fewest_voters,json=fewestVoters,proto3" json:"fewest_voters,omitempty"` // that the cluster has had while it ran with those, or zero if that is not known
+	SmallestPool  uint32 `protobuf:"varint,73,opt,name=smallest_pool,json=smallestPool,proto3" json:"smallest_pool,omitempty"` // likewise, the fewest voters and standbys together
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +807,13 @@ func (x *Member) GetWasAlone() bool {
 func (x *Member) GetFewestVoters() uint32 {
 	if x != nil {
 		return x.FewestVoters
+	}
+	return 0
+}
+
+func (x *Member) GetSmallestPool() uint32 {
+	if x != nil {
+		return x.SmallestPool
 	}
 	return 0
 }
@@ -1583,7 +1591,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xd9\x03\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc6\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -1591,8 +1599,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
 	"\x05token\x18F \x01(\x06R\x05token\x12(\n" +
 	"\x0fcluster_version\x18\xef\x03 \x01(\rR\x0eclusterVersion\x12@\n" +
-	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x125\n" +
-	"\x16fewest_beside_standbys\x18\xfa\x01 \x01(\rR\x14fewestBesideStandbys\x12,\n" +
+	"\frejoin_marks\x18\x84\x02 \x01(\v2\x1c.steadyhand.wire.RejoinMarksR\vrejoinMarks\x12\"\n" +
+	"\ffewest_alone\x18\xfa\x01 \x01(\rR\vfewestAlone\x12,\n" +
 	"\x05swaps\x18\xf0\x01 \x01(\v2\x15.steadyhand.api.SwapsR\x05swaps\x12\x1b\n" +
 	"\barchived\x18\xf1\x01 \x01(\bR\barchived\x120\n" +
 	"\x13archive_retirements\x18\xf2\x01 \x01(\x04R\x12archiveRetirements\"\x85\x04\n" +
@@ -1618,7 +1626,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xcf\x02\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xf4\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1633,7 +1641,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x04zone\x18\xf2\x01 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05flags\x18F \x01(\x06R\x05flags\x12\x1b\n" +
 	"\twas_alone\x18H \x01(\bR\bwasAlone\x12#\n" +
-	"\rfewest_voters\x18G \x01(\rR\ffewestVoters\"\xd4\x01\n" +
+	"\rfewest_voters\x18G \x01(\rR\ffewestVoters\x12#\n" +
+	"\rsmallest_pool\x18I \x01(\rR\fsmallestPool\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12/\n" +

@@ -352,8 +352,8 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.FewestBesideStandbys != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FewestBesideStandbys))
+	if m.FewestAlone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FewestAlone))
 		i--
 		dAtA[i] = 0xf
 		i--
@@ -752,6 +752,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.SmallestPool != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SmallestPool))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.WasAlone {
 		i--
@@ -1673,8 +1680,8 @@ func (m *Roster) SizeVT() (n int) {
 	if m.ArchiveRetirements != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveRetirements))
 	}
-	if m.FewestBesideStandbys != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FewestBesideStandbys))
+	if m.FewestAlone != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FewestAlone))
 	}
 	if m.RejoinMarks != nil {
 		l = m.RejoinMarks.SizeVT()
@@ -1814,6 +1821,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.WasAlone {
 		n += 3
+	}
+	if m.SmallestPool != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SmallestPool))
 	}
 	if m.Standby {
 		n += 3
@@ -3054,9 +3064,9 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 250:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FewestBesideStandbys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FewestAlone", wireType)
 			}
-			m.FewestBesideStandbys = 0
+			m.FewestAlone = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3066,7 +3076,7 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FewestBesideStandbys |= uint32(b&0x7F) << shift
+				m.FewestAlone |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4041,6 +4051,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasAlone = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallestPool", wireType)
+			}
+			m.SmallestPool = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SmallestPool |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)

@@ -1486,6 +1486,7 @@ type Report struct {
 	NewestVersion uint32   `protobuf:"varint,495,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"` // the newest cluster version that it can run
 	RosterVersion uint64   `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	MostVoters    uint32   `protobuf:"varint,266,opt,name=most_voters,json=mostVoters,proto3" json:"most_voters,omitempty"`           // that its flags let the cluster grow to, or zero for any number
+	NamesUpTo     uint64   `protobuf:"fixed64,267,opt,name=names_up_to,json=namesUpTo,proto3" json:"names_up_to,omitempty"`           // the newest voter or standby, if its flags name them all and would stop its earlier disks
 	Introduction  *Member  `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool     `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
 	Overloaded    bool     `protobuf:"varint,240,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                             // its frontend has more calls than it can serve; it is set only where that holds back a swap or a move of the lead
@@ -2122,6 +2123,13 @@ func (x *Report) GetRosterVersion() uint64 {
 func (x *Report) GetMostVoters() uint32 {
 	if x != nil {
 		return x.MostVoters
+	}
+	return 0
+}
+
+func (x *Report) GetNamesUpTo() uint64 {
+	if x != nil {
+		return x.NamesUpTo
 	}
 	return 0
 }
@@ -3003,7 +3011,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12 \n" +
 	"\vcommittable\x18\x04 \x01(\x04R\vcommittable\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb2\x18\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xd3\x18\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -3114,7 +3122,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0enewest_version\x18\xef\x03 \x01(\rR\rnewestVersion\x12%\n" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12 \n" +
 	"\vmost_voters\x18\x8a\x02 \x01(\rR\n" +
-	"mostVoters\x12;\n" +
+	"mostVoters\x12\x1f\n" +
+	"\vnames_up_to\x18\x8b\x02 \x01(\x06R\tnamesUpTo\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x1f\n" +
 	"\n" +

@@ -1546,6 +1546,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.NamesUpTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NamesUpTo))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.MostVoters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostVoters))
 		i--
@@ -3540,6 +3548,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.MostVoters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostVoters))
+	}
+	if m.NamesUpTo != 0 {
+		n += 10
 	}
 	if m.MemoryHolds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryHolds))
@@ -8776,6 +8787,16 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 267:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesUpTo", wireType)
+			}
+			m.NamesUpTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NamesUpTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 271:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemoryHolds", wireType)

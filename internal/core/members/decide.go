@@ -40,6 +40,8 @@ type View struct {
 	MostVoters func(id uint64) uint32
 	// Informed reports whether a member is active, and has the present roster. It is needed only with MostVoters.
 	Informed func(id uint64) bool
+	// NamesUpTo is what a member has last said of its flags, as in Flags.NamesUpTo. It is nil for a cluster on one machine.
+	NamesUpTo func(id uint64) uint64
 	// Unheard lists, for each member, those from whom it has no message but by way of a third.
 	Unheard map[uint64][]uint64
 	Rand    *rand.Rand

@@ -21,7 +21,7 @@ import (
 //   - A sole voter takes a second only with --initial-cluster-state existing. With that flag it does not go on after a reboot.
 //   - Two voters never go on after both have rebooted.
 //   - Three or four are a minority of seven or nine. By then the oldest members' flags must name two more than that.
-//     With standbys that comes sooner, since some of the set may have lost their votes.
+//     With standbys that comes sooner, since some of the set may have lost their votes. Swaps alone can do it too: see held.go.
 //   - A member that has missed the growth is as good as an old disk. So every voter must know the present voters,
 //     before the cluster grows to tolerate one more fault.
 //
@@ -78,24 +78,27 @@ func (f Flags) MostVoters(r *wire.Roster, self uint64, named []*wire.Member) uin
 
 // NoteVoters records in next, which is from Next of before, how small the cluster has been.
 func NoteVoters(before, next *wire.Roster) {
-	voters := uint32(len(Voters(next)))
+	voters, standbys := uint32(len(Voters(next))), uint32(len(Standbys(next)))
 	for _, m := range next.Members {
-		if m.FewestVoters == 0 || m.FewestVoters > voters || m.Flags != Find(before, m.Id).GetFlags() {
-			m.FewestVoters = voters
+		if m.Flags != Find(before, m.Id).GetFlags() {
+			m.FewestVoters, m.SmallestPool = 0, 0
 		}
+		m.FewestVoters = min(cmp.Or(m.FewestVoters, voters), voters)
+		m.SmallestPool = min(cmp.Or(m.SmallestPool, voters+standbys), voters+standbys)
 		m.WasAlone = m.WasAlone || voters == 1 && !m.Learner
 	}
-	if Standbys(next) != nil {
-		next.FewestBesideStandbys = min(cmp.Or(next.FewestBesideStandbys, voters), voters)
+	// A roster of release 0.6.0 has no such record, but had its voters before it had their standbys.
+	if goOnAlone := 2*standbys < voters || next.FewestAlone == 0; goOnAlone && voters > FewVoters && UnderWay(next) == nil {
+		next.FewestAlone = min(cmp.Or(next.FewestAlone, voters), voters)
 	}
 }
 
-// toAllow returns how many voters the flags must allow, for r to have so many. That is more if it has had fewer beside its standbys.
+// toAllow returns how many voters the flags must allow, for r to have so many. That is more if it has had fewer, and has standbys.
 // A swap can take some of those out of the voters, and their disks then no longer count against the minority. A former set whose
 // standbys were half as many as its voters waits for those anyway.
 func toAllow(r *wire.Roster, voters int) int {
 	faults, standbys := (voters-1)/2, len(Standbys(r))
-	for former := voters - TelltaleGrowth; r.FewestBesideStandbys != 0 && former >= int(r.FewestBesideStandbys); former-- {
+	for former := voters - TelltaleGrowth; r.FewestAlone != 0 && former >= int(r.FewestAlone); former-- {
 		if former-min(standbys, (former-1)/2) <= faults {
 			return max(voters, 2*former+1)
 		}
@@ -145,22 +148,15 @@ func checkPastGrowth(r *wire.Roster, view View) error {
 // flagsToChange tells an operator which members to restart with which flags, before r may have so many voters. It returns "" if none.
 // A sole founder always counts, and the others only if all is set.
 func flagsToChange(r *wire.Roster, voters int, all bool, view View) string {
-	var names, initial []string
+	var names []string
 	flags, hint := "--initial-cluster-state existing", ""
-	for _, m := range r.Members {
-		for _, url := range m.PeerUrls {
-			if m.Name != "" {
-				initial = append(initial, m.Name+"="+url)
-			}
-		}
-	}
 	for _, m := range r.Members {
 		most := int(view.MostVoters(m.Id))
 		if most == 0 || most >= voters || most > 1 && !all {
 			continue
 		}
 		if names = append(names, Name(r, m.Id)); most > 1 {
-			flags = "--initial-cluster-state existing --initial-cluster " + strings.Join(initial, ",")
+			flags = flagsNaming(r)
 			hint = " (where a member has just that --initial-cluster already, leave the last name out)"
 		}
 	}
@@ -168,6 +164,19 @@ func flagsToChange(r *wire.Roster, voters int, all bool, view View) string {
 		return ""
 	}
 	return fmt.Sprintf("restart %s with %s, keep that for every later start%s", strings.Join(names, ", then "), flags, hint)
+}
+
+// flagsNaming returns flags that say existing, and name every member of r that has started.
+func flagsNaming(r *wire.Roster) string {
+	var initial []string
+	for _, m := range r.Members {
+		for _, url := range m.PeerUrls {
+			if m.Name != "" {
+				initial = append(initial, m.Name+"="+url)
+			}
+		}
+	}
+	return "--initial-cluster-state existing --initial-cluster " + strings.Join(initial, ",")
 }
 
 // An uninformedError names the voters that may not know who the voters are.

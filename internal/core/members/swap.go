@@ -103,13 +103,13 @@ func decideSwap(next *wire.Roster, r *api.SwapRequest, view View) error {
 }
 
 // ChooseStandby returns the standby that may take a voter's vote now: the one named, or the best if to is zero. Otherwise it says
-// why none may. Of the view it needs only Active and Ready.
+// why none may. Of the view it needs only Active, Ready and NamesUpTo.
 func ChooseStandby(r *wire.Roster, from, to uint64, view View) (uint64, error) {
 	refuse := func(format string, args ...any) (uint64, error) {
 		return 0, status.Errorf(codes.FailedPrecondition, "steadyhand: "+format, args...)
 	}
 	ready := view.Ready(from)
-	best := slices.IndexFunc(ready, func(id uint64) bool { return (to == 0 || id == to) && !GivesZoneQuorum(r, from, id) })
+	best := slices.IndexFunc(ready, func(id uint64) bool { return (to == 0 || id == to) && MayTakeVote(r, from, id, view) })
 	switch voters := Voters(r); {
 	case UnderWay(r) != nil:
 		return 0, errSwapUnderWay
@@ -123,6 +123,8 @@ func ChooseStandby(r *wire.Roster, from, to uint64, view View) (uint64, error) {
 		return refuse("%s is unreachable, slow or catching up", Name(r, to))
 	case len(ready) == 0:
 		return refuse("no standby is healthy and caught up")
+	case best < 0 && isHeld(r, from, cmp.Or(to, ready[0]), view):
+		return refuse("%s", DescribeHeld(r, view))
 	case best < 0:
 		standby := cmp.Or(to, ready[0])
 		return refuse("a vote for %s would give the zone %s a quorum", Name(r, standby), Find(r, standby).Zone)
@@ -130,6 +132,11 @@ func ChooseStandby(r *wire.Roster, from, to uint64, view View) (uint64, error) {
 		return 0, errNoSlack
 	}
 	return ready[best], nil
+}
+
+// MayTakeVote reports whether the zones and the members' flags let the standby to take the vote of from.
+func MayTakeVote(r *wire.Roster, from, to uint64, view View) bool {
+	return !GivesZoneQuorum(r, from, to) && !isHeld(r, from, to, view)
 }
 
 // BeginSwap records a swap in next, which is from Next, or says why it may not begin. The caller sets the swap's From, Reason

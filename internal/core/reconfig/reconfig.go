@@ -64,8 +64,14 @@ type Planner struct {
 	slow slowTimes
 	zone leaderZone
 
-	mostVoters   uint32 // see MostVoters
-	mostVotersIn *wire.Roster
+	flags flagsVerdict
+}
+
+// A flagsVerdict is what this replica's flags allow in one roster.
+type flagsVerdict struct {
+	roster     *wire.Roster
+	mostVoters uint32
+	namesUpTo  uint64
 }
 
 // term is what a leader knows in its present term.

@@ -111,10 +111,10 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 		}
 		return 2 * m.MissedSwaps
 	}
-	// But one whose vote can go to no zone must not hold up another.
-	ready := pl.readyStandbys(v)
+	// But one whose vote no standby may take must not hold up another.
+	view := members.View{Active: func(id uint64) bool { return isActive(v, id) }, Ready: pl.readyStandbys(v), NamesUpTo: pl.namesUpTo(v)}
 	canGo := func(m *wire.Member) bool {
-		return slices.ContainsFunc(ready(m.Id), func(id uint64) bool { return !pl.isSuspect(v, id) && !members.GivesZoneQuorum(roster, m.Id, id) })
+		return slices.ContainsFunc(view.Ready(m.Id), func(id uint64) bool { return !pl.isSuspect(v, id) && members.MayTakeVote(roster, m.Id, id, view) })
 	}
 	goesBefore := func(a, b *wire.Member) bool {
 		if canGo(a) != canGo(b) {
@@ -136,7 +136,6 @@ func (pl *Planner) dueVoter(v group.View) (voter uint64, obstacle string) {
 	case wait > 0:
 		return due.Id, fmt.Sprintf("the budget of %d swaps an hour is spent for another %v", members.SwapBudget, wait.Round(time.Second))
 	}
-	view := members.View{Active: func(id uint64) bool { return isActive(v, id) }, Ready: ready}
 	if standby, err := members.ChooseStandby(roster, due.Id, 0, view); err != nil {
 		return due.Id, strings.TrimPrefix(status.Convert(err).Message(), "steadyhand: ")
 	} else if pl.isSuspect(v, standby) {
@@ -152,6 +151,11 @@ func (pl *Planner) SwapObstacle(v group.View) string {
 		return ""
 	}
 	return fmt.Sprintf("%s is slow and keeps its vote: %s", v.Name(voter), obstacle)
+}
+
+// HeldSwaps is members.DescribeHeld, as far as this replica has heard of the others' flags.
+func (pl *Planner) HeldSwaps(v group.View) string {
+	return members.DescribeHeld(v.Roster(), members.View{NamesUpTo: pl.namesUpTo(v)})
 }
 
 // readyStandbys returns members.View.Ready. Suspects come last. Of the rest, those in the voter's own zone come first, which keeps

@@ -74,7 +74,7 @@ func (pl *Planner) membersView(v group.View) members.View {
 		Active: active, InStep: inStep, Newest: newest, Unheard: unheard, Rand: pl.cfg.Rand,
 		Ready: pl.readyStandbys(v), ClockMillis: v.Store.Clock, UnixMillis: func() int64 { return pl.cfg.TimeOfDay() / 1000 },
 	}
-	if pl.cfg.Flags.Reachable {
+	if view.NamesUpTo = pl.namesUpTo(v); pl.cfg.Flags.Reachable {
 		view.MostVoters = func(id uint64) uint32 {
 			if p := v.Peer(id); p != nil && p.Present(v.Now) { // Nobody can restart a dead member with other flags.
 				return p.Report.MostVoters
@@ -91,9 +91,27 @@ func (pl *Planner) membersView(v group.View) members.View {
 }
 
 // MostVoters is how many voters this replica's flags let the cluster have, or zero for any number. Every replica puts that in its reports.
-func (pl *Planner) MostVoters(v group.View) uint32 {
-	if roster := v.Roster(); roster != pl.mostVotersIn {
-		pl.mostVoters, pl.mostVotersIn = pl.cfg.Flags.MostVoters(roster, v.ID(), pl.cfg.Named), roster
+func (pl *Planner) MostVoters(v group.View) uint32 { return pl.judgeFlags(v).mostVoters }
+
+// NamesUpTo is members.Flags.NamesUpTo for this replica. Every replica puts that in its reports.
+func (pl *Planner) NamesUpTo(v group.View) uint64 { return pl.judgeFlags(v).namesUpTo }
+
+func (pl *Planner) judgeFlags(v group.View) flagsVerdict {
+	if roster, flags := v.Roster(), pl.cfg.Flags; roster != pl.flags.roster {
+		pl.flags = flagsVerdict{roster, flags.MostVoters(roster, v.ID(), pl.cfg.Named), flags.NamesUpTo(roster, v.ID(), pl.cfg.Named)}
 	}
-	return pl.mostVoters
+	return pl.flags
+}
+
+// namesUpTo returns members.View.NamesUpTo. A silent member's last report counts, since its flags outlast its process.
+func (pl *Planner) namesUpTo(v group.View) func(id uint64) uint64 {
+	if !pl.cfg.Flags.Reachable {
+		return nil
+	}
+	return func(id uint64) uint64 {
+		if p := v.Peer(id); p != nil {
+			return p.Report.NamesUpTo
+		}
+		return pl.NamesUpTo(v)
+	}
 }

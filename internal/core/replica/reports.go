@@ -26,8 +26,8 @@ func (r *Replica) report() *wire.Report {
 		Importing: v.Copying, Donor: r.fetcher.Donor(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.raft.Commit()),
 
 		RosterVersion: v.Roster().Version, Introduction: r.reconfig.Introduction(v), NewestVersion: r.newestVersion,
-		MostVoters: r.reconfig.MostVoters(v),
-		Drained:    r.handover.Leaving(r.now) && !r.gate.Serving() && r.frontend.OwesOnlyChanges(),
+		MostVoters: r.reconfig.MostVoters(v), NamesUpTo: r.reconfig.NamesUpTo(v),
+		Drained: r.handover.Leaving(r.now) && !r.gate.Serving() && r.frontend.OwesOnlyChanges(),
 
 		AuthEnabled: users.Enabled(), AuthHash: users.Hash(),
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.readers.oldest(v),

@@ -29,6 +29,7 @@ func (r *Replica) Status() *service.Status {
 	s := r.gate.Status(r.view(), append(r.checkpoints.Troubles(r.checkpointView()), r.fetcher.Troubles()...))
 	s.ClusterID, s.Zone, s.Space = r.cfg.ClusterID, r.cfg.Zone, r.space()
 	s.Swaps, s.SwapObstacle = r.group.Roster().Swaps, r.reconfig.SwapObstacle(r.view())
+	s.HeldSwaps = r.reconfig.HeldSwaps(r.view())
 	s.Stuck = r.stateLoopQueue.delay(r.now) >= hopelessStateDelay
 	// It counts as overloaded only if it has no fault that would make another a better frontend.
 	// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.

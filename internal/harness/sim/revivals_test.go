@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
@@ -22,40 +21,23 @@ func lacksWrite(c *Cluster, m *Machine, written uint64) error {
 	return nil
 }
 
-func TestFormerVotersThatHaveLostTheirVotesDoNotGoOn(t *testing.T) {
-	stories := map[string]func(t *testing.T, s *forkStory){
-		"two of the three have been replaced": func(t *testing.T, s *forkStory) {
-			for _, old := range s.Machines[1:3] {
-				s.growAsTold(t)
-				if err := answer(t, s.Cluster, func(done func(error)) { s.Remove(old, done) }); err != nil {
-					t.Fatal(err)
-				}
-			}
-		},
-		"two of the three have become standbys": func(t *testing.T, s *forkStory) {
-			s.StartStandbys(2)
-			for _, old := range s.Machines[1:3] {
-				s.Run(time.Second)
-				setSwaps(t, s.Cluster, &api.SwapRequest{From: old.id, To: s.Machines[old.index+2].id})
-				awaitStandby(t, s.Cluster, old)
-			}
-		},
+func TestFormerVotersThatHaveBeenRemovedDoNotGoOn(t *testing.T) {
+	s := onManyMachines(t, Config{Replicas: 3, Spares: 2})
+	s.copyDisks()
+	for _, old := range s.Machines[1:3] {
+		s.growAsTold(t)
+		if err := answer(t, s.Cluster, func(done func(error)) { s.Remove(old, done) }); err != nil {
+			t.Fatal(err)
+		}
 	}
-	for name, story := range stories {
-		t.Run(name, func(t *testing.T) {
-			s := onManyMachines(t, Config{Replicas: 3, Spares: 2})
-			s.copyDisks()
-			story(t, s)
-			written, p := s.write(s.Machines[3], trueKey, 1), s.pasts[0]
-			s.stopChecking()
-			setApart(s.Cluster, p.voters...)
-			for i, m := range p.voters {
-				m.Replace(p.disks[i])
-			}
-			startAll(p.voters...)
-			knownbug.Expect(t, "B2430", "write is missing", lacksWrite(s.Cluster, p.voters[0], written))
-		})
+	written, p := s.write(s.Machines[3], trueKey, 1), s.pasts[0]
+	s.stopChecking()
+	setApart(s.Cluster, p.voters...)
+	for i, m := range p.voters {
+		m.Replace(p.disks[i])
 	}
+	startAll(p.voters...)
+	knownbug.Expect(t, "B2430", "write is missing", lacksWrite(s.Cluster, p.voters[0], written))
 }
 
 func TestAMachineRestoredWithItsMemoryElectsNobodyWhoNeverHeardItsLaterLife(t *testing.T) {

@@ -52,8 +52,7 @@ func seedWithSwaps(seed uint64, trace io.Writer, verbose bool, zones []string) R
 func (c *Cluster) StartStandbys(n int) []*Machine {
 	standbys := c.Machines[c.cfg.Replicas:][:n]
 	for _, m := range standbys {
-		m.wanted = true
-		c.ask(api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: []string{m.peerURL()}}, func(error) {})
+		c.AddStandby(m, func(error) {})
 		if !c.RunUntil(patience, func() bool { return c.operator.open == 0 && m.Member().GetStandby() }) {
 			c.fail("progress", "%s was not added as a standby%s", m.name, c.describe())
 		}
@@ -65,6 +64,12 @@ func (c *Cluster) StartStandbys(n int) []*Machine {
 	}
 	c.Run(10 * c.cfg.Fsync)
 	return standbys
+}
+
+// AddStandby asks for m to be added as a standby, and tells done of the answer.
+func (c *Cluster) AddStandby(m *Machine, done func(error)) {
+	m.wanted = true
+	c.ask(api.Op_OP_STANDBY_ADD, &pb.MemberAddRequest{PeerURLs: []string{m.peerURL()}}, done)
 }
 
 // SetSwaps sends an operator's request about swaps, and tells done of the answer.

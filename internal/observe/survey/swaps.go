@@ -66,4 +66,7 @@ func (r *Report) addSwaps(witness *api.Status) {
 	if obstacle := witness.GetSwapObstacle(); obstacle != "" {
 		r.Findings = append(r.Findings, obstacle+".")
 	}
+	if held := witness.GetHeldSwaps(); held != "" {
+		r.Warnings = append(r.Warnings, strings.ToUpper(held[:1])+held[1:]+".")
+	}
 }

@@ -574,7 +574,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		described := Describe(current)
 		if tenant == share.Unauthenticated && len(described.Members) > 0 {
 			described.Members, described.MembersWithheld, described.Waiting = nil, true, current.PublicWaiting()
-			described.Swaps, described.SwapObstacle = nil, ""
+			described.Swaps, described.SwapObstacle, described.HeldSwaps = nil, "", ""
 		}
 		if !described.MembersWithheld {
 			described.DataDir = current.DataDir

@@ -248,7 +248,7 @@ func Describe(s *service.Status) *api.Status {
 		StateBytes: size, QuotaBytes: quota, Serving: s.Serving, Waiting: s.Waiting,
 		Received: s.Received, Ancestry: s.Ancestry,
 		Lineage: s.Lineage, OtherHistory: s.OtherHistory, ClusterVersion: s.ClusterVersion,
-		Swaps: s.Swaps, SwapObstacle: s.SwapObstacle,
+		Swaps: s.Swaps, SwapObstacle: s.SwapObstacle, HeldSwaps: s.HeldSwaps,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)
