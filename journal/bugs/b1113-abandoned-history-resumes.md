@@ -49,6 +49,8 @@ That breaks 3. The proof does not even need a restart: if A and B were only cut 
 | Give the moved member a new ID in the new history | A and the old B never hear of it. |
 | Have peers [remember how far a member got](b1631-restored-with-its-memory.md) | Only C heard the second B. |
 
+A second reading (model-labelled) found no hole. It tried to have `accept-risk` shut the old B out first, but only a quorum that includes A or the old B could tell them anything, and the command exists for when there is none.
+
 So it stays open, as it does with etcd's `--force-new-cluster`, and `sim.TestAFolderLeftOnAnotherMachineRevivesNoHistoryThatNobodyHeardAbandoned` shows it. Nothing is overwritten: when C returns it keeps its folder and says that the histories conflict.
 
 ## B1114: a sole voter served an abandoned folder beside the later history's record

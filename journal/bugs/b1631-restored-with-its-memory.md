@@ -26,6 +26,9 @@ Of A, B and C, C is cut off. In the first run B is paused at time t, A dies, and
 A dies, B is restored to t, and the network heals. B and C have the same states and messages in both. It could be refused only by making a pause, with one member dead, stop the cluster.
 That case is open, and `sim.TestAMachineRestoredWithItsMemoryElectsNobodyWhoNeverHeardItsLaterLife` shows it.
 
+A second reading (model-labelled) looked for a hole, and found the proof stronger than it says. Leave the pause out of the first run, and let A die at t. B and C must then go on, and B sees what it sees in the second if its clocks were restored too.
+So even to stop at every pause would not do. Only a sign from outside the machine could, such as the generation ID above.
+
 The rule covers less than the proof leaves open. A peer forgets the position if it reboots before the restored machine reaches it, though [no longer if it restarts](b2432-restart-forgets-a-peers-progress.md). It also does not remember votes, nor entries acknowledged after the last report that it heard.
 
 **Tests.** `sim.TestAMachineRestoredWithItsMemoryElectsNobodyWhoHeardItsLaterLife` and `sim.TestAMachineRestoredWithItsMemoryCatchesUpBesideALeader` fail without the fix.
