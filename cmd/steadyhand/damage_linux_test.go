@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +15,11 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
@@ -169,6 +174,69 @@ func TestNoBackupIsSavedWithADamagedLeaseOrRole(t *testing.T) {
 				t.Fatalf("a backup that was saved cannot be restored: %s", stderr)
 			}
 			awaitStatus(t, c, 1, "damaged in memory")
+		})
+	}
+}
+
+// B2561. Each case sets something up, and returns a question whose answer rests on it.
+func TestNoAnswerRestsOnADamagedLeaseRoleOrKeptResult(t *testing.T) {
+	const ttl = 0x51_5a_58_4a
+	fill := func(t *testing.T, cli *clientv3.Client) error { // so that the damage does not reach the log's last block
+		return failure(cli.Put(patient(t), "filler", strings.Repeat("x", 64<<10)))
+	}
+	cases := map[string]func(*testing.T, *local.Cluster) (damage string, ask func() error){
+		"lease": func(t *testing.T, c *local.Cluster) (string, func() error) {
+			cli := connect(t, c.Endpoints()...)
+			granted, err := cli.Grant(patient(t), ttl)
+			must(t, errors.Join(err, fill(t, cli)))
+			return string(binary.NativeEndian.AppendUint64(nil, ttl)), func() error {
+				got, err := cli.TimeToLive(patient(t), granted.ID)
+				if err == nil && got.GrantedTTL != ttl {
+					t.Fatalf("the lease was granted %d s, and says %d", ttl, got.GrantedTTL)
+				}
+				return err
+			}
+		},
+		"role": func(t *testing.T, c *local.Cluster) (string, func() error) {
+			cli, ctx := connect(t, c.Endpoints()...), patient(t)
+			must(t, errors.Join(
+				failure(cli.UserAdd(ctx, "root", "root")), failure(cli.UserGrantRole(ctx, "root", "root")), failure(cli.RoleAdd(ctx, "reader")),
+				failure(cli.RoleGrantPermission(ctx, "reader", soundValue, "", clientv3.PermissionType(clientv3.PermRead))),
+				failure(cli.UserAdd(ctx, "ann", "ann")), failure(cli.UserGrantRole(ctx, "ann", "reader")),
+				fill(t, cli), failure(cli.AuthEnable(ctx))))
+			login, err := cli.Authenticate(ctx, "ann", "ann")
+			must(t, err)
+			return soundValue, func() error {
+				_, err := cli.Get(metadata.AppendToOutgoingContext(patient(t), "token", login.Token), soundValue)
+				if errors.Is(err, rpctypes.ErrPermissionDenied) {
+					t.Fatal("a permitted read is denied")
+				}
+				return err
+			}
+		},
+		"kept result": func(t *testing.T, c *local.Cluster) (string, func() error) {
+			cli := connect(t, c.Endpoints()...)
+			must(t, failure(cli.Put(patient(t), "owner", soundValue)))
+			name := fmt.Sprint("damage:1:", inspect(t, c, 0).Applied)
+			ask := func() error {
+				request := &pb.PutRequest{Key: []byte("owner"), PrevKv: true}
+				got, err := pb.NewKVClient(cli.ActiveConnection()).Put(metadata.AppendToOutgoingContext(patient(t), api.RequestIDKey, name), request)
+				if err == nil && string(got.PrevKv.GetValue()) != soundValue {
+					t.Fatalf("the put replaced %q", got.PrevKv.GetValue())
+				}
+				return err
+			}
+			must(t, errors.Join(ask(), fill(t, cli)))
+			return soundValue, ask
+		},
+	}
+	for name, setUp := range cases {
+		t.Run(name, func(t *testing.T) {
+			c := localtest.Start(t, 1, "--bcrypt-cost", "4")
+			damage, ask := setUp(t, c)
+			damageMemory(t, c, 0, damage)
+			eventually(t, ask)
+			must(t, logged(c.Log(0), "damaged in memory"))
 		})
 	}
 }

@@ -151,16 +151,16 @@ func (s *State) MayWrite(u *User, key, end []byte) bool {
 // It moves through the range as far as any of the user's roles allows, until it is past the end.
 // Nothing is merged for each user, so changing a role costs the same however many have it.
 func (s *State) Allows(u *User, access Access, key, end []byte, most int64) (allowed bool, lookups int64) {
-	if u.Unlimited() {
+	if u.Check(); u.Unlimited() {
 		return true, 0
 	}
 	for moved := true; moved; {
 		moved = false
-		for _, name := range u.record.Roles {
+		for i := range u.record.Roles {
 			if lookups++; lookups > most {
 				return false, lookups
 			}
-			found := s.role(name).holding(access, key)
+			found := s.role(u.checkedRole(i)).holding(access, key)
 			if found == nil {
 				continue
 			}
@@ -176,8 +176,8 @@ func (s *State) Allows(u *User, access Access, key, end []byte, most int64) (all
 // AllowedUntil reports whether a user who is not Unlimited has access to a key. If so, the user also
 // has it for all later keys before end, or for all of them if that is nil. It looks in each role at most once.
 func (s *State) AllowedUntil(u *User, access Access, key []byte) (end []byte, allowed bool) {
-	for _, name := range u.record.Roles {
-		found := s.role(name).holding(access, key)
+	for i := range u.record.Roles {
+		found := s.role(u.checkedRole(i)).holding(access, key)
 		switch {
 		case found == nil:
 		case found.to == nil:
@@ -216,7 +216,10 @@ func (r *role) holding(access Access, key []byte) *span {
 func endless(end []byte) bool { return len(end) == 1 && end[0] == 0 }
 
 // A span is the keys from one up to another, or without end if that is nil.
-type span struct{ from, to []byte }
+type span struct {
+	from, to []byte
+	sum      uint64 // its checksum
+}
 
 // spans are in order, and neither overlap nor touch.
 type spans []span
@@ -227,11 +230,11 @@ func newSpans(permissions []*authpb.Permission, wanted authpb.Permission_Type) s
 		switch {
 		case p.PermType != wanted && p.PermType != authpb.Permission_READWRITE:
 		case len(p.RangeEnd) == 0:
-			all = append(all, span{p.Key, append(slices.Clip(p.Key), 0)})
+			all = append(all, span{from: p.Key, to: append(slices.Clip(p.Key), 0)})
 		case endless(p.RangeEnd):
-			all = append(all, span{p.Key, nil})
+			all = append(all, span{from: p.Key})
 		case bytes.Compare(p.Key, p.RangeEnd) < 0:
-			all = append(all, span{p.Key, p.RangeEnd})
+			all = append(all, span{from: p.Key, to: p.RangeEnd})
 		}
 	}
 	slices.SortFunc(all, func(a, b span) int { return bytes.Compare(a.from, b.from) })
@@ -243,11 +246,15 @@ func newSpans(permissions []*authpb.Permission, wanted authpb.Permission_Type) s
 			merged[n].to = next.to
 		}
 	}
+	for i := range merged {
+		merged[i].sum = merged[i].checksum()
+	}
 	return merged
 }
 
 func (s spans) holding(key []byte) *span {
 	i := sort.Search(len(s), func(i int) bool { return bytes.Compare(s[i].from, key) > 0 }) - 1
+	s.checkAround(i)
 	if i < 0 || s[i].to != nil && bytes.Compare(key, s[i].to) >= 0 {
 		return nil
 	}

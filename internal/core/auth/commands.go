@@ -43,6 +43,7 @@ func (s *State) Query(by *User, op api.Op, body []byte) ([]byte, error) {
 	if proto.Unmarshal(body, &request) != nil {
 		return nil, errMalformed
 	}
+	by.Check()
 	user, role := s.User(request.Name), s.role(request.Name)
 	switch {
 	case op == api.Op_OP_AUTH_STATUS:
@@ -51,12 +52,12 @@ func (s *State) Query(by *User, op api.Op, body []byte) ([]byte, error) {
 		if user == nil {
 			return nil, rpctypes.ErrGRPCUserNotFound
 		}
-		return marshal(nil, &pb.AuthUserGetResponse{Roles: user.record.Roles}), nil
-	case op == api.Op_OP_AUTH_ROLE_GET && (by.Unlimited() || slices.Contains(by.record.Roles, request.Name)):
+		return marshal(nil, &pb.AuthUserGetResponse{Roles: user.checkedRecord().Roles}), nil
+	case op == api.Op_OP_AUTH_ROLE_GET && (by.Unlimited() || slices.Contains(by.checkedRecord().Roles, request.Name)):
 		if role == nil {
 			return nil, rpctypes.ErrGRPCRoleNotFound
 		}
-		permissions := role.record.KeyPermission
+		permissions := role.checkedRecord().KeyPermission
 		if request.Name == Root {
 			permissions = []*authpb.Permission{{PermType: authpb.Permission_READWRITE, RangeEnd: []byte{0}}}
 		}

@@ -29,6 +29,8 @@ const (
 	MaxUserID = 1<<24 - 4
 	// MaxBytes bounds the encoded users and roles, which end every checkpoint.
 	MaxBytes = 16 << 20
+	// ShortKey is the longest key that is looked for in a role at a fixed cost. It is part of the state machine.
+	ShortKey = 256
 	// stampField is the one field that a user's record has beyond etcd's. It says how many changes
 	// had been made when the password was last set again, and so differs each time, though the hash may not.
 	stampField = 75
@@ -59,6 +61,9 @@ type User struct {
 	record  *authpb.User
 	encoded []byte
 	key     [sha256.Size]byte // seals its tokens, with the Secret
+
+	sum      uint64   // see Check
+	roleSums []uint64 // of the names in record.Roles
 }
 
 // ID is never given to another user, not even one of the same name. It is 0 for nil.
@@ -179,6 +184,10 @@ func (s *State) putUser(id uint32, record *authpb.User) {
 		key:     sha256.Sum256(slices.Concat(record.Password, []byte(record.ProtoReflect().GetUnknown()))),
 		encoded: marshal(binary.BigEndian.AppendUint32(nil, id), record),
 	}
+	u.sum = u.checksum()
+	for _, name := range record.Roles {
+		u.roleSums = append(u.roleSums, xxhash.Sum64String(name))
+	}
 	s.users.Set(string(record.Name), u)
 	s.byID.Set(id, u)
 	s.count(u.encoded, +1)
@@ -186,7 +195,7 @@ func (s *State) putUser(id uint32, record *authpb.User) {
 
 func (s *State) deleteUser(u *User) {
 	if u != nil {
-		s.users.Delete(string(u.record.Name))
+		s.users.Delete(string(u.checkedRecord().Name))
 		s.byID.Delete(u.id)
 		s.count(u.encoded, -1)
 	}
@@ -207,7 +216,7 @@ func (s *State) putRole(record *authpb.Role) {
 
 func (s *State) deleteRole(r *role) {
 	if r != nil {
-		s.roles.Delete(string(r.record.Name))
+		s.roles.Delete(string(r.checkedRecord().Name))
 		s.count(r.encoded, -1)
 	}
 }
@@ -240,7 +249,7 @@ func (s *State) Encode() []byte {
 	}
 	s.users.Scan(func(_ string, u *User) bool { return add(u.encoded) })
 	s.roles.Scan(func(_ string, r *role) bool { return add(r.encoded) })
-	intact.Require(sum == s.sum, "a user or role")
+	intact.Require(sum == s.sum, damagedUser)
 	return b
 }
 

@@ -140,7 +140,7 @@ func (c *call) answerFor(result store.Result) service.Answer {
 // loggedAnswer is the answer for what the log made of a write. No other answer of a replica's is conclusive.
 func loggedAnswer(result store.Result) service.Answer {
 	isOwnError := result.Err != nil && !refusesOneCopy(result.Err) && !api.Inconclusive(result.Err)
-	return service.Answer{Body: result.Body, Err: result.Err, Conclusive: isOwnError}
+	return service.Answer{Body: result.CheckedBody(), Err: result.Err, Conclusive: isOwnError}
 }
 
 // MarkMayHaveRun is told that the state has jumped ahead.

@@ -57,14 +57,14 @@ func TestAnExportNoticesADamagedLease(t *testing.T) {
 				table.SetHolder(id, "client")
 			}
 			table.AddDisplaced(Displaced{Lease: 9, Stamp: Stamp{Sender: 1, Sequence: 1}})
-			if flip != nil {
-				flip(table)
-			}
 			defer func() {
 				if _, noticed := recover().(intact.Damage); noticed != (flip != nil) {
 					t.Errorf("damage was noticed: %v", noticed)
 				}
 			}()
+			if flip != nil {
+				flip(table)
+			}
 			snapshot := table.Snapshot()
 			for i := range snapshot.Len() + snapshot.Displaced() {
 				snapshot.Check(i)

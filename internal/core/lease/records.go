@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/quarrystone/steadyhand/internal/base/intact"
 )
 
@@ -14,6 +16,15 @@ type record struct {
 	bucket int64 // of the wheel, or ordered
 	place  int32 // in that bucket
 	keyed  bool
+	sum    uint16 // the Lease's checksum
+}
+
+// checksum changes with any one bit of the lease. It is no part of the replicated state, and far cheaper than hash.
+func (l *Lease) checksum() uint16 {
+	flags := protowire.EncodeBool(l.Scaled) | protowire.EncodeBool(l.Chosen)<<8 | uint64(l.Reprieves)<<16
+	sum := uint64(l.ID^l.TTL^l.Deadline) ^ l.Renewal.Sender ^ l.Renewal.Sequence ^ uint64(l.Owner) ^ flags
+	sum ^= sum >> 32
+	return uint16(sum ^ sum>>16)
 }
 
 // A page is a slice, since the check of a pointer for nil would load its first record, and miss the cache.
@@ -26,8 +37,15 @@ type records struct {
 	len    int32
 }
 
-// at returns a record whose Lease must not be changed. No snapshot reads its other fields.
+// at returns a record whose Lease must not be changed. No snapshot reads its other fields, but for sum.
 func (r *records) at(slot int32) *record { return &r.pages[slot/pageRecords][slot%pageRecords] }
+
+// checked is at, for a caller that acts on the Lease. It panics if that has been damaged: see package intact.
+func (r *records) checked(slot int32) *record {
+	rec := r.at(slot)
+	intact.Require(rec.sum == rec.checksum(), damagedLease)
+	return rec
+}
 
 // edit returns a record that may be changed. Earlier pointers to its page may no longer be used.
 func (r *records) edit(slot int32) *record {
@@ -79,9 +97,9 @@ type Snapshot struct {
 func (s *Snapshot) Len() int { return int(s.records.len) }
 
 // At returns one of them.
-func (s *Snapshot) At(i int) Lease { return s.records.at(int32(i)).Lease }
+func (s *Snapshot) At(i int) Lease { return s.records.checked(int32(i)).Lease }
 
-// damagedLease is found by an export. A reader of the export would find the same, but too late: see package intact.
+// damagedLease is found as a lease is used, or by an export, whose reader would find the same too late.
 const damagedLease intact.Damage = "a lease"
 
 // Check must be called once for each i below Len plus Displaced, in order. The last call panics unless the leases

@@ -18,7 +18,7 @@ func (t *Table) Reprieve(id int64, relays []uint64, lagMillis int64) bool {
 		return false
 	}
 	slot := t.slots.Get(id)
-	l := t.records.at(slot).Lease
+	l := t.records.checked(slot).Lease
 	gained := int64(l.Reprieves) * reprieveMillis
 	renewedIt := func(session uint64) bool { return l.Renewal.Covers(NewStamp(session, 0, 0)) }
 	steps := int64(1)

@@ -99,7 +99,7 @@ func (t *Table) Has(id int64) bool {
 }
 
 // IDAt returns that of one of the Len leases. Their order differs between replicas, and changes when one is removed.
-func (t *Table) IDAt(i int) int64 { return t.records.at(int32(i)).ID }
+func (t *Table) IDAt(i int) int64 { return t.records.checked(int32(i)).ID }
 
 // Get returns a lease.
 func (t *Table) Get(id int64) (_ Lease, found bool) {
@@ -107,7 +107,7 @@ func (t *Table) Get(id int64) (_ Lease, found bool) {
 	if !found {
 		return Lease{}, false
 	}
-	return t.records.at(slot).Lease, true
+	return t.records.checked(slot).Lease, true
 }
 
 // Grant adds a lease with its whole TTL ahead of it. Its ID must be new.
@@ -118,7 +118,7 @@ func (t *Table) Grant(l Lease, keyed bool) {
 
 // Add adds a lease as it is. Its ID must be new.
 func (t *Table) Add(l Lease, keyed bool) {
-	slot := t.records.push(record{Lease: l, keyed: keyed})
+	slot := t.records.push(record{Lease: l, keyed: keyed, sum: l.checksum()})
 	t.slots.Set(l.ID, slot)
 	t.count(t.records.at(slot), 1)
 	t.file(slot)
@@ -130,7 +130,7 @@ func (t *Table) Add(l Lease, keyed bool) {
 // Remove removes a lease, which must exist. The last record takes its slot.
 func (t *Table) Remove(id int64) {
 	slot := t.slots.Get(id)
-	if r := t.records.at(slot); r.Chosen {
+	if r := t.records.checked(slot); r.Chosen {
 		t.displaced.add(Displaced{id, r.Renewal})
 	}
 	t.unfile(slot)
@@ -138,7 +138,7 @@ func (t *Table) Remove(id int64) {
 	t.slots.Delete(id)
 	t.holders.remove(slot, t.records.len-1)
 	if last := t.records.len - 1; slot != last {
-		moved := *t.records.at(last)
+		moved := *t.records.checked(last)
 		*t.records.edit(slot) = moved
 		t.slots.Set(moved.ID, slot)
 		if moved.bucket >= 0 {
@@ -169,7 +169,7 @@ func (t *Table) SetKeyed(id int64, keyed bool) {
 	if !found {
 		return
 	}
-	r := t.records.at(slot)
+	r := t.records.checked(slot)
 	t.count(r, -1)
 	if r.bucket == ordered {
 		t.queue.remove(r)
@@ -204,7 +204,7 @@ func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
 	if !found {
 		return 0
 	}
-	l := t.records.at(slot).Lease
+	l := t.records.checked(slot).Lease
 	if l.Renewal.Covers(stamp) {
 		return l.TTL
 	}
@@ -232,7 +232,7 @@ func (t *Table) prolong(slot int32, l Lease) {
 		t.queue.remove(r)
 		defer t.file(slot)
 	}
-	r.Lease = l
+	r.Lease, r.sum = l, l.checksum()
 }
 
 // Advance moves the clock on by one tick. Leases that were renewed during a long one lose only UsualTickMillis to it.
@@ -242,7 +242,7 @@ func (t *Table) Advance(millis int64) {
 	}
 	if excess := millis - UsualTickMillis; excess > 0 {
 		for _, id := range t.recent {
-			if slot, found := t.slots.Lookup(id); found && t.records.at(slot).RenewedAt() == t.clock {
+			if slot, found := t.slots.Lookup(id); found && t.records.checked(slot).RenewedAt() == t.clock {
 				l := t.records.at(slot).Lease
 				l.Deadline += excess
 				t.prolong(slot, l)
@@ -254,7 +254,7 @@ func (t *Table) Advance(millis int64) {
 }
 
 func (t *Table) file(slot int32) {
-	r := t.records.at(slot)
+	r := t.records.checked(slot)
 	// One that is due in the bucket which is being sifted must not go back into it.
 	if r.bucket = r.Deadline / bucketMillis; r.bucket <= t.next {
 		r.bucket = ordered

@@ -108,7 +108,7 @@ func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal er
 }
 
 func resultFrom(kept session.Result) Result {
-	return Result{Body: kept.Body, Err: kept.Err, Kept: true}
+	return Result{Body: kept.Body, Err: kept.Err, Kept: true, keptSum: kept.Sum}
 }
 
 // payer says who is charged for the result of a user's command, even in a session that a frontend has lent.
@@ -178,7 +178,7 @@ func (r *Reading) admit(user *auth.User, req *request.Request) bool {
 // authorize checks a request against a user's permissions, and charges the meter for that.
 func (s *Store) authorize(u *auth.User, op api.Op, r *request.Request, m *meter) error {
 	permitted := true
-	if !u.Unlimited() && m.err() == nil {
+	if u.Check(); !u.Unlimited() && m.err() == nil {
 		check := permissionCheck{s: s, table: &s.table, meter: m, user: u}
 		permitted = check.request(op, r)
 	}
@@ -225,8 +225,7 @@ func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
 
 // lookupCost is the cost of looking for a key of some length in one of the user's roles.
 func (p *permissionCheck) lookupCost(keyBytes int) int64 {
-	const shortKey = 256
-	if keyBytes <= shortKey {
+	if keyBytes <= auth.ShortKey {
 		return lookupCost
 	}
 	return lookupCost + int64(min(keyBytes, p.s.longestKeys.of(p.s.auth, p.user)))/2

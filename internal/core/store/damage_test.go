@@ -2,31 +2,16 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
-	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/internal/base/intact"
+	"github.com/quarrystone/steadyhand/internal/base/intact/intacttest"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
-
-// noticesDamage reports whether use stops for it.
-func noticesDamage(use func()) (noticed bool) {
-	defer func() {
-		cause := recover()
-		if _, noticed = cause.(intact.Damage); cause != nil && !noticed {
-			panic(cause)
-		}
-	}()
-	use()
-	return false
-}
-
-func bytesOf[T any](field *T) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(field)), unsafe.Sizeof(*field))
-}
 
 // storeWithVictim returns a store, and the present record of its key 5, which has had an earlier value.
 func storeWithVictim(t *testing.T) (*Store, *record) {
@@ -35,15 +20,6 @@ func storeWithVictim(t *testing.T) (*Store, *record) {
 		must[*pb.PutResponse](t, s, putOf(keyName(i%10), 24))
 	}
 	return s, s.table.live(s.table.find(keyName(5)))
-}
-
-// eachFlip calls check while each bit of some memory in turn is flipped.
-func eachFlip(memory []byte, check func(bit int)) {
-	for bit := range 8 * len(memory) {
-		memory[bit/8] ^= 1 << (bit % 8)
-		check(bit)
-		memory[bit/8] ^= 1 << (bit % 8)
-	}
 }
 
 // B1503.
@@ -64,24 +40,24 @@ func TestNoFlippedBitOfARecordIsServedOrExported(t *testing.T) {
 		"a lean export": func() { _, _ = s.ExportLean(nil, make([]byte, 0, 4096)) },
 	}
 	parts := map[string][]byte{
-		"value": r.Value(), "key": s.table.keyOf(r), "hash": bytesOf(&r.Hash), "lease": bytesOf(&r.Lease),
-		"version": bytesOf(&r.Version), "creation": bytesOf(&r.Create),
+		"value": r.Value(), "key": s.table.keyOf(r), "hash": intacttest.BytesOf(&r.Hash), "lease": intacttest.BytesOf(&r.Lease),
+		"version": intacttest.BytesOf(&r.Version), "creation": intacttest.BytesOf(&r.Create),
 	}
 	for name, use := range uses {
-		if noticesDamage(use) {
+		if intacttest.Notices(use) {
 			t.Fatalf("%s finds damage in a sound store", name)
 		}
 		for part, memory := range parts {
-			eachFlip(memory, func(bit int) {
-				if !noticesDamage(use) {
+			intacttest.EachFlip(memory, func(bit int) {
+				if !intacttest.Notices(use) {
 					t.Fatalf("%s does not notice bit %d of the %s", name, bit, part)
 				}
 			})
 		}
 	}
-	for part, memory := range map[string][]byte{"revision": bytesOf(&r.Rev), "position": bytesOf(&r.Seq), "end": bytesOf(&r.Until)} {
-		eachFlip(memory, func(bit int) {
-			if !noticesDamage(uses["an export"]) {
+	for part, memory := range map[string][]byte{"revision": intacttest.BytesOf(&r.Rev), "position": intacttest.BytesOf(&r.Seq), "end": intacttest.BytesOf(&r.Until)} {
+		intacttest.EachFlip(memory, func(bit int) {
+			if !intacttest.Notices(uses["an export"]) {
 				t.Fatalf("an export does not notice bit %d of the %s", bit, part)
 			}
 		})
@@ -91,8 +67,8 @@ func TestNoFlippedBitOfARecordIsServedOrExported(t *testing.T) {
 // B1741. A watcher is matched by the key alone, so it would miss the event, and be told of later progress.
 func TestNoEventIsPassedOverForItsDamagedKey(t *testing.T) {
 	s, r := storeWithVictim(t)
-	eachFlip(s.table.keyOf(r), func(bit int) {
-		if !noticesDamage(func() { s.ChangeAt(r.Seq).Key() }) {
+	intacttest.EachFlip(s.table.keyOf(r), func(bit int) {
+		if !intacttest.Notices(func() { s.ChangeAt(r.Seq).Key() }) {
 			t.Fatalf("bit %d of the key is not noticed", bit)
 		}
 	})
@@ -109,10 +85,25 @@ func TestAWriteDoesNotActOnADamagedValue(t *testing.T) {
 	} {
 		s, r := storeWithVictim(t)
 		r.Value()[7] ^= 2
-		if !noticesDamage(func() { apply(s, entryOf(command(request))) }) {
+		if !intacttest.Notices(func() { apply(s, entryOf(command(request))) }) {
 			t.Errorf("%s does not notice", name)
 		}
 	}
+}
+
+// The only checksum that has the version has the value too, and a comparison is not charged for reading that.
+func TestAComparisonDoesNotActOnADamagedVersion(t *testing.T) {
+	s, r := storeWithVictim(t)
+	request := &pb.TxnRequest{Compare: []*pb.Compare{{Key: keyName(5), Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: 3}}}}
+	r.Version ^= 1
+	var outcome error
+	intacttest.Notices(func() {
+		if must[*pb.TxnResponse](t, s, request).Succeeded {
+			outcome = errors.New("a key at version 2 passed for one at version 3")
+		}
+	})
+	r.Version ^= 1
+	knownbug.Expect(t, "B2562", "passed for one", outcome)
 }
 
 func TestHashKVGoesOnWhereTheLastLeftOffInALargeStore(t *testing.T) {
@@ -129,10 +120,10 @@ func TestHashKVGoesOnWhereTheLastLeftOffInALargeStore(t *testing.T) {
 	hashKV := func() { must[*pb.HashKVResponse](t, s, &pb.HashKVRequest{}) }
 	last := s.table.live(s.table.find(fmt.Append(nil, keys-1))).Value()
 	last[0] ^= 1
-	if noticesDamage(hashKV) {
+	if intacttest.Notices(hashKV) {
 		t.Error("one HashKV read the whole store")
 	}
-	if !noticesDamage(hashKV) {
+	if !intacttest.Notices(hashKV) {
 		t.Error("two did not")
 	}
 	last[0] ^= 1

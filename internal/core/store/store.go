@@ -50,6 +50,13 @@ type Result struct {
 	Kept bool
 
 	unbuilt bool // the response would have been too large to keep
+	keptSum uint32
+}
+
+// CheckedBody returns Body, for a caller that is about to send it. It panics if that was damaged while it was kept: see package intact.
+func (r Result) CheckedBody() []byte {
+	session.CheckBody(r.Body, r.keptSum)
+	return r.Body
 }
 
 // A Store is one replica's copy of the state. It runs the log's commands, and leaves each part of the state to its owner:

@@ -70,7 +70,7 @@ func (st *Stream) revoke() {
 
 func (st *Stream) permittedBy(state *auth.State) bool {
 	owner, ownerErr := state.Identify(st.credential)
-	if ownerErr == nil && owner.Unlimited() && !st.shared {
+	if owner.Check(); ownerErr == nil && owner.Unlimited() && !st.shared {
 		return true
 	}
 	permitted := true

@@ -153,6 +153,7 @@ func (q *queueExport) stage(b []byte, limit int) ([]byte, bool) {
 			q.removed.PopMin()
 		}
 		q.hash += o.hash
+		CheckBody(o.result.Body, o.result.Sum)
 		code, content := codes.OK, o.result.Body
 		if o.result.Err != nil {
 			st := status.Convert(o.result.Err)

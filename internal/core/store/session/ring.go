@@ -1,8 +1,10 @@
 package session
 
 import (
+	"encoding/binary"
 	"sort"
 
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
@@ -24,22 +26,37 @@ type smallResult struct {
 	sequence uint64
 	size     uint8
 	bytes    [smallResultBytes]byte
+	sum      uint64 // its checksum
 }
 
-func (r *smallResult) body() []byte { return r.bytes[:r.size] }
+// checksum changes with any one bit of the result. It is no part of the replicated state.
+func (r *smallResult) checksum() uint64 {
+	b, word := &r.bytes, binary.LittleEndian.Uint64
+	return r.sequence ^ word(b[0:]) ^ word(b[8:]) ^ word(b[16:]) ^ word(b[23:])>>8 ^ uint64(r.size)<<56
+}
+
+// checked panics if the result has been damaged: see package intact.
+func (r *smallResult) checked() *smallResult {
+	intact.Require(r.sum == r.checksum(), damagedResult)
+	return r
+}
+
+func (r *smallResult) body() []byte { return r.checked().bytes[:r.size] }
 
 func (r *ring) len() int { return int(r.count) }
 
 func (r *ring) at(i int) *smallResult { return &r.cells[(int(r.first)+i)&(len(r.cells)-1)] }
 
-// search returns the position that a sequence number has, or would take.
+// search returns the position that a sequence number has, or would take. A damaged number that misleads the
+// search ends beside its result, so the results on both sides are checked.
 func (r *ring) search(sequence uint64) (i int, found bool) {
 	n := r.len()
-	if n == 0 || r.at(n-1).sequence < sequence {
+	if n == 0 || r.at(n-1).checked().sequence < sequence {
 		return n, false
 	}
 	i = sort.Search(n, func(i int) bool { return r.at(i).sequence >= sequence })
-	return i, r.at(i).sequence == sequence
+	r.at(max(i-1, 0)).checked()
+	return i, r.at(i).checked().sequence == sequence
 }
 
 func (r *ring) prefetch() {
@@ -98,6 +115,7 @@ func (p *ringSpace) insert(r *ring, i int, sequence uint64, body []byte) *smallR
 	result := r.at(i)
 	result.sequence = sequence
 	result.size = uint8(copy(result.bytes[:], body))
+	result.sum = result.checksum()
 	return result
 }
 

@@ -11,10 +11,12 @@ package session
 import (
 	"bytes"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/intact"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -44,7 +46,19 @@ type Result struct {
 	Body    []byte // never modified
 	Err     error  // a gRPC status error
 	Unbuilt bool   // the response would have been too large to keep
+	// Sum is set by the Cache, and must be given to CheckBody before Body is sent. The Cache leaves that to the one replica
+	// which answers, or many copies of one command could make every replica hash a large result over and over.
+	Sum uint32
 }
+
+const damagedResult intact.Damage = "a result that was kept for retries"
+
+// CheckBody panics unless a Result's Body is as it was kept: see package intact. A Sum of zero stands for one that needs no check.
+func CheckBody(body []byte, sum uint32) {
+	intact.Require(sum == 0 || sum == checksumOf(body), damagedResult)
+}
+
+func checksumOf(body []byte) uint32 { return uint32(xxhash.Sum64(body)) }
 
 // A Cache remembers results, so that each command identity runs at most once.
 // The protocol is described in api/command.proto.
@@ -305,7 +319,7 @@ func (ss *Cache) insertSmall(s *Session, i int, sequence uint64, body []byte) {
 func (ss *Cache) releaseSmall(s *Session) {
 	n := 0
 	for n < s.small.len() && s.small.at(n).sequence < s.lowest {
-		ss.hash -= s.hashOf(s.small.at(n))
+		ss.hash -= s.hashOf(s.small.at(n).checked())
 		n++
 	}
 	ss.rings.release(&s.small, n)
@@ -319,7 +333,7 @@ func (ss *Cache) spill(o outcome) {
 		ss.spare.remove(n)
 	}
 	ss.spills++
-	o.serial = ss.spills
+	o.serial, o.result.Sum = ss.spills, checksumOf(o.result.Body)
 	n.item = o
 	if o.session.spilled == nil {
 		o.session.spilled = new(btree.Map[uint64, *node[outcome]])
