@@ -802,6 +802,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B1382](bugs/b1382-tests-that-needed-luck.md): tests needed luck, or an idle machine.
 - [B1503](bugs/b1503-flipped-bit-in-memory.md): a bit that flipped in memory was served, and spoilt backups and copies.
 - [B1740 and B1741](bugs/b1740-damaged-lease-or-user.md): a damaged lease or user still spoilt backups and checkpoints, and a damaged key hid an event.
+- [B2561](bugs/b2561-damaged-lease-right-or-result.md): a flipped bit in a lease, a right or a kept result reached answers.
+- [B2562](bugs/b2562-unchecked-memory.md), open: a flipped bit in an index or a number can reach an answer.
 - [B1742](bugs/b1742-window-behind-a-narrow-link.md): behind its own narrow link, a replica asked for 16 MB and threw it away.
 - [B1640 and B1641](bugs/b1640-leader-that-gives-nothing.md): a leader that seemed well and committed nothing was kept for ever (B1641 is open).
 - [B1510](bugs/b1510-useless-donor.md): a returning replica asked one useless follower for ever.

@@ -850,3 +850,17 @@ These changes follow its advice, and have had no second reader.
 - Stricter: `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` was one seed and an expected failure. It is now an assertion, scripted for each of three disks ([B2482](bugs/b2482-swap-ends-unknown.md)).
 - As strict, with no second reader: `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.
 - As strict, with no second reader: the set-up `addStandby` in `cmd/steadyhand` now also waits until the standby is listed by its name. Three tests used that name at once, and one failed in four runs of seven on a quiet machine. No check has changed.
+
+
+
+## With B2480, B2560 and B2561
+
+These have had no second reader.
+
+| Test | Verdict |
+|---|---|
+| `sim.TestFormerVotersThatHaveLostTheirVotesDoNotGoOn` | Its story with removals is the same expected failure, as `TestFormerVotersThatHaveBeenRemovedDoNotGoOn`. Its story with standbys is now an assertion, for three and five voters, and follows the refusal's steps. |
+| `login.TestWithoutAQuorumRootsOldPasswordGetsNoToken` | Stricter: an expected failure is an assertion. An ordinary user is now also refused if it accepts a stale login. |
+| `login.TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader`, `login.TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown` and `relay.TestARelayPassesOnThatATokenIsUnconfirmed` | The same checks. Root's login now asks to be stale, since no other gets a token. |
+| `lease.TestAnExportNoticesADamagedLease` | The same checks. One case's damage is now noticed at the renewal, before the export, so it is made after the test begins to catch that. |
+| `store/damage_test.go` | The same checks. Its helpers moved to `intacttest`. |

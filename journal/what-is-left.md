@@ -28,7 +28,7 @@ The fixes were made and checked on a machine that was several times overloaded. 
 ### Not attempted
 
 - B1164, B66, B233, B56, B1135, B1033, B1284, B1248 and B1249, which can cost a lease or stop writes, and the other older open bugs.
-- A flipped bit in a lease, a user or a kept result can still reach answers, and old backups still yield tokens.
+- Old backups still yield tokens.
 - The trial of donors is not deleted. A backup must still outrun the history under puts with `ignore_value`.
 - Parts of [B2385](bugs/b2385-chart-and-unit.md) and [B2386](bugs/b2386-documents-contradict.md).
 

@@ -17,7 +17,7 @@ A checkpoint is the same export, so by reading, a sole replica would have cut it
 | A hash in each lease, checked at each use | A lease fills its cache line exactly, and renewals are the hot path of a large fleet. It is the only way to check a lease as it is used. |
 | **Sum during the export** | One hash for each item that is being encoded anyway. It fails only where the reader would have refused the export, so it rejects no sound state. Its cost was not measured. |
 
-**Left.** Until the next checkpoint, a damaged lease or user can still affect that replica's answers. The small tables (alarms, locks' records, floors) and the running sum of the keys' hashes are not added up again.
+**Left.** Until the next checkpoint, a damaged lease or user could still affect that replica's answers ([B2561](b2561-damaged-lease-right-or-result.md)). The small tables (alarms, locks' records, floors) and the running sum of the keys' hashes are not added up again.
 
 ## B1741
 
