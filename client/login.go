@@ -129,7 +129,11 @@ func (a *account) logInFirst(timeout time.Duration) error {
 func (a *account) startLogin() *attempt {
 	if a.pending == nil {
 		a.pending = &attempt{done: make(chan struct{})}
-		go a.logIn(a.pending, &pb.AuthenticateRequest{Name: a.cli.Username, Password: a.cli.Password})
+		request := &pb.AuthenticateRequest{Name: a.cli.Username, Password: a.cli.Password}
+		if a.logins > 0 { // No caller is told the answer, and the new token can do only what the old one could.
+			request.ProtoReflect().SetUnknown(api.AllowStaleLogin(nil))
+		}
+		go a.logIn(a.pending, request)
 	}
 	return a.pending
 }

@@ -861,6 +861,6 @@ These have had no second reader.
 |---|---|
 | `sim.TestFormerVotersThatHaveLostTheirVotesDoNotGoOn` | Its story with removals is the same expected failure, as `TestFormerVotersThatHaveBeenRemovedDoNotGoOn`. Its story with standbys is now an assertion, for three and five voters, and follows the refusal's steps. |
 | `login.TestWithoutAQuorumRootsOldPasswordGetsNoToken` | Stricter: an expected failure is an assertion. An ordinary user is now also refused if it accepts a stale login. |
-| `login.TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader`, `login.TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown` and `relay.TestARelayPassesOnThatATokenIsUnconfirmed` | The same checks. Root's login now asks to be stale, since no other gets a token. |
+| `login.TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader`, `login.TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown`, `relay.TestARelayPassesOnThatATokenIsUnconfirmed` and `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid` | The same checks. Root's login now asks to be stale, since no other gets a token. |
 | `lease.TestAnExportNoticesADamagedLease` | The same checks. One case's damage is now noticed at the renewal, before the export, so it is made after the test begins to catch that. |
 | `store/damage_test.go` | The same checks. Its helpers moved to `intacttest`. |

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
@@ -110,8 +111,10 @@ func TestACutOffReplicaDoesNotCallATokenInUseInvalid(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, 3, shortTokens...)
 	s, only := enableUsers(t, c, 1), c.Endpoints()[:1]
-	byPassword := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Username: "root", Password: "root"})
-	reader := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Username: "root", Password: "root"})
+	asRoot := clientv3.Config{
+		Endpoints: only, Username: "root", Password: "root", DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(allowStaleLogin)},
+	}
+	byPassword, reader := s.connect(clientv3.New, asRoot), s.connect(clientv3.New, asRoot)
 	token := s.addAdministrator("app")
 	s.settle()
 	fixed := s.connect(clientv3.New, clientv3.Config{Endpoints: only, Token: token})
