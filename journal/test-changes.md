@@ -851,8 +851,6 @@ These changes follow its advice, and have had no second reader.
 - As strict, with no second reader: `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.
 - As strict, with no second reader: the set-up `addStandby` in `cmd/steadyhand` now also waits until the standby is listed by its name. Three tests used that name at once, and one failed in four runs of seven on a quiet machine. No check has changed.
 
-
-
 ## With B2480, B2560 and B2561
 
 These have had no second reader.
