@@ -91,7 +91,7 @@ may pass its limit by the last item that it took. *A share* is as [capacity.md](
 | | watches' tasks for the state loop | `maxTaskBytes` | clients' work waits in `node`'s backlog |
 | | responses on their way back from the state loop | `state.MaxResultBytes` | it applies and reads no more |
 | | long reads in progress | `state.MaxLongReads`, `longReadsAClient`; `ResponseBytes` for their responses, and for memory being prepared; one more of up to `LargestResponseBytes` | the rest wait their turn, counted at the frontend |
-| | pieces that wait for the disk's owner | one for each peer, backup and archiver, and the scrubber | each waits for its last |
+| | pieces that wait for the disk's owner | one for each peer, backup and archiver, the scrubber and the filling of new space | each waits for its last |
 | | checkpoint chunks for the disk | `checkpointer.ChunksInFlight` of `BatchBytes` | the checkpoint pauses |
 | | a catch-up's pieces | the path's window; with what waits for the receiver's log or disk, twice `FetchBytes`; one stream a peer | the donor waits for credit |
 | | backups' chunks | two runs of `chunksAnExport` of `BatchBytes` each, for `node`'s `maxBackups` and a scheduled one | a backup waits for its reader; a further one is refused |

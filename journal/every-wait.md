@@ -111,6 +111,7 @@ A system call cannot be abandoned, so none of these has a limit in time. Each ha
 |---|---|---|
 | `writeLog` | the log's write and sync; a new segment, if none is ready; room, trying every `fullDiskRetry` | the replica applies and answers from memory, until `BacklogBytes` wait, and then [forwards](../docs/etcd.md#when-a-replica-is-behind) if the others go on; its peers judge its disk slow |
 | `prepareSegments` | making, recycling and freeing segments | the log stretches its present segment, or makes the next itself |
+| `fillSegments` | the disk's owner, and each piece of zeros | the log's syncs in that space cost more. As `writeLog` takes the next segment, it waits for one piece at most |
 | `writeCheckpoints` | each chunk, each flush, and each step in freeing old files. The replica waits for the disk's owner between chunks, and `retryBackoff` after a failure | the checkpoint pauses, and its floor rises; at `overdueFactor` times `MaxLogBytes` of log and twice the history, or sooner where room is short, the replica takes no more entries |
 | `MakeRoom` before a chunk, and `Room` after the last | `prepareSegments`; `MakeRoom` only when the disk is nearly full | the same. The loop reads only the latest measure of room, and never waits for one |
 | `scrubber` | each piece that it reads back | nothing else waits for it |

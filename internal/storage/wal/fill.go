@@ -2,7 +2,7 @@ package wal
 
 import "github.com/quarrystone/steadyhand/internal/storage/vfs"
 
-// A file system records the first write to each block in its own journal. So on ext4 a sync in new space is about five writes
+// A file system records the first write to each block in its own journal. So on ext4 a sync in new space is about six writes
 // to the disk, and one in used space two. A busy log in new space passes the 3,000 a second that a cloud disk allows, and then
 // stands still for a part of every ration. Writing zeros over the next segment, in large pieces, makes it used space.
 // See journal/new-space.md.

@@ -162,7 +162,7 @@ func (o *Owner) Rates(now time.Duration) service.DiskRates {
 }
 
 // Queue has Step call start once the class may have so many bytes. Start must not block. The callers bound the queue:
-// each peer, each backup and the scrubber have one piece outstanding at most.
+// each peer, each backup, the filler and the scrubber have one piece outstanding at most.
 func (o *Owner) Queue(class Class, bytes int, start func()) {
 	o.waiting[class] = append(o.waiting[class], piece{bytes, start})
 }
