@@ -41,9 +41,9 @@ type Processor struct {
 	Cores float64
 }
 
-// HasRoom reports whether a third of the processors' time is known to be unused. With less, a thread that is woken often waits for a core.
+// HasRoom reports whether two fifths of the processors' time is known to be unused. With less, a thread that is woken often waits for a core.
 func (p Processor) HasRoom() bool {
-	const mostUsed = 2.0 / 3
+	const mostUsed = 0.6
 	return p.Used < mostUsed*min(cmp.Or(p.Limit, p.Cores), p.Cores)
 }
 

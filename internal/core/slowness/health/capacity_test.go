@@ -179,8 +179,8 @@ func TestFullDisksThatFallBehindByTurnsAreNotSlow(t *testing.T) {
 func TestAProcessorHasRoomOnlyIfThatIsKnown(t *testing.T) {
 	for p, want := range map[Processor]bool{
 		{}:                               false,
-		{Used: 1.8, Cores: 3}:            true,
-		{Used: 2.1, Cores: 3}:            false,
+		{Used: 1.7, Cores: 3}:            true,
+		{Used: 1.9, Cores: 3}:            false,
 		{Limit: 2, Used: 1.5, Cores: 32}: false,
 		{Limit: 8, Used: 1.5, Cores: 2}:  false,
 	} {
