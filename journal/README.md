@@ -195,6 +195,8 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [gate-with-the-owners](gate-with-the-owners.md): the first runs of the gate after the disk and the link got their owners, all but one of them void.
 - [gate](gate.md): where the gate's time goes; why a client with TLS holds a third connection, long collections are made rarer, and a shrinking file commits the journal.
 - [final-measurements](final-measurements.md): the gate and the other full-size runs on the final code; the gate passed once in five.
+- [new-space](new-space.md): why a growing log used up the operations that a cloud disk allows, and when its space is written with zeros.
+- [one-clock](one-clock.md): where a call's time goes across zones on two kinds of host, what shorter queues and overlapping syncs gain, and what stands in the way.
 - [where-the-time-goes](where-the-time-goes.md): the main job on separate machines, stage by stage and beside the hardware's limit, what breaks first under more load, and why a replica catches up more slowly on a large disk.
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
