@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/slowness/health"
 )
 
 // seedAcrossZones is like Seed, but some followers share the leader's zone, and the others bypass it. Which ones do changes with the leader.
@@ -41,6 +43,30 @@ func TestCallsGatherForLongerOnlyWhereTheQuorumIsFar(t *testing.T) {
 			for _, m := range c.Machines {
 				if got := m.process.replica.Gathering().Period; got != want {
 					t.Errorf("the period is %v, want %v", got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestBatchesGoSoonerOnlyAcrossZonesAndWithProcessorsToSpare(t *testing.T) {
+	for name, test := range map[string]struct {
+		latency time.Duration
+		used    float64
+		want    int
+	}{
+		"far and idle":  {ms, 1.5, 3},
+		"far and busy":  {ms, 1.9, 1},
+		"near and idle": {ms / 10, 1.5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := busy()
+			cfg.Latency = test.latency
+			c, _ := warm(t, cfg)
+			for _, m := range c.Machines {
+				m.process.usage = health.Processor{Used: test.used, Cores: 3}
+				if got := m.process.replica.Gathering().Batches; got != test.want {
+					t.Errorf("%d batches may go in a period, want %d", got, test.want)
 				}
 			}
 		})
