@@ -11,7 +11,10 @@ package hedge
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -43,17 +46,22 @@ type Gate struct {
 
 // A sample times one call after another. It ends when that call or any later one is answered, so it
 // follows the quickest calls, and one that is slow by nature does not pass for a stall.
+//
+// Nearly all calls neither begin nor end a sample. They learn that without the gate's mutex.
 type sample struct {
-	began         time.Duration // zero between samples
+	began         atomic.Int64  // zero between samples; it changes only under the mutex
 	took, endedAt time.Duration // of the call that ended the last one
-	newestBegan   time.Duration // of any call
+
+	_           cpu.CacheLinePad
+	newestBegan atomic.Int64 // of any call, so every call writes it
+	_           cpu.CacheLinePad
 }
 
 // delay is the least that a call now has to wait.
 func (s *sample) delay(now time.Duration) time.Duration {
 	var delay time.Duration
-	if s.began != 0 {
-		delay = now - s.began
+	if began := time.Duration(s.began.Load()); began != 0 {
+		delay = now - began
 	}
 	if now-s.endedAt < s.took {
 		delay = max(delay, s.took)
@@ -63,21 +71,28 @@ func (s *sample) delay(now time.Duration) time.Duration {
 
 // Began records that a call has arrived. It must be followed by Ended, however the call ends.
 func (g *Gate) Began(class Class, now time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	s := &g.samples[class]
-	s.newestBegan = now
-	if s.began == 0 {
-		s.began = now
+	s.newestBegan.Store(int64(now))
+	if s.began.Load() == 0 {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		s.began.CompareAndSwap(0, int64(now))
 	}
+}
+
+// Awaits reports whether the end of a call that arrived at the given time would end a sample. If not, Ended may be left out.
+func (g *Gate) Awaits(class Class, began time.Duration) bool {
+	sampled := time.Duration(g.samples[class].began.Load())
+	return sampled != 0 && began >= sampled
 }
 
 // Ended records the end of a call that arrived at the given time.
 func (g *Gate) Ended(class Class, began, now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := &g.samples[class]; s.began != 0 && began >= s.began {
-		s.began, s.took, s.endedAt = 0, now-began, now
+	if s := &g.samples[class]; g.Awaits(class, began) {
+		s.began.Store(0)
+		s.took, s.endedAt = now-began, now
 	}
 }
 
@@ -107,5 +122,5 @@ func (g *Gate) Admits(class Class, member uint64, waited, now time.Duration) boo
 	}
 	// A replica that has taken no call for a while knows too little. This hedge will show how quickly it answers.
 	s := &g.samples[class]
-	return s.delay(now) < waited/2 || now-s.newestBegan >= 2*waited
+	return s.delay(now) < waited/2 || now-time.Duration(s.newestBegan.Load()) >= 2*waited
 }

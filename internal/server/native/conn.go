@@ -461,7 +461,7 @@ func (call *call) unreserve() (had bool) {
 // done runs on the replica's loop. The reader, if it waits, is woken by the writer.
 func (call *call) done(a service.Answer) {
 	c := call.conn
-	if !call.throttled {
+	if !call.throttled && c.server.hedges.Awaits(call.class, call.began) {
 		c.server.hedges.Ended(call.class, call.began, c.server.clock())
 	}
 	if errors.Is(a.Err, api.ErrResultDropped) {
