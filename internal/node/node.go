@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/cpu"
 
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
@@ -82,13 +83,17 @@ type node struct {
 	auth        atomic.Pointer[auth.State]
 	tokenUses   *uses.Table
 	logins      *login.Authenticator
-	received    atomic.Uint64
 	transport   *peer.Transport
 	link        *egress.Link
 	forwarder   *forward.Switch
 	goodbyes    atomic.Pointer[<-chan struct{}] // see makeWay
 	starvation  *starvation
 	hedges      hedge.Gate
+
+	// Every call writes this. Beside the fields that every call reads, it would take those out of the other cores' caches.
+	_        cpu.CacheLinePad
+	received atomic.Uint64
+	_        cpu.CacheLinePad
 
 	movedWatches movedWatches
 

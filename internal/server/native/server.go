@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
@@ -84,9 +86,13 @@ type Server struct {
 	listed                         relayList
 
 	idle           atomic.Pointer[idle.Gate]
-	unsentBytes    atomic.Int64            // over all connections
 	latest         atomic.Pointer[notices] // the newest
 	verdictChanges atomic.Uint64           // raised after latest has the change
+
+	// Every answer writes this, so it shares no cache line with the fields that every call reads.
+	_           cpu.CacheLinePad
+	unsentBytes atomic.Int64 // over all connections
+	_           cpu.CacheLinePad
 
 	mu            sync.Mutex
 	turns         [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
