@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -9,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/limits/pace"
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/replication/timing"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // callOverhead is about what a call costs in memory beyond its body.
@@ -58,6 +60,20 @@ func prefetchCalls(calls []*call) {
 	for _, c := range calls {
 		if !answered(c) {
 			prefetch.Value(c.Command)
+		}
+	}
+}
+
+// TakeReadResults passes each result to TakeReadResult. Their calls have left the cache while they waited, so it asks for a window of them at a time.
+func (f *Frontend) TakeReadResults(v View, results []state.ReadResult) {
+	var calls [prefetch.Window]*call
+	for window := range slices.Chunk(results, len(calls)) {
+		for i := range window {
+			calls[i] = window[i].Caller.(*call)
+		}
+		prefetchCalls(calls[:len(window)])
+		for _, result := range window {
+			f.TakeReadResult(v, result)
 		}
 	}
 }

@@ -91,10 +91,7 @@ func (r *Replica) takeResults(results state.Results) {
 		r.takeJob(job)
 	}
 	r.summary = results.Summary
-	v := r.frontendView()
-	for _, read := range results.Reads {
-		r.frontend.TakeReadResult(v, read)
-	}
+	r.frontend.TakeReadResults(r.frontendView(), results.Reads)
 	for _, lookup := range results.Lookups {
 		r.frontend.TakeLookup(r.frontendView(), lookup)
 	}
