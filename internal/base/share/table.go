@@ -16,6 +16,7 @@ type table[K comparable, V any] struct {
 	opened int              // the number of open rows
 	idle   fifo[*row[K, V]] // has every closed row of rows, and some that are open again
 	spare  []*row[K, V]     // closed, and not in rows
+	latest *row[K, V]       // of rows, or nil: a connection's calls come in runs, which then need one look-up
 }
 
 type row[K comparable, V any] struct {
@@ -35,9 +36,11 @@ func (t *table[K, V]) find(key K) (value V) {
 
 // open returns a key's row, and whether it had to be opened.
 func (t *table[K, V]) open(key K) (r *row[K, V], fresh bool) {
-	r = t.rows[key]
-	if r == nil {
-		r = t.insert(key)
+	if r = t.latest; r == nil || r.key != key {
+		if r = t.rows[key]; r == nil {
+			r = t.insert(key)
+		}
+		t.latest = r
 	}
 	if r.isOpen {
 		return r, false
@@ -82,6 +85,7 @@ func (t *table[K, V]) unlistOldest() {
 		return
 	}
 	delete(t.rows, r.key)
+	t.latest = nil
 	if len(t.spare) < maxIdle {
 		t.spare = append(t.spare, r)
 	}

@@ -94,3 +94,19 @@ func TestAFifoKeepsItsOrderAsItGrowsAndShrinks(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderWhoseRowWasDroppedGetsOneThatCanBeFound(t *testing.T) {
+	l := NewLedger(1 << 40)
+	var claims []Claim
+	for i := range uint32(maxIdle + 1) {
+		claim, _ := l.Claim(Holder{Tenant: User(i)}, 1)
+		claims = append(claims, claim)
+	}
+	for _, claim := range slices.Backward(claims) { // So the row that was opened last is dropped first.
+		l.Return(claim)
+	}
+	last := Holder{Tenant: User(maxIdle)}
+	if l.Force(last, 5); l.clients.find(last).held != 5 || l.tenants.find(last.Tenant).held != 5 {
+		t.Errorf("it holds %+v, and its tenant %+v", l.clients.find(last), l.tenants.find(last.Tenant))
+	}
+}
