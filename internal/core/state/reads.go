@@ -135,7 +135,9 @@ func (q *reader) releaseEarly() {
 func (q *reader) startReady(now time.Duration) {
 	var bytes int
 	var cost int64
-	for range min(q.startable(), readsAStep) {
+	count := min(q.startable(), readsAStep)
+	q.outbox.next.Reads = slices.Grow(q.outbox.next.Reads, count)
+	for range count {
 		if bytes >= readBytesAStep || cost >= costAStep || q.outbox.full() {
 			return
 		}
@@ -147,6 +149,7 @@ func (q *reader) startReady(now time.Duration) {
 		cost += r.excess + int64(q.outbox.bytes-responses)
 		switch {
 		case done:
+			r.reading.Recycle()
 		case q.hasPlaceFor(r.Holder):
 			q.long = append(q.long, r)
 		default:

@@ -59,7 +59,19 @@ type longRead struct {
 // Read begins a command that Check found to be a read. The body must stay unchanged until
 // the reading is done.
 func (s *Store) Read(op api.Op, body []byte) *Reading {
-	return &Reading{s: s, epoch: s.epoch, op: op, body: body, allowance: math.MaxInt64}
+	r := s.spareReading
+	if s.spareReading = nil; r == nil {
+		r = new(Reading)
+	}
+	r.s, r.epoch, r.op, r.body, r.allowance = s, s.epoch, op, body, math.MaxInt64
+	return r
+}
+
+// Recycle lets the next Read use the memory of a reading that its first Step has ended, so that the store has kept no hold on it.
+// The caller must not use it again.
+func (r *Reading) Recycle() {
+	r.s.spareReading = r
+	*r = Reading{}
 }
 
 // Within limits the excess cost of the work that cannot be sliced, which is comparisons and checks

@@ -81,11 +81,12 @@ type Store struct {
 	clusterVersion uint32
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
-	index, term uint64
-	written     int64      // about the size of an export of every record that this store has made
-	added       int64      // about the memory that commands have taken for records, ever
-	readings    []*Reading // those under way, which hold Tidy back
-	epoch       uint64     // changes when readings lose their ground
+	index, term  uint64
+	written      int64      // about the size of an export of every record that this store has made
+	added        int64      // about the memory that commands have taken for records, ever
+	readings     []*Reading // those under way, which hold Tidy back
+	spareReading *Reading   // zeroed, or nil
+	epoch        uint64     // changes when readings lose their ground
 
 	gc       collector
 	exporter exporter
