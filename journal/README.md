@@ -255,6 +255,7 @@ The entries use [the architecture's terms](../docs/internals/architecture.md#ter
 - [discard-excused-damage](discard-excused-damage.md): the simulator excused too much damage.
 - [width](width.md): every kind of call beside etcd, and JSON without decoding.
 - [idle-and-width](idle-and-width.md): what an idle replica costs, and each kind of call, beside etcd.
+- [width-since-0.6.0](width-since-0.6.0.md): what the fixes cost the ceilings, a way to time a change of 1%, and why cheaper gets are no more gets.
 - [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
 - [zones-and-peak-measured](zones-and-peak-measured.md): full-size runs across zones and at peak; 180,000 writes a second miss their p99, and plain writes cost more than before.
 - [random-in-zones](random-in-zones.md): five random workloads across zones on a busy machine, of which three missed; loss without the short retransmission timeout.
