@@ -848,12 +848,12 @@ These changes follow its advice, and have had no second reader.
 - **Looser:** in `TestOneHeavyWriterIsSlowedAndStopsNobody`, five replicas with no stated rate began to fail the limit of 1 s on another client's call. That case is an expected failure of [B2401](bugs/b2401-flood-changes-the-leader.md), up to 3 s.
 - As strict: the test of an expected archive now retires it by the new count (B2530), and the planted bug `forks-only-sole-voters-mark` compiles again.
 - Stricter: `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` was one seed and an expected failure. It is now an assertion, scripted for each of three disks ([B2482](bugs/b2482-swap-ends-unknown.md)).
-- As strict, with no second reader: `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.
-- As strict, with no second reader: the set-up `addStandby` in `cmd/steadyhand` now also waits until the standby is listed by its name. Three tests used that name at once, and one failed in four runs of seven on a quiet machine. No check has changed.
+- As strict ([read below](#a-second-reading-of-08199163-to-929431ed)): `sim.TestAStandbysLateReportElectsNoFormerVoters` now runs at cluster version 4. At version 5 its swap cannot end, by the fix of B2482. Its faults and checks are the same, and it still fails without the fix of B1890.
+- As strict (read below): the set-up `addStandby` in `cmd/steadyhand` now also waits until the standby is listed by its name. Three tests used that name at once, and one failed in four runs of seven on a quiet machine. No check has changed.
 
 ## With B2480, B2560 and B2561
 
-These have had no second reader.
+These are their author's verdicts. The next section has a second reading.
 
 | Test | Verdict |
 |---|---|
@@ -862,3 +862,38 @@ These have had no second reader.
 | `login.TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader`, `login.TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown`, `relay.TestARelayPassesOnThatATokenIsUnconfirmed` and `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid` | The same checks. Root's login now asks to be stale, since no other gets a token. |
 | `lease.TestAnExportNoticesADamagedLease` | The same checks. One case's damage is now noticed at the renewal, before the export, so it is made after the test begins to catch that. |
 | `store/damage_test.go` | The same checks. Its helpers moved to `intacttest`. |
+
+## A second reading of `08199163` to `929431ed`
+
+This covers every test that lost or changed a line in those commits, and one whose workload an added line changed. The verdicts are model-labelled, and were made apart from the changes.
+They rest on reading, except where a run is named. No fault test's limit was raised.
+
+### Narrower in some way
+
+| Test | Was the change needed? | Is it as strict? |
+|---|---|---|
+| `sim.TestAStandbysLateReportElectsNoFormerVoters` runs at cluster version 4 | Yes. Run at version 5, its swap does not end, as [B2482's fix](bugs/b2482-swap-ends-unknown.md) intends. | **At version 4 only.** Its faults and checks are the same. Planted: without the wait for a swap's standby it fails, at the check of why the voters wait. No scripted story of whole replicas has a standby's late report at version 5, so one is needed before version 4 is dropped. The rule itself does not depend on the version, and keeps its unit test. |
+| `lease.TestAnExportNoticesADamagedLease` | Yes. A renewal now stops at the damage. | **In its outcome.** The renewed lease's case no longer reaches the export. Planted: a renewal that recomputes the table's hash passes, and so does one that does not check the lease. Both together fail. `TestNoFlippedBitOfALeaseIsActedOn` holds the check, so only the second defence has lost this test. |
+| `datadir`'s random lives | They had to call `Fill`. | **In its checks,** and the rare paths that it must reach are the same. `Fill` took its 5% of the steps from `Prepare`, which falls from 13% to 8%, so each seed plays another history. Only two of the six sizes of segment are large enough to be filled. |
+| `members.TestWithTheFirstFlagsNoEarlierVotersBecomeAMinority` | Only to save time. | **No:** it has 2,000 seeds of its first 10,000. It is new in these commits, so nothing older is lost. |
+
+### Outcomes that a fix changed on purpose
+
+| Test | Verdict |
+|---|---|
+| `steadyhand.TestACutOffReplicaDoesNotCallATokenInUseInvalid`, `relay.TestARelayPassesOnThatATokenIsUnconfirmed`, `login.TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader` and `login.TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown` | The same checks, of a login that asks to be stale. They no longer show that an unchanged etcd client can log in as root without a quorum, since [it no longer can](bugs/b2480-roots-old-password.md). `steadyhand.TestWithoutAQuorumRootLogsInOnlyIfItAcceptsAStaleAnswer` requires that refusal. |
+| `health.TestAProcessorHasRoomOnlyIfThatIsKnown` | It is new in these commits, and follows a threshold that moved. Its two cases lie closer to that than before. |
+
+### Stricter, or as strict
+
+| Test | Verdict |
+|---|---|
+| `sim.TestAPowerCutAsASwapEndsNeedsNoDiskOfTheFormerVoter` | Stricter: an expected failure is an assertion, for each of three disks, and reads the write back. The seed that it dropped, 276835993948091, was run, and passes. |
+| `sim.TestFormerVotersThatHaveLostTheirVotesDoNotGoOn` | As strict for removals, where the steps and the expected failure are the same. Stricter for standbys: `TestFormerVotersThatHaveBecomeStandbysDoNotGoOn` requires that no old disk serve, and that all then have the true history. It restarts members with new flags where a swap is refused. |
+| `login.TestWithoutAQuorumRootsOldPasswordGetsNoToken` and `TestWithoutAQuorumAnOrdinaryUserGetsNoToken` | Stricter: the first requires the exact refusal, and the second gains a case. |
+| `peer.TestFlushingNeverBlocksAndKeepsTheOrder` | Stricter: the same run, and again under TLS. |
+| `node.TestPollersRestOnlyWhileCallsWouldWaitAnyway` | Stricter: every old case has its old answer, and there are three more. |
+| `addStandby` in `cmd/steadyhand` | As strict. It waits for a name that is logged after the standby may serve, and fails if that never comes. |
+| `sim.TestCallsGatherForLongerOnlyWhereTheQuorumIsFar` | As strict: the same periods, from a renamed method. |
+| The helpers of `store/damage_test.go`, `peer/transport_test.go` and `sim.StartStandbys` | As strict: they were moved or split, and do the same. |
+| The disk of `wholenode` | As strict. It counts syncs, and its delays and faults are the same. |
