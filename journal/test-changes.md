@@ -808,6 +808,8 @@ It read every removed or altered line in a test, the harness, a planted bug, a l
 | A moved member's stray process after a full stop | Yes | `sim.TestAMoveIsNotForgottenInAFullStop` has restarts and reboots, with and without a finalize. |
 | Answers stop waiting once a link mends | Yes | The condition is back, word for word. |
 
+The last two have since been restored: `Prepare` has its 13% again, with `Fill` after half of those, and the walk has its 10,000 seeds.
+
 ### Outcomes that a fix changed on purpose
 
 | Test | Change |

@@ -75,7 +75,7 @@ func (w *walk) step(random *rand.Rand) {
 
 // B2560.
 func TestWithTheFirstFlagsNoEarlierVotersBecomeAMinority(t *testing.T) {
-	for seed := uint64(7000); seed < 9000; seed++ { // Seed 8928 grows to nine voters after its swaps.
+	for seed := range uint64(10_000) { // Seed 8928 grows to nine voters after its swaps.
 		w, random := newWalk(3+int(seed%5)), rand.New(rand.NewPCG(seed, 0))
 		for range 30 {
 			w.step(random)

@@ -123,12 +123,11 @@ func (l *life) step() (err error) {
 		if err = l.s.Log.Sync(); err == nil {
 			l.synced = len(l.views) - 1
 		}
-	case n < 80:
-		if err = l.s.Log.Fill(1 + l.rng.IntN(2*vfs.PageBytes)); errors.Is(err, vfs.ErrFull) {
-			return nil
-		}
 	case n < 88:
-		if err = l.s.Log.Prepare(); errors.Is(err, vfs.ErrFull) {
+		if err = l.s.Log.Prepare(); err == nil && n < 82 {
+			err = l.s.Log.Fill(vfs.PageBytes)
+		}
+		if errors.Is(err, vfs.ErrFull) {
 			return nil
 		}
 	case n < 92:
