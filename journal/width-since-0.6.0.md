@@ -3,7 +3,9 @@
 About 150 commits of fixes followed the release `6af32f7c`, and several touch the write path. None had been timed.
 The aim was that no ceiling, lone call, quiet cluster or replica's memory be 5% worse, and then to win back [the 13% that the flood of gets lost](gathered-input.md#results) before that release.
 
-**The fixes alone stayed within 5%,** with the writes from 24 connections at the edge. **The 13% were not won back.** Five small changes save about 6% of a get's processor time, but the flood's rate did not rise.
+**By the medians, no rate, lone call or quiet replica is 5% worse. But two floods of writes from 24 connections in five were 28% slower,** and the cause is not known. Peak memory after a flood from 1,000 connections is 7% higher, with 9% more written.
+
+**The 13% were not won back.** Five small changes save about 6% of a get's processor time. The flood of gets is 7% above the release, but 3.5% of that was there before them, and a direct comparison showed no gain in rate.
 
 ## Method
 
@@ -36,6 +38,30 @@ The two versions ran in turn. A warm-up is in brackets, and the medians leave it
 
 Every pair of ranges overlaps. In the flood from 24 connections p99 was 529 to 761 ms, against 374 to 437. That is the time in the flood's own backlog, and we did not find why it rose.
 
+## With the work on speed
+
+`60b1cc87` also has the changes below, and those to [the log's new space](new-space.md), the peers' transport and batching. The host was busier, and more so in the release's runs, which favours the new version.
+
+| | `6af32f7c` | `60b1cc87` | Ratio |
+|---|---|---|--:|
+| Seconds that the host took | (16) 12; 9; 8; 17; 94 | (12) 35; 2; 0.6; 34; 0.8 | |
+| Thousands of writes a second, 24 connections | (196) 367; 406; 421; 403; 389 | (323) 403; 402; **287; 292;** 415 | 1.00 |
+| The same, 1,000 connections | (266) 312; 320; 297; 303; 300 | (247) 319; 280; 329; 329; 341 | 1.09 |
+| Thousands of gets a second | (1,078) 1,448; 1,504; 1,450; 1,441; 1,433 | (1,497) 1,496; 1,551; 1,628; 1,506; 1,637 | 1.07 |
+| Microseconds for each | 10.7; 10.5; 10.8; 10.7; 10.3 | 9.8; 10.0; 9.7; 9.9; 9.6 | 0.92 |
+| A lone put's median, ms | (2.55) 2.85; 3.11; 2.96; 2.99; 3.67 | (2.86) 2.96; 2.96; 2.93; 2.93; 3.09 | 0.99 |
+| A lone get's | (0.79) 1.13; 1.37; 1.29; 1.25; 1.91 | (1.21) 1.32; 1.23; 1.19; 1.26; 1.28 | 0.98 |
+| A quiet replica's cores | (0.112) 0.146; 0.148; 0.152; 0.123; 0.162 | (0.144) 0.153; 0.136; 0.142; 0.142; 0.140 | 0.96 |
+| Its memory, MiB | (704) 674; 689; 705; 692; 684 | (682) 694; 698; 674; 712; 701 | 1.01 |
+| Peak memory, 24 connections | (3,034) 4,179; 4,342; 4,550; 4,272; 4,190 | (3,953) 4,365; 4,327; 3,733; 3,743; 4,669 | 1.01 |
+| The same, 1,000 | (3,472) 3,668; 3,819; 3,555; 3,698; 3,616 | (3,291) 3,861; 3,714; 3,938; 3,956; 4,088 | 1.07 |
+
+**The two slow floods look like a limit, and not like noise.** Their rates agree within 2%, one had a calm host, and all five replicas used only 2.7 to 2.9 cores. By the means, that ceiling is 9% lower.
+The warm-up of `08199163` looked the same, at 285 thousand, so the cause is probably among the fixes. The release's only slow floods were its warm-ups, at 3.2 cores or more.
+Our guess is that `writerate` holds writers to a disk's rate that has not been learnt yet. That was not tested: the next step is to log `QuorumWriteRate` during such floods.
+
+From 1,000 connections, p99 was 674 to 1,617 ms against 521 to 783.
+
 ## Timing a change of 1%
 
 Whole runs in turn differ by 4% or more. So **each replica of one cluster ran a different build,** and all five met the same flood of gets at the same moment. The generator counted answers by replica.
@@ -66,7 +92,7 @@ Taking even a short queue of answers from a pool went with a lower rate, and the
 
 ## Why the rate did not follow
 
-Three replicas of one build, with twenty cores for the generator, ran eight times each in rotation. The new builds still had the two prefetches.
+This too was on the second machine. Three replicas of one build, with twenty cores for the generator, ran eight times each in rotation. The new builds still had the two prefetches.
 
 | | Thousands of gets a second | Median | Microseconds a get, median |
 |---|---|--:|--:|
