@@ -21,7 +21,7 @@ The command is `two-slow -rtt 2ms -zones 2,2,1 -tls -link-mbit 1000 -disk-mb 125
 | 4 | 0.11 | 14 | 12.1; 22.2 | 0 | 0, 200, 200 | 19.7, **25.1**, 18.8 | 27.0 | 5,165 | miss |
 | 5 | 0.09 | 9.2 | 11.6; 19.7 | 0 | 0, **2,150**, **1,250** | 20.3, **29.8**, **30.5** | 64.1 | 5,249 | miss |
 
-The plan was to go on to ten runs only if none of these missed. [The p99 of each second](data/gate-p99.txt) is [drawn](data/gate-p99.py) in [the manual](../docs/performance.md#two-slow-replicas).
+The plan was to go on to ten runs only if none of these missed. [The p99 of each second](data/gate-p99-0.6.0.txt) was [drawn](data/gate-p99.py) in [the manual](../docs/performance.md#two-slow-replicas).
 
 - **Run 2 was back within 0.3 s of the fault's start, and then stalled for 0.5 s,** 8.5 s into it, at up to 126 ms. 16,478 calls were late. The referee saw signs in the host, the generators, the links, the processors and the replicas' logs. Which came first was not kept.
 - Run 1's miss was one window of 55 ms at 21.4 s, with no sign. All five runs have a worse second at 20 or 21 s. It was not traced.

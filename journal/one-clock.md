@@ -3,7 +3,46 @@
 The gate is five replicas in three zones 2 ms apart, with TLS, links of 1 Gbit/s, and disks of 125 MB and 3,000 writes a second. It has 3,000 clients, 60,000 mixed commands a second and three pairs of faults.
 The aims, against 0.6.0, were 0.85 of the healthy median and 0.75 of p99, and then a p99 of 14 ms and of 11.
 
-RESULTS
+**The aim for p99 is met on one kind of host, and that for the median on neither.** On the quick host p99 fell to 0.35 of 0.6.0's, or about 10.5 ms, and the median to 0.93. On the slow host they fell only to 0.93 and 0.96.
+Three of five runs on the quick host kept the gate's limits, and all four valid ones on the slow host. Those are a recovery within 1,000 ms, and a settled p99 within 25.
+
+## Results
+
+Every whole run is here, in order. Times are in ms. No run had a wrong answer, a crash or a lost lease. A run is void if the host took over one core. The ratios above are of the medians of each host's last series, without its void runs.
+
+| Host | Program | Stolen cores | Healthy median; p99 | Failed | Recoveries | Settled p99 |
+|---|---|--:|---|--:|---|---|
+| quick | `08199163`, with the harness's trace | 0.04 | 8.5; 14.7 | 0 | 0, 150, 50 | 14, **27**, 23 |
+| | 0.6.0 | 0.01 | 8.4; 22.4 | 0 | 0, 100, 100 | **26**, 22, 23 |
+| | about `58f182ed`, another seed | 0.01 | 6.95; 10.0 | 0 | 200, 50, 100 | 14, 11, 11 |
+| | 0.6.0, that seed | 0.01 | 8.7; 22.7 | 0 | 0, 50, 0 | **26**, 24, **26** |
+| quick, last series | `22c7bf73` | 0.02 | **9.4; 78** | 0 | 0, **never**, 100 | **66, 117**, 12 |
+| | 0.6.0 | 0 | 7.8; 30.4 | 0 | 0, 50, 300 | **27, 26, 48** |
+| | `22c7bf73` | 0 | 7.3; 10.5 | 0 | 0, 50, 100 | 11, 12, 11 |
+| | 0.6.0 | 0 | 8.2; 22.5 | 0 | 0, 50, 100 | **27**, 24, **27** |
+| | `22c7bf73` | 0.01 | 7.1; 9.7 | 0 | 0, 50, 100 | 11, 11, 12 |
+| | 0.6.0 | 0.3 | 7.9; 29.8 | **609,899** | 0, 150, **never** | **28**, 23, **failures** |
+| | `22c7bf73` | 0.01 | 7.5; 10.9 | 0 | 0, 50, 50 | 12, 11, 11 |
+| | `22c7bf73` | 0.86 | 7.3; 10.3 | 0 | **never**, 150, 100 | **38**, 12, 12 |
+| slow | 0.6.0, the machine's first run | 0.27 | 19.4; 66 | 0 | **9,950, 3,050**, 200 | **59, 34, 56** |
+| | `58f182ed` | 0.01 | 11.4; 19.5 | 0 | 0, 150, 150 | 18, 20, 16 |
+| | 0.6.0 | 0.02 | 12.3; 21.7 | 0 | 0, 150, 200 | 17, 18, 20 |
+| | `58f182ed` | 0.08 | 12.4; 22.0 | 0 | 0, 250, 250 | 18, 19, 20 |
+| | 0.6.0 | 0.02 | 11.9; 20.5 | 0 | 0, 150, 200 | 17, 19, 20 |
+| | `58f182ed` | 0.03 | 11.4; 18.9 | 0 | 0, 250, 300 | 18, 17, 19 |
+| slow, last series | 0.6.0, the machine's first run | 0.09 | 16.0; 51 | **177,878** | **10,700**, 300, **5,450** | **61, 35, 4,034** |
+| | `22c7bf73` | 0.02 | 11.3; 19.1 | 0 | 0, 350, 250 | 17, 18, 24 |
+| | 0.6.0 | 0.02 | 11.9; 21.1 | 0 | 0, 200, 200 | 18, 18, 20 |
+| | `22c7bf73` | 0.02 | 11.0; 18.4 | 0 | 0, 100, 200 | 18, 15, 20 |
+| | 0.6.0 | 0.02 | 11.7; 19.4 | 0 | 0, 100, 200 | 17, 18, 18 |
+| | `22c7bf73` | 0.02 | 11.3; 18.7 | 0 | 0, 250, 150 | 17, 16, 19 |
+| | 0.6.0, void | 9.0 | 24.1; 57 | 0 | 1,700, never, 1,750 | 48, 54, 40 |
+| | `22c7bf73`, void | 7.0 | 21.3; 48 | 0 | 0, 600, 400 | 45, 36, 31 |
+| | 0.6.0 | 0.01 | 11.3; 18.8 | 0 | 0, 150, 150 | 18, 17, 17 |
+| | `22c7bf73` | 0.02 | 11.4; 18.8 | 0 | 0, 150, 150 | 17, 17, 16 |
+
+The first miss came just after the whole test suite. In most of its late spans, replicas took about 100,000 page faults a second and filled their cores. In the second, the host withheld up to ten cores as the first fault ended.
+Neither run of 0.6.0 that failed commands was traced, so **nothing shows that their cause is gone.** [Rates, lone calls and memory](width-since-0.6.0.md) have an entry of their own.
 
 ## Method
 
@@ -83,4 +122,5 @@ A real version needs each group of records to begin on a new page, which changes
 2. **Processor time, on the slow host.** A replica uses 63% of three cores, and takes 6,000 steps a second, one for each packet or two. A write spends about 2 ms more there than on the quick host in steps that do the same work.
 3. **The median is nearly the quickest write.** Reads are 47% of the calls, so it is the writes' sixth percentile. The hardware's limit is already 0.7 of 0.6.0's median on the quick host.
 4. **Catching up fills the donors' links.** For 3 to 5 s after a fault, each trip takes up to 3 ms more, and p99 is 16 to 30 ms. The link's owner allows a queue of a few steps by design.
-5. **Stalls of a whole process.** One traced run of thirteen had about forty, of 10 to 20 ms, and a healthy p99 of 23 ms. We suspect the host's first supply of a huge page. They did not come again under a profiler, even with the machine's memory fragmented.
+5. **Fresh memory.** A replica grows by about a gigabyte in the load's first seconds. One traced run of thirteen had about forty stalls of a whole process, of 10 to 20 ms, and a healthy p99 of 23 ms. Each new machine's first run was far worse than its others, as was the first miss above.
+   We suspect the host's first supply of a page. The stalls did not come again under a profiler, even with the machine's memory fragmented. Letting the heap grow only as far as has been touched is untried.

@@ -4,21 +4,23 @@ This lists what was tried and failed, and what has not been done or checked. [Kn
 
 ## Since 0.6.0
 
-The fixes were made and checked on a machine that was several times overloaded. So each case on real processes ran once or twice, and **nothing has been timed against 0.6.0.**
+The fixes were made and checked on a machine that was several times overloaded. So each case on real processes ran once or twice. Only [the gate](one-clock.md) and [the floods, lone calls and memory](width-since-0.6.0.md) have been timed against 0.6.0.
 
 ### Not run yet
 
-- The main job at full size: the gate, faults back to back, two alike, long writes on 12 GiB, the surge, the lab's `standbys`, a fleet that reconnects, and separate machines. The manual's figures for those are of 0.6.0. The healthy p99 of `standbys` now has a fixed limit of 28 ms, which its last runs would miss.
+- The main job at full size: faults back to back, two alike, long writes on 12 GiB, the surge, the lab's `standbys`, a fleet that reconnects, and separate machines. The manual's figures for those are of 0.6.0. The healthy p99 of `standbys` now has a fixed limit of 28 ms, which its last runs would miss.
 - Ten minutes of the main job archived to S3 and restored, and Amazon's own S3.
 - A record of clients' requests, checked against every promise, on the fixed code. The last was of 0.6.0.
 - The long search of seeds, and seeds that hold single messages back across restarts.
 - kubeadm under the new rules for growth. The Java worker has still not been compiled.
-- An independent test of B2305, B2307, B2345, B2346, B2352, B2353, B2360 to B2362, B2366 to B2368, the console's fixes, and the fixes of B2510 to B2517, B2520, B2530 and B2531.
+- An independent test of B2305, B2307, B2345, B2346, B2352, B2353, B2360 to B2362, B2366 to B2368, the console's fixes, and the fixes of B2510 to B2517, B2520, B2530 and B2531. Likewise of B2480, B2482, B2540 to B2542, B2560, B2561, and the work on speed. B2482's argument is in no model.
 
 ### Tried, and not met
 
 | What | Where it stands |
 |---|---|
+| The gate's median at 0.85 of 0.6.0's, and p99 at 0.75 | The median is 0.93 to 0.96. p99 is 0.35 on a quick host, and 0.93 on a slow one. Two runs of ten missed a recovery. [Overlapping syncs and fresh memory](one-clock.md#what-stands-in-the-way) come next. |
+| Every ceiling within 5% of 0.6.0's | The medians are. But two floods of writes in five [were 28% slower](width-since-0.6.0.md#with-the-work-on-speed), perhaps held to a disk's rate that had not been learnt. No test shows that yet. The 13% of gets were not won back. |
 | A fault of 12 s made up within 6 s | [Met on wide links.](catch-up-demand.md) At 1 Gbit/s two laggards took 6.5 to 7.5 s, and a second pair of faults 4 s later fails commands in the simulator. Fetching from several donors comes next (B2413). |
 | A surge that fails no call | B1914 is open, and [is worse across zones](bugs/b1914-end-of-a-backlog-fails.md#against-060) than at 0.6.0. On a rationed disk the new pace fails about twice as many calls, but recovers sooner. One seed of four still needs 2.9 s, against 2. |
 | Starved replicas keep their leases | B2041 is open. Two changes to the client only moved the failing seed. |
@@ -38,6 +40,8 @@ The fixes were made and checked on a machine that was several times overloaded. 
 - A named write that every replica refuses always has an unknown outcome, so a loop that retries those would never end.
 - A frozen relay spares no lease that a relay behind it has renewed.
 - Another cluster's refusal during an outage may end the archiver, whose reports also count against its user's rate.
+- Two valid runs of the gate on 0.6.0 failed 177,878 and 609,899 commands, and were not traced.
+- A standby's late report has a scripted test only at cluster version 4.
 - One run of writes with JWTs hung after its faults had ended, and seven more did not.
 
 ### What the fixes cost

@@ -58,7 +58,7 @@ Every pair of ranges overlaps. In the flood from 24 connections p99 was 529 to 7
 
 **The two slow floods look like a limit, and not like noise.** Their rates agree within 2%, one had a calm host, and all five replicas used only 2.7 to 2.9 cores. By the means, that ceiling is 9% lower.
 The warm-up of `08199163` looked the same, at 285 thousand, so the cause is probably among the fixes. The release's only slow floods were its warm-ups, at 3.2 cores or more.
-Our guess is that `writerate` holds writers to a disk's rate that has not been learnt yet. That was not tested: the next step is to log `QuorumWriteRate` during such floods.
+Our guess is that `writerate` holds writers to a disk's rate that has not been learnt yet. Four later floods on another machine logged `QuorumWriteRate`. It fell to 300 to 350 MB a second, which is about the slow floods' rate, while a replica still assumed a disk of 100. It then passed 1,000 within a second or two, and none of the four was slow. So the guess fits, and is not proved.
 
 From 1,000 connections, p99 was 674 to 1,617 ms against 521 to 783.
 
